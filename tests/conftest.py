@@ -12,7 +12,7 @@ from cluster import Cluster
 LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters",
               "test_bad_disks_and_paused_voters", "test_founding_with_host", "test_after_recover", "test_dead_disk", "test_hostile_appends",
               "test_spares_used_up", "test_scrub", "test_repair_never_starts", "test_full_reserve", "test_feeders_cut_off", "test_revoked_peers",
-              "test_repair_on_a_busy_machine"}
+              "test_repair_on_a_busy_machine", "test_drain_after_a_change_of_cell", "test_commands_after_revoke"}
 
 
 def pytest_collection_modifyitems(items):

@@ -3,7 +3,7 @@ import shutil
 import time
 from pathlib import Path
 
-from cluster import PATIENCE, eventually
+from cluster import eventually
 from installation import within
 from test_lost_log import copy_logs, voters_of
 from test_peer_that_changes_cell import cell_of, order
@@ -65,5 +65,5 @@ def test_a_drain_waits_for_the_fragments_of_another_cell(start_cluster):
     spare = min(cluster.dead - {old, mover})
     cluster.restart(spare)
     order(cluster, "drain", old)
-    assert within(PATIENCE, lambda: cluster.rows("SELECT count(*) FROM t") == [[100]]), f"{len(holders())} fragments are left"
+    assert within(60, lambda: cluster.rows("SELECT count(*) FROM t") == [[100]]), f"{len(holders())} fragments are left"
     eventually(ended, "the drain to end")

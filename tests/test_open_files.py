@@ -59,12 +59,15 @@ def test_and_with_idle_sessions_on_the_other_port(cluster):
         assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=5, patience=20), "an answer") == [[1]]
 
 
-def test_strangers_make_way_before_the_other_ports_sessions(cluster):
+@pytest.mark.parametrize("words", [b"", b"GET /v1/ping HTTP/1.0\r\n\r\n"], ids=["silent", "lingering"])
+def test_strangers_make_way_before_the_other_ports_sessions(cluster, words):
     with contextlib.ExitStack() as stack:
         sessions = [stack.enter_context(log_in(cluster, cluster.peers[5])) for _ in range(10)]
         time.sleep(1)  # until none is new
         for _ in range(LIMIT + 20):
-            stack.enter_context(connect(cluster.peers[5]["http"]))
+            link = stack.enter_context(connect(cluster.peers[5]["http"]))
+            with contextlib.suppress(ConnectionError):
+                link.sendall(words)
         assert eventually(lambda: cluster.rows("SELECT 1", peer=5, patience=20), "an answer") == [[1]]
         for session in sessions:
             session.execute("SET application_name = 'still here'")

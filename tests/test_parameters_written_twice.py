@@ -40,6 +40,10 @@ def test_a_time_that_is_sent_without_a_type(logins, first, second):
     "SELECT sum({1} * $1) FROM (SELECT * FROM loads WHERE {0} > $1) AS high",
     "SELECT k FROM loads GROUP BY k HAVING max({}) > $1 ORDER BY max({}) * $1, k",
     "SELECT count(*) FROM loads GROUP BY {1} > $1 HAVING min({0}) > $1",
+    "SELECT rank() OVER (ORDER BY {1} >= $1, k) FROM loads WHERE {0} >= $1 GROUP BY k, load ORDER BY k",
+    "SELECT count(*) OVER w FROM loads WHERE {0} >= $1 GROUP BY k, load WINDOW w AS (PARTITION BY {1} >= $1) ORDER BY k",
+    "SELECT sum(n * {1} * $1) FROM (SELECT k, load, count(*) OVER (PARTITION BY {0} >= $1)::INT AS n FROM loads GROUP BY k, load) AS ranked",
+    "SELECT k FROM loads GROUP BY k, load, {1} >= $1 ORDER BY {0} >= $1 DESC, k LIMIT 3",
 ])
 def test_a_number_that_is_described(logins, sql, first, second):
     async def ask(login, database):

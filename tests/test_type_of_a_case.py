@@ -1,10 +1,11 @@
 """A CASE has the type in which all its results meet, and not that of the first."""
 import asyncio
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import asyncpg
 import pytest
 
+from known_issues import open_bug
 from postgres_oracle import postgres  # noqa: F401
 from relational.tables import Twins
 
@@ -90,3 +91,20 @@ def test_a_parameter_beside_a_guard_loses_nothing(check_with_driver, guard, oute
 ])
 def test_nor_does_one_beside_other_results_of_several_types(check_with_driver, test, value):
     check_with_driver(f"SELECT k FROM (SELECT k, {test} AS passes FROM loads GROUP BY k) AS tested WHERE passes ORDER BY k", value)
+
+
+@pytest.mark.parametrize("value", [
+    *(GUARDS[0].format(total) for total in ["coalesce(sum(k), 0)", "sum(coalesce(k, 0))", "sum(max(k) + 1) OVER ()"]),
+    "sum(CASE WHEN k > 5 THEN k ELSE greatest(k, 0) END)", "coalesce(sum(k), 0)", "sum(abs(k - 1))", "sum(k & 3)",
+])
+def test_a_sum_of_ints_that_is_divided_by_a_parameter_drops_its_fraction(check_with_driver, value):
+    check_with_driver(f"SELECT {value} / $1 FROM loads", 4)
+
+
+@open_bug(450)
+def test_so_does_one_from_a_subquery(check_with_driver):
+    check_with_driver("SELECT CASE WHEN n = 0 THEN 0 ELSE total END / $1 FROM (SELECT count(*) AS n, sum(k) AS total FROM loads) AS sums", 4)
+
+
+def test_a_parameter_beside_a_guarded_interval(check_with_driver):
+    check_with_driver("SELECT CASE WHEN count(*) = 0 THEN '0' ELSE max(ts) - min(ts) END > $1 FROM loads", timedelta(hours=1))

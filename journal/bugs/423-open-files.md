@@ -17,3 +17,4 @@ A first mend gave each port a sixth of the descriptors. Another tester showed th
 The second closed only the port's own. The check of promises found that idle PostgreSQL connections then shut HTTP out: each new client took the last descriptor, and was closed as the only one that was waited for.
 A third had each port close what had been idle for a second. A tester shut clients out with strangers that kept pinging, and had sessions closed with silent ones.
 Now the choice is made over both ports, strangers go first, and only a connection that is under a second old is spared.
+The next tester found that strangers who did not hang up after their last request were passed over, so that sessions were closed instead. They go too now.

@@ -1,6 +1,6 @@
 # 450. A `CASE` passes for its first result
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** Found by a tester of the clients, with the usual guard `CASE WHEN n = 0 THEN 0 ELSE a / b END`. A cast of it to `INT` rounded halves to even, and dividing it was refused.
 A parameter beside it was described as an integer, so asyncpg sent 0 for 0.5, and got the wrong rows. Beside a date and a timestamp, also in `coalesce` and `greatest`, one lost its time of day.
@@ -17,4 +17,10 @@ A parameter among dates and timestamps is a timestamp, and one beside `lag` or `
 
 **Cost.** A little more planning, which was not measured. A rollup whose key divides or casts such a `CASE` may have to be made again to serve queries.
 
-**Tests.** `test_type_of_a_case.py`.
+**Tests.** `test_type_of_a_case.py`. Its case of a subquery is expected to fail.
+
+**Attacked.** A tester found that a guarded sum of `INT`s now kept its fraction under `/ $1` unless it was written bare, where its first result had made that right by chance. Such a sum is now followed through `coalesce`, `greatest`, windows and the like.
+A parameter beside a guarded interval could no longer be described, and now takes the type of any `CASE`.
+
+**What is left.** A sum that comes from a subquery or a view. Nothing says there whether it was one of `INT`s, which PostgreSQL divides as an integer, or of `BIGINT`s, which it does not. The parameter is described as `NUMERIC`, so the fraction is kept.
+Under a guard that is new, and is right for `BIGINT`s, as the old way was for `INT`s. The origin of each column would have to be traced, which was not tried.

@@ -12,3 +12,5 @@ Likewise asyncpg sent 0 for 0.5 in `SELECT sum(load * $1) FROM t WHERE k > $1`. 
 **Cost.** Such a statement is parsed and bound once more. Where the select list calls for an integer or a date and `WHERE` for more, the parameter now loses its fraction or its time of day, as it does in PostgreSQL.
 
 **Tests.** `test_parameters_written_twice.py`.
+
+**Attacked.** A tester found that a use in a window's definition now came before `WHERE`, and one in `GROUP BY` before `ORDER BY`. PostgreSQL comes to both later, and now so does the binder.

@@ -218,7 +218,8 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
 | [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
 | [444](444-torn-at-a-line-end.md) | `--resume` refuses a row that was torn at a line end | Fixed |
-| [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | Fixed |
+| [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | **Partly fixed** |
 | [451](451-parameter-typed-by-the-wrong-use.md) | A parameter that is written twice takes its type from the wrong use | Fixed |
+| [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
 | [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |

@@ -94,10 +94,15 @@ impl Connections {
 /// Frees descriptors, for the peer's files too. Of the connections that these ports are waiting for it closes an
 /// eighth, strangers first.
 pub fn make_way(ports: [&Connections; 2]) {
+    let can_go = |entry: &&Entry| match entry.stage {
+        Stage::Waiting => true,
+        Stage::Receiving => !entry.has_token,
+        Stage::Working => false,
+    };
     let mut waiting = Vec::new();
     for port in ports {
         let table = port.table.lock();
-        waiting.extend(table.open.values().filter(|entry| entry.stage == Stage::Waiting).cloned());
+        waiting.extend(table.open.values().filter(can_go).cloned());
     }
     waiting.sort_by_key(|entry| (entry.has_token, entry.since));
     waiting.truncate(waiting.len().div_ceil(8));

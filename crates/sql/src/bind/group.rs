@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use itertools::Itertools;
 
 use super::expr::refuse_calls;
+use super::parameters::Use;
 use super::scope::{Scope, find};
 use super::select::{bare, numbered};
 use super::subtotals::Subtotals;
@@ -73,6 +74,7 @@ impl Binder<'_> {
         having: Option<ast::Expr>,
         outputs: &mut [&mut Expr],
         scope: &Scope,
+        uses_in_order_by: Vec<Use>,
     ) -> Result<LogicalPlan> {
         let items = match by {
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
@@ -82,6 +84,7 @@ impl Binder<'_> {
             expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_)))).unwrap_or_default()
         };
         if items.is_empty() && having.is_none() && !outputs.iter().any(aggregates) {
+            self.put_back_uses(uses_in_order_by);
             return Ok(input);
         }
         let (keys, calls) = Default::default();
@@ -90,9 +93,19 @@ impl Binder<'_> {
             ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. } => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         });
+        let has_subquery = ast::visit_expressions(&items, |part| match part {
+            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        });
         let before = self.count_uses();
         let sets = self.sets(items, &mut grouping)?;
         let in_keys = self.take_uses(before);
+        // Its copy in the select list is bound apart, and so would not be NULL in a total.
+        if sets.len() > 1 && has_subquery.is_break() {
+            return unsupported("a subquery that is written out in a key of grouping sets");
+        }
         // PostgreSQL takes `x` and a cast of it to its own type for one key, and `x` and `+x` for two.
         if sets.len() > 1 && (has_plus.is_break() || grouping.has_key_and_its_cast()) {
             return unsupported(
@@ -110,7 +123,7 @@ impl Binder<'_> {
             **output = grouping.restate(take(output))?;
         }
         let having = having.map(|test| self.expr_as(test, scope, Some(&DataType::Boolean))).transpose()?;
-        self.put_back_uses(in_keys);
+        self.put_back_uses([uses_in_order_by, in_keys].concat());
         let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test) };
         let having = having.map(restate).transpose()?;
         let plan = match &sets[..] {

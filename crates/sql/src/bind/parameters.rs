@@ -25,6 +25,8 @@ pub(crate) struct Unbound {
     pub types: RefCell<BTreeMap<usize, DataType>>,
     /// In the order in which PostgreSQL would come to them, which is not that of binding.
     uses: RefCell<Vec<Use>>,
+    /// Those in windows' definitions, which PostgreSQL comes to at the end of their `SELECT`.
+    in_windows: RefCell<Vec<Use>>,
 }
 
 /// The place of a parameter, and the type that one use of it calls for.
@@ -45,6 +47,18 @@ impl Binder<'_> {
         if let Some(unbound) = self.unbound {
             unbound.uses.borrow_mut().extend(uses);
         }
+    }
+
+    /// Those that came after so many were in a window's definition.
+    pub(super) fn put_off_uses(&self, count: usize) {
+        if let Some(unbound) = self.unbound {
+            unbound.put_off(count);
+        }
+    }
+
+    /// Takes those that have been put off, and leaves `others` in their place.
+    pub(super) fn swap_uses_in_windows(&self, others: Vec<Use>) -> Vec<Use> {
+        self.unbound.map(|unbound| unbound.in_windows.replace(others)).unwrap_or_default()
     }
 }
 
@@ -123,6 +137,10 @@ impl Unbound {
         self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
     }
 
+    fn put_off(&self, count: usize) {
+        self.in_windows.borrow_mut().extend(self.uses.borrow_mut().drain(count..));
+    }
+
     /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
     pub fn corrected(&self) -> Option<Self> {
         let types = self.types.borrow();
@@ -145,7 +163,18 @@ impl Unbound {
         around: &Surroundings,
     ) -> Result<Expr> {
         let hinted = |node| around.hinted(node).map(Transformed::yes);
-        let filled = self.fill(expr, whole)?.transform_up(|node| {
+        let window_keys = |mut node| {
+            let Expr::WindowFunction(call) = &mut node else { return Ok(Transformed::no(node)) };
+            let (before, window) = (self.uses.borrow().len(), &mut call.params);
+            for key in
+                window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
+            {
+                *key = self.stand_in(std::mem::take(key), None, around)?;
+            }
+            self.put_off(before);
+            Ok(Transformed::yes(node))
+        };
+        let filled = self.fill(expr, whole)?.transform_down_up(window_keys, |node| {
             if let Some(uses) = node.try_as_col().and_then(|leaf| around.uses.get(&leaf.name)) {
                 self.uses.borrow_mut().extend_from_slice(uses);
             }
@@ -191,8 +220,11 @@ impl Unbound {
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
                 // DataFusion gave the parameter its type before a `CASE` had its hint.
                 let compared = operands.iter().find(|operand| !is_parameter(operand));
-                let time = || compared.and_then(|value| timestamp_type(value, around));
-                all(self.type_among(operands, around)?.filter(DataType::is_numeric).or_else(time))
+                let other = || match compared? {
+                    case @ Expr::Case(_) => case.get_type(around.schema).ok().filter(|ty| !ty.is_null()),
+                    value => timestamp_type(value, around),
+                };
+                all(self.type_among(operands, around)?.filter(DataType::is_numeric).or_else(other))
             }
             Expr::Case(case) => {
                 let (tests, values): (Vec<_>, Vec<_>) =
@@ -305,6 +337,12 @@ fn is_bigint(expr: &Expr, around: &Surroundings) -> bool {
         Expr::AggregateFunction(call) if call.func.name() == "sum" => {
             call.params.args.iter().all(|argument| is_int(argument, around))
         }
+        Expr::WindowFunction(call) if call.fun.name() == "sum" => {
+            call.params.args.iter().all(|argument| is_int(argument, around))
+        }
+        Expr::ScalarFunction(call) if keeps_type(call.name()) => {
+            call.args.iter().all(|argument| is_bigint(argument, around))
+        }
         _ => term.get_type(around.schema).is_ok_and(|ty| ty.is_integer()),
     })
 }
@@ -313,6 +351,17 @@ fn is_bigint(expr: &Expr, around: &Surroundings) -> bool {
 fn is_int(expr: &Expr, around: &Surroundings) -> bool {
     all_terms(expr, &|term| match term {
         Expr::Literal(ScalarValue::Int64(Some(number)), _) => i32::try_from(*number).is_ok(),
+        Expr::ScalarFunction(call) if keeps_type(call.name()) => {
+            call.args.iter().all(|argument| is_int(argument, around))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseAnd | Operator::BitwiseOr, right }) => {
+            is_int(left, around) && is_int(right, around)
+        }
         _ => matches!(term.get_type(around.schema), Ok(DataType::Int16 | DataType::Int32)),
     })
+}
+
+/// Whether the function has the type in which its arguments meet.
+fn keeps_type(name: &str) -> bool {
+    matches!(name, "coalesce" | "nvl" | "nullif" | "greatest" | "least" | "abs")
 }

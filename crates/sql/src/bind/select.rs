@@ -50,7 +50,8 @@ impl Binder<'_> {
         series::move_to_from(&mut select);
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
-        // PostgreSQL types parameters by the select list before WHERE, and by HAVING before ORDER BY.
+        // PostgreSQL types parameters by the select list, WHERE, HAVING, ORDER BY, GROUP BY and the windows, in that order.
+        let in_outer_windows = self.swap_uses_in_windows(Vec::new());
         let before = self.count_uses();
         if let Some(test) = select.selection {
             plan = self.filter(plan, self.test(test, &scope, "WHERE")?)?;
@@ -74,8 +75,8 @@ impl Binder<'_> {
 
         let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
         let in_order = self.take_uses(before);
-        plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope)?;
-        self.put_back_uses(in_order);
+        plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope, in_order)?;
+        self.put_back_uses(self.swap_uses_in_windows(in_outer_windows));
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;
         if is_distinct {
