@@ -5,6 +5,7 @@ import asyncpg
 import psycopg
 import pytest
 
+from cluster import PATIENCE
 from postgres_oracle import postgres  # noqa: F401
 from relational.tables import Twins
 
@@ -44,6 +45,7 @@ def test_a_time_that_is_sent_without_a_type(logins, first, second):
     "SELECT count(*) OVER w FROM loads WHERE {0} >= $1 GROUP BY k, load WINDOW w AS (PARTITION BY {1} >= $1) ORDER BY k",
     "SELECT sum(n * {1} * $1) FROM (SELECT k, load, count(*) OVER (PARTITION BY {0} >= $1)::INT AS n FROM loads GROUP BY k, load) AS ranked",
     "SELECT k FROM loads GROUP BY k, load, {1} >= $1 ORDER BY {0} >= $1 DESC, k LIMIT 3",
+    "SELECT DISTINCT ON (max({1}) >= $1) 1 FROM loads GROUP BY {0} >= $1",
 ])
 def test_a_number_that_is_described(logins, sql, first, second):
     async def ask(login, database):
@@ -55,3 +57,24 @@ def test_a_number_that_is_described(logins, sql, first, second):
             await link.close()
 
     assert asyncio.run(ask(*logins[0])) == asyncio.run(ask(*logins[1]))
+
+
+def test_the_size_of_a_frame_may_be_a_divisor_too(logins):
+    def ask(login, database):
+        with psycopg.connect(**login, dbname=database) as link:
+            sql = "SELECT sum(max(load)) OVER (ORDER BY k ROWS %(n)s PRECEDING) / %(n)s FROM loads GROUP BY k ORDER BY k"
+            return link.execute(sql, {"n": "2"}).fetchall()
+
+    assert ask(*logins[0]) == ask(*logins[1])
+
+
+def test_windows_in_windows_are_refused_in_time(logins):
+    async def describe(login, database):
+        link = await asyncpg.connect(**login, database=database)
+        try:
+            await link.prepare(f"SELECT {'sum(k) OVER (ORDER BY ' * 40}$1 + 1{')' * 40} FROM loads GROUP BY k", timeout=PATIENCE)
+        finally:
+            link.terminate()
+
+    with pytest.raises(asyncpg.PostgresError, match="cannot hold another"):
+        asyncio.run(describe(*logins[0]))

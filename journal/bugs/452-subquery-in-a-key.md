@@ -8,6 +8,6 @@
 
 **Fix.** A subquery that is written out in a key of grouping sets gets `unsupported` (`sql/src/bind/group.rs`).
 
-**Cost.** Such a key must be given by its place or its name.
+**Cost.** Such a key must be given by its place or its name. That refuses some statements that were answered rightly, since their select list had no copy of the key.
 
 **Tests.** `test_subqueries_as_keys.py`.

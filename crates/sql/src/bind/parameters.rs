@@ -25,7 +25,7 @@ pub(crate) struct Unbound {
     pub types: RefCell<BTreeMap<usize, DataType>>,
     /// In the order in which PostgreSQL would come to them, which is not that of binding.
     uses: RefCell<Vec<Use>>,
-    /// Those in windows' definitions, which PostgreSQL comes to at the end of their `SELECT`.
+    /// Those in windows' keys, which PostgreSQL comes to at the end of their `SELECT`.
     in_windows: RefCell<Vec<Use>>,
 }
 
@@ -49,14 +49,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Those that came after so many were in a window's definition.
-    pub(super) fn put_off_uses(&self, count: usize) {
-        if let Some(unbound) = self.unbound {
-            unbound.put_off(count);
-        }
-    }
-
-    /// Takes those that have been put off, and leaves `others` in their place.
+    /// Takes those in windows' keys, and leaves `others` in their place.
     pub(super) fn swap_uses_in_windows(&self, others: Vec<Use>) -> Vec<Use> {
         self.unbound.map(|unbound| unbound.in_windows.replace(others)).unwrap_or_default()
     }
@@ -137,10 +130,6 @@ impl Unbound {
         self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
     }
 
-    fn put_off(&self, count: usize) {
-        self.in_windows.borrow_mut().extend(self.uses.borrow_mut().drain(count..));
-    }
-
     /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
     pub fn corrected(&self) -> Option<Self> {
         let types = self.types.borrow();
@@ -169,9 +158,12 @@ impl Unbound {
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {
-                *key = self.stand_in(std::mem::take(key), None, around)?;
+                // A window in a window is refused later. Each level of those would double the work here.
+                if !key.exists(|part| Ok(matches!(part, Expr::WindowFunction(_))))? {
+                    *key = self.stand_in(std::mem::take(key), None, around)?;
+                }
             }
-            self.put_off(before);
+            self.in_windows.borrow_mut().extend(self.uses.borrow_mut().drain(before..));
             Ok(Transformed::yes(node))
         };
         let filled = self.fill(expr, whole)?.transform_down_up(window_keys, |node| {

@@ -50,7 +50,7 @@ impl Binder<'_> {
         series::move_to_from(&mut select);
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
-        // PostgreSQL types parameters by the select list, WHERE, HAVING, ORDER BY, GROUP BY and the windows, in that order.
+        // PostgreSQL types parameters by the select list, WHERE, HAVING, ORDER BY, GROUP BY, DISTINCT ON and last the windows.
         let in_outer_windows = self.swap_uses_in_windows(Vec::new());
         let before = self.count_uses();
         if let Some(test) = select.selection {
@@ -64,6 +64,7 @@ impl Binder<'_> {
         let mut outputs = Outputs::new(scope.aliases.clone());
         let before = self.count_uses();
         let order = self.order_keys(order, &mut outputs, &scope)?;
+        let in_order = self.take_uses(before);
         let distinct_on = match select.distinct.clone() {
             Some(ast::Distinct::On(keys)) => self.places(keys, &mut outputs, &scope)?,
             _ => Vec::new(),
@@ -74,9 +75,9 @@ impl Binder<'_> {
         }
 
         let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
-        let in_order = self.take_uses(before);
+        let in_distinct = self.take_uses(before);
         plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope, in_order)?;
-        self.put_back_uses(self.swap_uses_in_windows(in_outer_windows));
+        self.put_back_uses([in_distinct, self.swap_uses_in_windows(in_outer_windows)].concat());
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;
         if is_distinct {

@@ -54,9 +54,7 @@ pub(super) fn spell_out(call: &mut Function, scope: &Scope, binder: &Binder) -> 
         Some(WindowType::WindowSpec(window)) => inherit(window, scope, budget)?,
         None => return Ok(()),
     };
-    let before = binder.count_uses();
     window.window_frame.iter_mut().for_each(|frame| binder.write_out_parameters(frame));
-    binder.put_off_uses(before);
     if window.window_frame.as_ref().is_some_and(has_odd_count) {
         return unsupported("a frame whose number of rows is not written as an integer");
     }
