@@ -37,6 +37,7 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | bd31f5c | 9101 | all, with the audit | 94 of 101 | 108,469 | 67,381 | 1,156 |
 | bd31f5c | 9101 | the last 28 of those, started beside it in case it ran late | 27 of 28 | 19,969 | 11,040 | 300 |
 | bd31f5c | 9102 | eight new cases, which were not kept | 6 of 8 | 18,861 | 9,469 | 91 |
+| 83f3572 | 10101 | all, with the audit | 97 of 101 | 99,542 | 60,709 | 1,104 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -205,6 +206,14 @@ The new cases aimed at bugs 400, 416, 418, 420, 421, 426, 430 and 435. None was 
 - **50.** The case expected a 17th peer to get fragments. It is a spare, as [operating.md](../docs/operating.md) says, though the promise's words have no such exception.
 
 A ninth, for bug 423, did not run, since it was not allowed to change the limits of running peers.
+
+## On 83f3572
+
+Run by one who had not written the code, at a load average of 28 to 297. After it came only changes to how parameters are typed, to which connections are closed when descriptors run out, and the refusal of bug 452. The check was not run on those.
+
+- **`late-and-unmarked`, `stolen-peer` and `listener-and-load`** failed as on 9101, for bugs 265, 285, 53 and 417.
+- **`five-wiped`: 74, for the first time.** The scenario waited in vain for status to count unreadable stripes. It had emptied five peers while stripes were moving. Status counted four for two seconds and then none, which was true: a full scan was then answered rightly.
+  Probably a move supplied the tenth fragment, but no log shows that. The scenario does not check that its loss lasts. It has not been changed, or run again.
 
 ## The other failures
 
