@@ -162,6 +162,7 @@ These changes since f3b1eb3 were read by one who had not written them:
 
 On 823ee44, on one quiet machine: `shardcount bench --peers 1000 --rows 2M --duration 40 --rate 10000 --append-rate 5k --producers 1000 --seed 7 --rough`.
 With 22 freezes, 7 slow disks, 7 slow links and one death, all 111 queries were answered rightly, and none of 16,036 appends was refused.
+On 6269ccc, with `--seed 8`, there were 23 freezes, 6 slow disks, 7 slow links and one death. Again all 111 were answered rightly.
 
 ## On 823ee44
 Run by one who had not written the code, at a load average of 120 to 401. Every scenario ran once and finished, and 26 answers could not be judged. `splits` and `strangers-among-few` passed this time.

@@ -92,6 +92,7 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | 823ee44, with `--alter`, from seed 8,100,000 | 599 | 1 | a query that waited for slow machines ([bug 416](bugs/416-rebuilt-query-waits-for-the-slow.md)) |
 | after the last fixes, the suite's own seeds | 648 | 2 | with `--alter`: 150 is bug 416, and 171 is [bug 418](bugs/418-blackout-just-after-a-loss.md). Both have since been fixed |
 | with the first fix of [bug 420](bugs/420-piece-behind-an-unnoticed-gap.md), with `--alter`, from seed 9,000,000 | 1,003 | 0 | |
+| 6269ccc: 1,557 from seed 11,000,000, 1,217 with `--alter` from 11,100,000, and 189 with `--large` from 11,200,000 | 2,963 | 0 | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
