@@ -17,7 +17,7 @@ use crate::read_ahead::ReadAhead;
 use crate::{Net, PeerId, identity};
 
 const MAGIC: [u8; 4] = *b"SHRD";
-const VERSION: u8 = 29;
+const VERSION: u8 = 30;
 const LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 256;
 /// When the peers of a machine all dial their cells at once, they share its core so evenly that none would be done within

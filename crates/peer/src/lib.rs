@@ -90,6 +90,8 @@ impl Peer {
         let catalog =
             catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
+        // Only now is it known that this version can read all the files, and so may change them.
+        store.remove_unfinished().await;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
         let grace = Duration::from_millis(settings.grace_ms);
@@ -122,6 +124,11 @@ impl Peer {
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         tokio::spawn(host::vital(peer.clone().keep_ticking()));
         Ok(peer)
+    }
+
+    /// Resolves if a file turns out to be of another version. The process must end then, and say this.
+    pub async fn met_another_version(&self) -> impl std::error::Error + use<> {
+        self.0.store.met_another_version().await
     }
 
     pub fn id(&self) -> net::PeerId {

@@ -135,6 +135,10 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     }
     tokio::select! {
         () = front::serve(http, postgres, door, peer.clone(), host) => {}
+        error = peer.met_another_version() => {
+            tracing::error!(%error, "the peer cannot run");
+            std::process::exit(1)
+        }
         address = peer.superseded() => {
             tracing::error!("{} has been started a second time, at {address}, so this process ends", peer.id());
             // Unwinding would wait for the disk's threads, and have the other tasks fail first.

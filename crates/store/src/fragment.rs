@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
+use format::Undecodable;
 use host::Priority;
 use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
 use pack::{Packed, Presence, Selection};
@@ -10,9 +11,10 @@ use parking_lot::Mutex;
 
 use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
+use crate::publish::FileName;
 use crate::sealed::{Sealed, SealedFile};
 use crate::whole::check_of;
-use crate::{FragmentError, Manifest, Shared, Store, Whole};
+use crate::{FragmentError, Manifest, Shared, Store, StoreError, Whole};
 
 type Result<T> = std::result::Result<T, FragmentError>;
 
@@ -245,7 +247,14 @@ impl Shared {
         if matches!(why, FragmentError::Corrupt | FragmentError::Unreadable) {
             self.index.lock().condemn(stripe, generation, why);
             self.caches.forget(generation);
+        } else if why == FragmentError::Undecodable {
+            self.stop_for(stripe);
         }
+    }
+
+    pub(crate) fn stop_for(&self, stripe: StripeId) {
+        let why = Undecodable::Shape("found while the peer ran".into());
+        _ = self.undecodable.set(StoreError::Undecodable(why.in_file(&FileName::Usual.path(stripe))));
     }
 
     pub(crate) fn open_file(&self, sealed: &Sealed, from_device: bool) -> Result<SealedFile> {

@@ -26,10 +26,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use format::Kind;
 use host::Host;
 use layout::{AppendId, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 
 pub use fragment::Fragment;
 pub use owned::{OwnedDisk, Owner};
@@ -42,6 +44,8 @@ use crate::envelope::Unreadable;
 use crate::index::{Held, Index};
 use crate::log::Log;
 use crate::staging::Queue;
+
+const PIECE: Kind<Staged> = Kind::first("piece", 2);
 
 /// A piece of an append that may yet be committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,11 +69,18 @@ pub enum FragmentError {
     Corrupt,
     #[error("the disk gave an error instead of the fragment")]
     Unreadable,
+    /// Its checksum is sound. It is kept, and the peer stops: see [`Store::met_another_version`].
+    #[error("the fragment was written by another version of Shardcount")]
+    Undecodable,
 }
 
 impl From<Unreadable> for FragmentError {
     fn from(why: Unreadable) -> Self {
-        if why == Unreadable::Failed { FragmentError::Unreadable } else { FragmentError::Corrupt }
+        match why {
+            Unreadable::Damaged => FragmentError::Corrupt,
+            Unreadable::Undecodable(_) => FragmentError::Undecodable,
+            Unreadable::Failed => FragmentError::Unreadable,
+        }
     }
 }
 
@@ -88,8 +99,9 @@ pub enum StoreError {
     Busy,
     #[error("the disk failed: {0}")]
     Disk(String),
-    #[error("{0} was written by a newer version of Shardcount")]
-    NewerFormat(String),
+    /// With the text of [`format::Undecodable::in_file`].
+    #[error("{0}")]
+    Undecodable(String),
     #[error("the fragment does not match the digest from when it was written")]
     WrongDigest,
     #[error(transparent)]
@@ -127,10 +139,11 @@ struct Shared {
     queue: Mutex<Queue>,
     index: Mutex<Index>,
     caches: Caches,
+    undecodable: SetOnce<StoreError>,
 }
 
 impl Store {
-    /// Recovers whatever is sound on the disk. The rest is missing.
+    /// Recovers whatever is sound on the disk. The rest is missing. No file is changed.
     pub async fn open(host: Host) -> Result<Store, StoreError> {
         let recover = {
             let (host, queue) = (host.clone(), Mutex::new(Queue::new(&host)));
@@ -148,10 +161,17 @@ impl Store {
                     log: Mutex::new(log),
                     queue,
                     index: Mutex::new(index),
+                    undecodable: SetOnce::new(),
                 })))
             }
         };
         host.blocking(recover).await
+    }
+
+    /// Resolves if a record that was not read at the start turns out to be sound and not to decode. The peer must stop
+    /// then. Until it has, the record is neither served nor taken for damage.
+    pub async fn met_another_version(&self) -> StoreError {
+        self.0.undecodable.wait().await.clone()
     }
 
     /// Joins staged pieces to an open stripe, given its entries from a number on. It stops at a piece that is not here.

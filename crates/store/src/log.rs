@@ -79,8 +79,8 @@ impl Record {
         for place in self.places() {
             match read(&place) {
                 Ok(read) => return Ok(read),
-                Err(Unreadable::Failed) => why = Unreadable::Failed,
-                Err(_) => {}
+                Err(Unreadable::Damaged) => {}
+                Err(other) => why = other,
             }
         }
         Err(why)
@@ -156,7 +156,9 @@ impl Log {
             match scan() {
                 Ok(()) | Err(Unreadable::Damaged) => drop(self.unread.remove(&segment)),
                 Err(Unreadable::Failed) => {}
-                Err(Unreadable::NewerFormat) => return Err(StoreError::NewerFormat(segment.path())),
+                Err(Unreadable::Undecodable(why)) => {
+                    return Err(StoreError::Undecodable(why.in_file(&segment.path())));
+                }
             }
         }
         Ok(())

@@ -48,8 +48,6 @@ pub fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
 pub fn recover(disk: &dyn Disk, index: &mut Index) -> Result<(), StoreError> {
     let names = disk.list(DIR)?;
     if !names.is_empty() {
-        // It never was the only copy, and would outlive its table.
-        _ = disk.remove(UNFINISHED);
         // After a kill, a name may be visible and still not be durable.
         disk.sync_dir(DIR)?;
     }
@@ -57,8 +55,8 @@ pub fn recover(disk: &dyn Disk, index: &mut Index) -> Result<(), StoreError> {
     for stripe in BTreeSet::from_iter(stripes.map(StripeId)) {
         let held = match find(disk, stripe, index.next_generation()) {
             Ok(sealed) => Held::Sealed(Arc::new(sealed)),
-            Err(Unreadable::NewerFormat) => {
-                return Err(StoreError::NewerFormat(FileName::Usual.path(stripe)));
+            Err(Unreadable::Undecodable(why)) => {
+                return Err(StoreError::Undecodable(why.in_file(&FileName::Usual.path(stripe))));
             }
             Err(why) => Held::Condemned(why.into(), None),
         };
@@ -73,12 +71,23 @@ pub fn find(disk: &dyn Disk, stripe: StripeId, generation: Generation) -> Result
         let sealed = SealedFile::read(disk.open(&name.path(stripe))?)?.describe(generation, name);
         if sealed.name.id == stripe { Ok(sealed) } else { Err(Unreadable::Damaged) }
     };
-    read(FileName::Spare).or_else(|spare| {
-        read(FileName::Usual).map_err(|usual| if usual == Unreadable::Damaged { spare } else { usual })
+    read(FileName::Spare).or_else(|spare| match spare {
+        Unreadable::Undecodable(_) => Err(spare),
+        _ => read(FileName::Usual).map_err(|usual| if usual == Unreadable::Damaged { spare } else { usual }),
     })
 }
 
 impl Store {
+    /// Removes the file that a crash left half written. It never was the only copy, and would outlive its table.
+    pub async fn remove_unfinished(&self) {
+        let shared = self.0.clone();
+        let remove = move || {
+            let _alone = shared.publishing.lock();
+            _ = shared.host.disk().remove(UNFINISHED);
+        };
+        self.0.host.blocking(remove).await;
+    }
+
     /// Turns the pieces of a closed stripe, named whole, into a sealed file. It may be repeated.
     pub async fn seal(&self, name: &StripeName) -> Result<(), StoreError> {
         let fragment = self.fragment(name)?;

@@ -12,13 +12,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use format::Kind;
 use host::File;
 use layout::{Digest, Directory, Lane, Slot, StoredDirectory, StripeName, WIDTH};
 use pack::{Outline, Packed, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{self, FIRST_VERSION, Unreadable};
+use crate::envelope::{self, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
 use crate::publish::FileName;
@@ -26,6 +27,9 @@ use crate::{FragmentError, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
 const READ_BYTES: usize = 3 << 10;
+
+/// Its version is that of the sections too.
+const HEADER: Kind<Header> = Kind::first("fragment", 2);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Section {
@@ -67,13 +71,13 @@ pub fn encode(whole: &Whole) -> Vec<u8> {
         lines: whole.directory.lines(),
         zones: whole.directory.len(),
         digests: whole.manifest.digests,
-        directory: section(&postcard::to_stdvec(&directory).expect("writing to memory cannot fail")),
+        directory: section(&format::encode(&directory)),
         checks: section(
             &whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>(),
         ),
         lanes: lanes.map(|(lane, symbols)| (*lane, section(&symbols.to_bytes()))).collect(),
     };
-    [envelope::wrap(&header), body].concat()
+    [envelope::wrap(HEADER, &header), body].concat()
 }
 
 /// What is always in memory of a sealed fragment.
@@ -91,7 +95,6 @@ pub struct Sealed {
 /// An open descriptor, with its header.
 pub struct SealedFile {
     file: Arc<dyn File>,
-    version: u8,
     header: Header,
     body: u64,
     len: u64,
@@ -132,9 +135,9 @@ impl SealedFile {
     pub fn read(file: Arc<dyn File>) -> Result<SealedFile, Unreadable> {
         let len = file.len()?;
         let body = envelope::measure(&*file, 0, len)?;
-        let (version, header) = envelope::open_with_version::<Header>(&*file, 0, body)?;
+        let header = envelope::open(HEADER, &*file, 0, body)?;
         let guides = header.lanes.iter().map(|_| OnceLock::new()).collect();
-        let sealed = SealedFile { version, header, file, body: body as u64, len, guides };
+        let sealed = SealedFile { header, file, body: body as u64, len, guides };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
         let sound = sealed.header.lines <= pack::MAX_LEN
@@ -176,13 +179,8 @@ impl SealedFile {
 
     pub fn directory(&self) -> Result<Directory, FragmentError> {
         let bytes = self.section(self.header.directory)?;
-        let directory = match self.version {
-            FIRST_VERSION => postcard::from_bytes(&bytes).ok(),
-            _ => postcard::from_bytes::<StoredDirectory>(&bytes)
-                .ok()
-                .and_then(|stored| stored.unpack(self.header.zones).ok()),
-        };
-        directory.ok_or(FragmentError::Corrupt)
+        let stored: StoredDirectory = format::decode(&bytes).or(Err(FragmentError::Undecodable))?;
+        stored.unpack(self.header.zones).or(Err(FragmentError::Undecodable))
     }
 
     pub fn checks(&self) -> Result<Vec<u32>, FragmentError> {
@@ -220,10 +218,22 @@ impl SealedFile {
     }
 
     fn packed(&self, section: Section) -> Result<Packed, FragmentError> {
-        Packed::from_bytes(self.section(section)?).map_err(|_| FragmentError::Corrupt)
+        Packed::from_bytes(self.section(section)?).or(Err(FragmentError::Undecodable))
     }
 
     pub fn verify(&self) -> Result<(), FragmentError> {
         self.sections().try_for_each(|section| self.section(section).map(drop))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(crate::PIECE);
+        format::shape::check(HEADER);
+        format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", HEADER.version));
     }
 }

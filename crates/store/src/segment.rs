@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use host::{Disk, File};
 
-use crate::Staged;
 use crate::envelope::{self, Unreadable};
+use crate::{PIECE, Staged};
 
 pub const DIR: &str = "log";
 const MARKER_BYTES: usize = 8;
@@ -64,7 +64,7 @@ impl Segment {
                     offset += place.len as u64;
                     found(place, staged);
                 }
-                Err(Unreadable::NewerFormat) => return Err(Unreadable::NewerFormat),
+                Err(why @ Unreadable::Undecodable(_)) => return Err(why),
                 Err(why) => {
                     failed |= why == Unreadable::Failed;
                     offset = self.find_marker(&**file, offset + 1, end, &mut failed).unwrap_or(end);
@@ -104,14 +104,15 @@ impl Place {
     }
 
     pub fn open(&self) -> Result<Staged, Unreadable> {
-        envelope::unwrap(&self.read()?[MARKER_BYTES..]).map(|(_, staged)| staged)
+        envelope::unwrap(PIECE, &self.read()?[MARKER_BYTES..])
     }
 
     /// The record's envelope, if it is sound.
     pub fn envelope(&self) -> Result<Vec<u8>, Unreadable> {
         let mut bytes = self.read()?;
         bytes.drain(..MARKER_BYTES);
-        if envelope::is_sound(&bytes) { Ok(bytes) } else { Err(Unreadable::Damaged) }
+        envelope::check(&bytes)?;
+        Ok(bytes)
     }
 
     /// Of its whole segment.

@@ -6,22 +6,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use host::{Host, Timetable};
-use layout::{Piece, Slot, WIDTH};
+use layout::{Digest, Piece, Slot, WIDTH};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::log::Record;
 use crate::room::check_room;
-use crate::{FragmentError, Shared, Staged, Store, StoreError, envelope};
+use crate::{FragmentError, PIECE, Shared, Staged, Store, StoreError, envelope};
 
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
 const MAX_WAITING_BYTES: usize = 48 << 20;
 /// A sync costs as much processor time as several messages, whatever it holds.
 const SYNC_PERIOD: Duration = Duration::from_millis(4);
 
-/// A piece in postcard, as it travels and as it is logged. Only its slot and directory, which lead, are read
-/// on the way, which saves a member dozens of allocations. The lanes are checked when they are first used.
+/// A piece in postcard, as it travels and as it is logged. Its lanes are not unpacked on the way, which
+/// saves a member dozens of allocations. They are checked when they are first used.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parcel(Bytes);
 
@@ -95,8 +95,11 @@ impl Store {
         let mut records = Vec::with_capacity(pieces.len());
         for Staged { append, table, group, born, piece } in pieces {
             let Parcel(piece) = piece.into();
-            let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
-            let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
+            // Once logged, a piece that does not decode would stop this peer at every start.
+            let (slot, directory, _, _): (_, _, &[u8], [Digest; WIDTH]) =
+                format::decode(&piece).or(Err(FragmentError::Corrupt))?;
+            let bytes =
+                envelope::wrap_parts(PIECE, &Staged { append, table, group, born, piece: () }, &piece);
             records.push((Record::new(append, group, born, slot, &directory), bytes));
         }
         if records.is_empty() {

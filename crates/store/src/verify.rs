@@ -65,6 +65,9 @@ impl Store {
             let shared = self.0.clone();
             let give_up = move || {
                 let mut log = shared.log.lock();
+                if shared.undecodable.initialized() {
+                    return;
+                }
                 log.give_up_unread();
                 let mut index = shared.index.lock();
                 index.has_unread = false;
@@ -143,7 +146,9 @@ impl Shared {
 
     fn read_log_again(&self) {
         let mut log = self.log.lock();
-        _ = log.read_on(|record| self.index.lock().stage(record));
+        if let Err(error) = log.read_on(|record| self.index.lock().stage(record)) {
+            _ = self.undecodable.set(error);
+        }
         let mut index = self.index.lock();
         if std::mem::replace(&mut index.has_unread, log.has_unread()) != log.has_unread() {
             index.note_deaths();
@@ -168,6 +173,7 @@ impl Shared {
         match read() {
             Ok(held) => self.set(stripe, Some(held)),
             Err(why @ FragmentError::Corrupt) => self.set(stripe, Some(Held::Condemned(why, pieces))),
+            Err(FragmentError::Undecodable) => self.stop_for(stripe),
             Err(_) => {}
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use catalog::BuildId;
+use format::Kind;
 use host::{Host, Priority};
 use layout::{GroupId, Slot};
 use net::{PeerId, Request};
@@ -21,6 +22,8 @@ use crate::protocol::Stamped;
 use crate::quorum::{Question, digest_of};
 
 const DIRECTORY: &str = "rollups";
+/// Sheets are worked out from the rows. So a file that does not decode is built again, and does not stop the peer.
+const LEAF: Kind<Leaf> = Kind::first("sheets", 2);
 const CACHE_BYTES: u64 = 16 << 20;
 /// Sheets this small are added up in less time than it takes to wake another thread.
 const INLINE_BYTES: u64 = 32 << 10;
@@ -99,7 +102,7 @@ impl RollupStore {
     pub async fn put(&self, leaf: Leaf) -> Result<(), Failure> {
         let store = self.clone();
         let put = move || {
-            let (disk, bytes) = (store.host.disk(), envelope::wrap(&leaf));
+            let (disk, bytes) = (store.host.disk(), envelope::wrap(LEAF, &leaf));
             check_room_for_derived(&**disk, bytes.len())?;
             // Listed first, so that a file that was half written is removed in the end.
             store.held.lock().insert(leaf.build);
@@ -125,7 +128,7 @@ impl RollupStore {
         let read = || {
             let file = self.host.disk().open(&file_name(build)).ok()?;
             let len = envelope::measure(&*file, 0, file.len().ok()?).ok()?;
-            let mut leaf = envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build)?;
+            let mut leaf = envelope::open(LEAF, &*file, 0, len).ok().filter(|leaf| leaf.build == build)?;
             leaf.sheets.iter_mut().for_each(Sheet::presum);
             Some(Arc::new(leaf))
         };
@@ -257,6 +260,11 @@ impl Merge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(LEAF);
+    }
 
     #[tokio::test]
     async fn the_sheets_of_a_former_slot_count_as_lacking_and_make_way_for_mending() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use layout::{ColumnId, Lane};
 use proptest::prelude::*;
 use proptest::sample::Index;
+use shardcount_store::StoreError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::MemoryDisk;
@@ -30,7 +31,7 @@ fn mangle(bytes: &mut Vec<u8>, splices: Vec<Splice>) {
 }
 
 /// A disk with one file, a log segment or a sealed fragment, which `damage` has changed.
-async fn damaged(sample: &Sample, seal: bool, damage: impl FnOnce(&mut Vec<u8>)) -> Arc<MemoryDisk> {
+pub async fn damaged(sample: &Sample, seal: bool, damage: impl FnOnce(&mut Vec<u8>)) -> Arc<MemoryDisk> {
     let disk = MemoryDisk::new();
     let store = open(&disk).await;
     sample.commit(&store).await;
@@ -75,19 +76,25 @@ fn no_forged_byte_of_a_header_panics() {
     }
 }
 
-/// With its checksum made good, damage gets as far as the parsers. They may believe it, but must not panic.
+/// Changes the version or the content of the file's first envelope, and makes its checksum good.
+pub fn forge(file: &mut Vec<u8>, is_sealed: bool, change: impl FnOnce(&mut u8, &mut Vec<u8>)) {
+    let marker: Vec<u8> = file.drain(..if is_sealed { 0 } else { MARKER_BYTES }).collect();
+    let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
+    let mut content = file[13..end].to_vec();
+    change(&mut file[12], &mut content);
+    content.insert(0, file[12]);
+    let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
+    file.splice(..end, [&marker[..], &len, &checksum, &content].concat());
+}
+
+/// With its checksum made good, damage gets as far as the parsers. They may believe it or refuse it, but must not panic.
 fn read_forged(seal: bool, damage: impl FnOnce(&mut Vec<u8>)) {
-    let forge = |file: &mut Vec<u8>| {
-        let marker: Vec<u8> = file.drain(..if seal { 0 } else { MARKER_BYTES }).collect();
-        let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
-        let mut content = file[13..end].to_vec();
-        damage(&mut content);
-        content.insert(0, file[12]);
-        let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
-        file.splice(..end, [&marker[..], &len, &checksum, &content].concat());
-    };
     run(async |sample| {
-        let store = open(&damaged(&sample, seal, forge).await).await;
+        let disk = damaged(&sample, seal, |file| forge(file, seal, |_, content| damage(content))).await;
+        let store = match Store::open(disk.host()).await {
+            Err(StoreError::Undecodable(_)) => return,
+            opened => opened.unwrap(),
+        };
         store.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
         for fragment in (1..=3).filter_map(|appends| store.fragment(&sample.prefix(appends)).ok()) {
             _ = (fragment.directory(), fragment.whole());

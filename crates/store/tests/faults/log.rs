@@ -54,7 +54,7 @@ async fn a_piece_is_found_at_any_distance_from_the_last_sound_one() {
 async fn an_envelope_inside_a_damaged_record_is_not_taken_for_a_piece() {
     let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 11, &[3000, 12]));
     open(&disk).await.put(sample.staged[0].clone()).await.unwrap();
-    let forged = envelope::wrap(&sample.staged[1]);
+    let forged = envelope::wrap(format::Kind::first("piece", 2), &sample.staged[1]);
     damage(&disk, |bytes| bytes[100..][..forged.len()].copy_from_slice(&forged));
     assert_eq!(found_after_power_loss(&disk).await, []);
 }

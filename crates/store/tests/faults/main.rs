@@ -5,6 +5,7 @@ mod fuzz;
 mod log;
 mod read_errors;
 mod sample;
+mod versions;
 
 use layout::{ColumnId, Digest, Lane, Slot, Snapshot, StripeName};
 use pack::{Packed, Selection};
@@ -47,30 +48,6 @@ async fn every_prefix_reads_alike_open_sealed_and_after_a_restart() {
         assert_eq!(before_sealing.manifest(), store.fragment(&sample.name()).unwrap().manifest());
         check(&store);
         check(&open(&disk.after_power_loss(false)).await);
-    }
-}
-
-/// The envelopes are the sample's, as the first version of the store wrote them.
-#[tokio::test]
-async fn files_of_version_1_are_read_and_those_of_a_later_one_are_refused() {
-    let sample = Sample::new(1, 11, &[12, 30, 21]);
-    let files: [(&str, usize, &[u8]); 2] = [
-        ("log/0000000000000000-0123456789abcdef", MARKER_BYTES, include_bytes!("version-1/log")),
-        ("fragments/1", 0, include_bytes!("version-1/sealed")),
-    ];
-    for (name, start, bytes) in files {
-        let host = MemoryDisk::new().host();
-        let file = host.disk().create(name).unwrap();
-        file.write_at(bytes, 0).unwrap();
-        let store = Store::open(host.clone()).await.unwrap();
-        (1..=3).for_each(|appends| sample.read(&store, appends).unwrap());
-
-        let bytes = &bytes[start..];
-        let mut body = bytes[12..][..u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize].to_vec();
-        body[0] = 3;
-        let checksum = xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes();
-        file.write_at(&[&checksum, &body[..]].concat(), start as u64 + 4).unwrap();
-        assert_eq!(Store::open(host).await.err(), Some(StoreError::NewerFormat(name.into())));
     }
 }
 

@@ -1,0 +1,114 @@
+//! For tests: the shape of a stored type as text, with every field and every variant in the order in which postcard
+//! writes them, compared with the file that `shapes/` has for its kind and version.
+//!
+//! A shape is traced from the type's own `Deserialize`, so it follows private and third-party types too.
+//! It says nothing of what is inside a string of bytes, or of what a value means: the golden files hold those.
+#![expect(clippy::disallowed_methods, reason = "only tests call this, and they read the repository's files")]
+
+mod trace;
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use serde::de::DeserializeOwned;
+
+use crate::Kind;
+
+/// Values of `T` that between them have every variant of every enum within it.
+pub fn samples<T: DeserializeOwned>() -> Vec<T> {
+    trace::explore().1
+}
+
+fn path(folder: &str, name: &str, version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("shapes/{folder}/{name}-{version}.txt"))
+}
+
+fn first_difference(recorded: &str, found: &str) -> String {
+    let same = recorded.lines().zip(found.lines()).take_while(|(a, b)| a == b).count();
+    let [recorded, found] = [recorded, found].map(|text| text.lines().nth(same).unwrap_or("the end").trim());
+    format!("line {} has `{recorded}`, and the type has `{found}`", same + 1)
+}
+
+/// Panics, and says what to do, unless `T` has the shape that is recorded for the version that `kind` writes.
+pub fn check<T: DeserializeOwned>(Kind { name, version, .. }: Kind<T>) {
+    let found = trace::explore::<T>().0;
+    let [released, draft] = ["released", "draft"].map(|folder| path(folder, name, version));
+    if let Ok(recorded) = fs::read_to_string(&released) {
+        assert!(
+            recorded == found,
+            "Version {version} of `{name}` is released, and users' files have this shape. In {}, {}.\n\
+             Undo the change, or else raise the kind's version, freeze the old types in crates/format, and convert them in \
+             the kind's `upgrade`. See crates/format/README.md.",
+            released.display(),
+            first_difference(&recorded, &found),
+        );
+    } else if env::var_os("UPDATE_SHAPES").is_some() {
+        fs::write(draft, found).expect("the folder of drafts can be written");
+    } else {
+        let recorded = fs::read_to_string(&draft).unwrap_or_default();
+        assert!(
+            recorded == found,
+            "The stored shape of `{name}` has changed. In {}, {}.\n\
+             Version {version} is not released, so it may change. See that the kind's `upgrade` still converts the released \
+             versions (a new field needs #[serde(default)]), and run this test with UPDATE_SHAPES=1. See crates/format/README.md.",
+            draft.display(),
+            first_difference(&recorded, &found),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::v22;
+
+    #[test]
+    fn the_frozen_types_have_the_shapes_that_were_released() {
+        check(Kind::<v22::Checkpoint>::first("checkpoint", v22::VERSION));
+        check(Kind::<v22::LogRecord>::first("log", v22::VERSION));
+        check(Kind::<Vec<v22::Proposal>>::first("proposals", v22::VERSION));
+        check(Kind::<v22::Roster>::first("roster", v22::VERSION));
+        check(Kind::<v22::Tokens>::first("tokens", v22::VERSION));
+        check(Kind::<v22::Periods>::first("periods", v22::VERSION));
+        check(Kind::<v22::Panels>::first("panels", v22::VERSION));
+    }
+
+    #[test]
+    #[should_panic(expected = "Version 22 of `roster` is released")]
+    fn another_shape_under_a_released_version_is_refused() {
+        check(Kind::<v22::Tokens>::first("roster", v22::VERSION));
+    }
+
+    #[test]
+    fn every_variant_is_found_even_in_a_type_that_contains_itself() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum Sign {
+            Plus,
+            Minus,
+        }
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum Tree {
+            Leaf(Option<Sign>),
+            Fork { width: (u8, i64), children: Vec<Tree> },
+        }
+        let (shape, samples) = trace::explore::<Tree>();
+        let lines = [
+            "record: enum",
+            "  Leaf: option",
+            "    some: enum",
+            "      Plus: unit",
+            "      Minus: unit",
+            "  Fork: struct",
+            "    width: tuple",
+            "      0: u8",
+            "      1: i64",
+            "    children: list",
+            "      item: Tree again",
+        ];
+        assert_eq!(Vec::from_iter(shape.lines()), lines);
+        assert_eq!(samples[..2], [Tree::Leaf(Some(Sign::Plus)), Tree::Leaf(Some(Sign::Minus))]);
+        assert!(matches!(samples[2..], [Tree::Fork { .. }]));
+    }
+}

@@ -1,0 +1,110 @@
+"""A cluster that a released binary left on its disks, started by whichever binary is under test."""
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import tarfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import Cluster, Refused, eventually, own_address
+
+RELEASES = sorted(archive.parent for archive in Path(__file__).parent.glob("*/cluster.tar.xz"))
+# Where clusters are captured. No test listens there, so copies that run side by side cannot find each other.
+CAPTURE_NETWORK = "127.255.255"
+
+
+class PeersOnDisk(Cluster):
+    """The peers that `init` wrote into `config/`, each a process of its own, with its directory under `data/`."""
+
+    def __init__(self, binary: Path, directory: Path, network: str) -> None:
+        super().__init__(binary, directory)
+        (directory / "logs").mkdir(exist_ok=True)
+        for file in [directory / "cluster.json", *directory.glob("config/*.json")]:
+            file.write_text(re.sub(re.escape(CAPTURE_NETWORK) + r"(\.\d+:)", network + r"\1", file.read_text()))
+        description = json.loads((self.directory / "cluster.json").read_text())
+        self.token, self.peers = description["token"], description["peers"]
+        for peer in self.peers:
+            peer["dir"], peer["file"] = directory / "data" / peer["id"], directory / f"config/{peer['id']}.json"
+            peer["file"].write_text(json.dumps(json.loads(peer["file"].read_text()) | {"dir": str(peer["dir"])}))
+        self.dead = set(range(len(self.peers)))
+
+    def log(self, peer: int) -> Path:
+        return self.directory / f"logs/p{peer}.log"
+
+    def launch(self, *peers: int, under: tuple[str, ...] = ()) -> None:
+        for peer in peers:
+            with self.log(peer).open("a") as log:
+                self.restarted[peer] = subprocess.Popen([*under, self.binary, "peer", "--config", self.peers[peer]["file"]], stdin=subprocess.DEVNULL, stderr=log)
+            self.peers[peer]["pid"] = self.restarted[peer].pid
+            self.dead.remove(peer)
+
+    def empty(self, *peers: int, part: str = "") -> None:
+        for peer in peers:
+            shutil.rmtree(self.peers[peer]["dir"] / part)
+
+    def fragments(self, peer: int) -> list[Path]:
+        return sorted(self.peers[peer]["dir"].glob("fragments/[0-9]*"))
+
+    def await_serving(self) -> None:
+        for peer in self.healthy():
+            eventually(lambda peer=peer: self.request("/v1/ready", peer=peer) == {} and self.ask("SELECT 1", peer=peer), f"p{peer} to be ready")
+
+        def complete() -> bool:
+            status = self.status()
+            return status["peers"]["up"] == len(self.healthy()) and status["catalog"]["complete"] and not status["stripes"]["unreadable"]
+
+        eventually(complete, "all peers to be up")
+
+    def answer(self, sql: str, **keys: Any) -> dict[str, Any]:
+        """The reply, or the code of an error that says that the rows are gone."""
+        try:
+            return eventually(lambda: self.request("/v1/sql", json.dumps({"sql": sql} | keys)), sql)
+        except Refused as error:
+            if error.code not in ("unknown_table", "unknown_snapshot", "range_unavailable"):
+                raise
+            return {"error": error.code}
+
+    def rollups_for(self, sql: str) -> list[str]:
+        """The rollup that each cell reads for a query."""
+        return re.findall(r"by rollup (\w+)", str(self.answer(f"EXPLAIN ANALYZE {sql}")))
+
+
+@contextlib.contextmanager
+def tended(cluster: PeersOnDisk) -> Iterator[PeersOnDisk]:
+    """No peer may panic, the logs are shown after a failure, and the files are removed in any case."""
+    try:
+        yield cluster
+    finally:
+        cluster.stop()
+        logs = {log.stem: log.read_text() for log in sorted(cluster.directory.glob("logs/*.log"))}
+        print(*(f"{name}: {line}" for name, text in logs.items() for line in text.splitlines()[-8:]), sep="\n")
+        shutil.rmtree(cluster.directory)
+    assert not [name for name, text in logs.items() if " panicked at " in text]
+
+
+class Golden(PeersOnDisk):
+    """A copy of a release's cluster, with no peer started yet. `facts` is what the capture noted of it."""
+
+    def __init__(self, binary: Path, directory: Path, release: Path) -> None:
+        with tarfile.open(release / "cluster.tar.xz") as archive:
+            archive.extractall(directory, filter="data")
+        super().__init__(binary, directory, own_address().rsplit(".", 1)[0])
+        self.facts = json.loads((release / "facts.json").read_text())
+        self.members = self.facts["running"]
+
+    def check_answers(self, **keys: Any) -> None:
+        """Asks all that was asked before the kill, each at its snapshot."""
+        for asked in self.facts["answers"]:
+            reply = self.answer(asked["sql"], snapshot=asked["snapshot"], **keys)
+            assert reply.get("error") == asked.get("error"), (asked["sql"], asked["snapshot"], reply)
+            assert reply.get("rows") == alike(asked.get("rows")), (asked["sql"], asked["snapshot"])
+
+
+def alike(rows: Any) -> Any:
+    """Doubles may differ in their last digits, and nothing else may."""
+    return rows and [[pytest.approx(value, rel=1e-12) if isinstance(value, float) else value for value in row] for row in rows]
