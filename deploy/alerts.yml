@@ -1,4 +1,4 @@
-# Prometheus's rules for one cluster. docs/deploying.md says what to do about each.
+# Prometheus's rules for one cluster. docs/operating.md says what to do about each.
 groups:
   # The best view counts, since a peer that is cut off sees all others as down.
   - name: shardcount-stripes

@@ -111,3 +111,5 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The baseline](baseline.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)
+- [Runs of earlier versions](results.md)
+- [9,000 peers of an early version](fleet.md)

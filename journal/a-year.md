@@ -41,3 +41,15 @@ Two years, after that, with the largest and smallest memory of the peers that ne
 - Until it restarts, a peer remembers the address of every peer that it has known, in a few hundred bytes at most. The catalog keeps the id of every revoked one.
 - Producers, labels and a rollup's keys outlive their rows, up to their caps. The year has one producer and a dozen keys, so it does not test those.
 - It is one cell. Feeders and relays are not in it.
+
+## What a year leaves behind
+
+![The catalog, memory, files and groups on each day of a simulated year](results/year.svg)
+
+These are 28 simulated peers under a retention of 14 days, with an append about every hour, on earlier code that had 9 voters. Every other day one loses power or its disk, or is replaced
+for good. All figures level off. The saw's teeth are the voters' logs, which are cut at each checkpoint. The [stash](../docs/configuration.md#flags) keeps a file for 15 minutes of the peers' own
+timers, which here is 150 days. This repeats it in about three minutes, and fails if anything grows or any answer is wrong:
+
+```sh
+target/release/simulate 1 --days 365 > journal/results/year.csv && tools/year.py journal/results/year.csv > journal/results/year.svg
+```

@@ -1,7 +1,7 @@
 # The baseline
 
 Later versions are measured against **5aca03b9470edeb37be91d02df93d054d120b683**, which is tagged `baseline`. It is the first
-version that did the whole main job, and it already had rollups. [docs/results.md](../docs/results.md) sets it beside the present one.
+version that did the whole main job, and it already had rollups. [results.md](results.md) sets it beside the present one.
 
 ## 28 peers, 100 million rows
 

@@ -41,7 +41,7 @@ We twice believed it cured after one good run. The changes within a step were no
 **The client is the benchmark's own, and it was changed.** It still tries another peer after 50 ms of silence. But from then on it allows four times the
 request's age, where it used to go on at 50 ms. A client that keeps to 50 ms for ever can probably still hold such machines down.
 
-**On 250 machines** the first full load again ended in a lasting overload, though appends now got through ([fleet.md](../docs/fleet.md)). On one machine the producers, who mostly ping, took half as much of the core as all its peers'
+**On 250 machines** the first full load again ended in a lasting overload, though appends now got through ([fleet.md](fleet.md)). On one machine the producers, who mostly ping, took half as much of the core as all its peers'
 I/O, so we added `--silence-ms` and set it to 1,000. That was another wrong guess: the overload came all the same.
 
 ## The postman

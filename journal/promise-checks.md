@@ -227,7 +227,7 @@ Run by one who had not written the code, at a load average of 28 to 297. After i
   With the same limit it passed on seeds 1107 and 1110.
 - **`twins`, 1102.** A slip in the new scenario's own code, which ended it before it tested anything.
 - **`bad-loads`, 1108.** The new scenario expected every row before the bad one. `load` stores the appends before the bad row's, and says how many rows those have,
-  as [operating.md](../docs/operating.md#loading-files) has always said. The scenario now demands exactly those rows, and that count.
+  as [loading.md](../docs/loading.md#loading-files) has always said. The scenario now demands exactly those rows, and that count.
 - **`refusals`, 1110.** The new scenario happened to ask a peer to revoke itself. That gets `bad_request` under any token, before the role is looked at, and does nothing.
   The scenario now names another peer, and demands `forbidden` as before.
 

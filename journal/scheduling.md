@@ -5,7 +5,7 @@
 
 The runs that showed the collapse are of 4a65fbf: 11 of 300, 86 of 190 and 56 of 126 queries failed. Placement is in
 [even-shares.md](even-shares.md), and what a hedge costs in [prefetching.md](prefetching.md). The figures for the final code are in
-[docs/results.md](../docs/results.md).
+[results.md](results.md).
 
 ## What replaced what
 

@@ -36,7 +36,7 @@ that all met the same disturbances, of which there were many. Medians of 24, in 
 | geometric mean | 129 | 114 | 107 | 9.6 | 8.6 | 7.8 |
 
 The geometric mean of the waits went from 63 to 55 ms, on cores that were shared with much else. If waits follow CPU, 4.0 times
-would now be about 4.8. The repeat of the side-by-side could not show it: see [results.md](../docs/results.md).
+would now be about 4.8. The repeat of the side-by-side could not show it: see [results.md](results.md).
 
 ## Wrong guesses
 

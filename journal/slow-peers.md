@@ -74,7 +74,7 @@ asleep counts (99dd36a): 42 to 158 ms in four runs. A peer that is late is also 
 
 ## A peer that is short of CPU
 
-On 28 small machines, one was nearly always busy, and every scan waited for it ([fleet.md](../docs/fleet.md)). Its pings were prompt, because the I/O thread outranks the scans.
+On 28 small machines, one was nearly always busy, and every scan waited for it ([fleet.md](fleet.md)). Its pings were prompt, because the I/O thread outranks the scans.
 
 | sign | |
 | --- | --- |

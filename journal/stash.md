@@ -51,7 +51,7 @@ It loses the p99 of a short run, which we take to be a column's first rebuild, m
 ## The choice
 
 It stays, on by default, since a cluster runs for long. **The evidence is thin:** that one pair, and this. At full size a cold rebuild is four times as large, and is bound by four I/O threads. There the code
-before it (68faec8) and with it (f672039) had p99s of 1,046, 605 and 1,797 ms, and of 321, 408 and 428 ([results](../docs/results.md)). The old code's
+before it (68faec8) and with it (f672039) had p99s of 1,046, 605 and 1,797 ms, and of 321, 408 and 428 ([results](results.md)). The old code's
 slowest queries moved up to 1.8 GB, and adhoc queries' bytes fell by 60% or more, as above. But relief, a budget of memory and narrower lanes came between those
 two commits as well.
 

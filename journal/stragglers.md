@@ -12,7 +12,7 @@ times the data. It might have gained nothing.
 over whole hours, with rollups off and no appends. Slow peers freeze for 1 to 10 s at a time, and are others every 30 s. Three
 machines each ran every point for 300 queries, on their own data (00a9585). Lines are medians, and bands the range.
 
-![The wait of a sum by three routes, as the share of slow peers grows](../docs/results/stragglers.svg)
+![The wait of a sum by three routes, as the share of slow peers grows](results/stragglers.svg)
 
 | slow peers | coded, p50 and p99 in ms | holders, hedged | holders, not hedged |
 | --- | --- | --- | --- |

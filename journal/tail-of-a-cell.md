@@ -8,7 +8,7 @@ the same leads. Check a round's fragments with one message for each peer.
 
 A throw-away patch had every step time its wait for the network, the queue and the core, and had the relay log the last batches of each round, and whom it did without and why.
 `perf` sampled whole machines. All runs are of 140 machines and 1.14 billion rows, with appends. They are single, short and unchecked, and were made on two sets of machines.
-One burst of heavy queries moves a p99 twofold, so the traces decided more than the totals did. [docs/results.md](../docs/results.md) has the checked runs.
+One burst of heavy queries moves a p99 twofold, so the traces decided more than the totals did. [results.md](results.md) has the checked runs.
 
 | what the traces showed | what we had guessed | what was done |
 | --- | --- | --- |
@@ -53,7 +53,7 @@ rounds, and a rebuild is paid for by the same few cores. 315 peers on 35 machine
 | before any of these changes (bc88930) | 177, 818 |
 | **only for a peer that has not been heard from, with a grace of ten times the work** | 176, 1,230; 155, 1,005 |
 
-The tables above were measured before this change, and the figures in docs/results.md after it.
+The tables above were measured before this change, and the figures in results.md after it.
 
 ## Letting a lead give up on a small step: lost
 

@@ -70,6 +70,6 @@ def test_the_guides_explain_every_setting_alert_and_error(cluster):
     settings = keys(file, "") | keys(file["peer"], "peer.") | keys(file["peer"]["settings"], "peer.settings.")
     alerts = re.findall(r"alert: (\w+)", (ROOT / "deploy/alerts.yml").read_text())
     errors = re.findall(r'=> "(\w+)",', (ROOT / "crates/peer/src/error.rs").read_text())
-    for guide, names in [("configuration", settings - {"peer", "peer.settings"}), ("deploying", alerts + errors)]:
+    for guide, names in [("configuration", settings - {"peer", "peer.settings"}), ("operating", alerts), ("http", errors)]:
         text = (ROOT / f"docs/{guide}.md").read_text()
         assert names and [name for name in names if f"`{name}`" not in text] == []

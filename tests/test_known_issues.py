@@ -1,4 +1,4 @@
-"""The README, the journal and the tests agree on which bugs are still open."""
+"""docs/limits.md, the journal and the tests agree on which bugs are still open."""
 import re
 from pathlib import Path
 
@@ -18,10 +18,10 @@ def unfixed():
     return files
 
 
-def test_the_readme_describes_just_the_bugs_that_are_not_fixed():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    entries = re.findall(r"^- \[(\d+)\]\((.*?)\)", section, re.MULTILINE)
-    assert {int(number): link for number, link in entries} == unfixed()
+def test_the_page_of_limits_describes_just_the_bugs_that_are_not_fixed():
+    section = (ROOT / "docs/limits.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    entries = re.findall(r"^\| .*\]\(\.\./(journal/bugs/(\d+)-.*?)\) \|$", section, re.MULTILINE)
+    assert {int(number): link for link, number in entries} == unfixed()
 
 
 def test_just_the_bugs_that_are_not_fixed_have_tests_that_are_expected_to_fail():

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Draws what a simulated cluster held on each day of a year with retention and churn, as an SVG.
 
-    target/release/simulate 1 --days 365 > docs/results/year.csv
-    tools/year.py docs/results/year.csv > docs/results/year.svg
+    target/release/simulate 1 --days 365 > journal/results/year.csv
+    tools/year.py journal/results/year.csv > journal/results/year.svg
 """
 import csv
 import math

@@ -29,7 +29,7 @@ four of them may be second processes of peers on the other side.
 And no lease can notice a pause that stops every clock, as some hypervisors do. Only asking the arbiters for every single read does, which is the fix of bug 205.
 
 **Cost.** If half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or removed meanwhile.
-After a blackout it takes up to five more than half, and so does a recovery: [operating.md](../../docs/operating.md#when-the-catalog-has-lost-its-quorum) has the table. `recover` takes 5 to 7 s longer.
+After a blackout it takes up to five more than half, and so does a recovery: [recovery.md](../../docs/recovery.md#when-the-catalog-has-lost-its-quorum) has the table. `recover` takes 5 to 7 s longer.
 The leader makes a small call to each arbiter once a second, and each voter one to the leader. When an arbiter comes, goes or restarts, there are two commits, and each arbiter syncs a small file twice.
 `drain` waits for that, about half a second. The messages, the catalog's state and the file `catalog/panels` are new.
 

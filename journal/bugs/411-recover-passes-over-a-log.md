@@ -9,7 +9,7 @@ went on from an older log, and gave up acknowledged appends without need (promis
 
 **Fix.** It also asks every peer in its own view, the arbiters of the newest panel that any of them has stored, and every peer that the best log lists, until no better log turns up (`catalog/src/voter/search.rs`).
 The check of the operator's token does the same. A peer that has restarted has no view, so it also asks all that are connected to it. Of one that nothing names and that has not called, it cannot know.
-[operating.md](../../docs/operating.md#when-the-catalog-has-lost-its-quorum) says where to run it then.
+[recovery.md](../../docs/recovery.md#when-the-catalog-has-lost-its-quorum) says where to run it then.
 
 **Cost.** A recovery calls every peer, 256 at a time, once for the token and once for the log. While the catalog is down, a request to recover with a wrong token causes the first round too, but only one at a time, and 2 s apart if it finds a log.
 

@@ -4,7 +4,7 @@ Each has a file that says how it showed, its cause, the fix and what that costs,
 1 to 19 lost acknowledged rows, 20 to 38 gave wrong answers, 39 to 57 were crashes, hangs and holes, and the rest outages, stalled repair and untrue reports.
 Higher numbers were found while those were being fixed, and have gaps.
 
-Those that are not fixed are the README's [known issues](../../README.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
+Those that are not fixed are the [known issues](../../docs/limits.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
 
 | | bug | state |
 | ---: | --- | --- |

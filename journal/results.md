@@ -1,16 +1,16 @@
-# What has been measured
+# Runs of earlier versions
 
-**Every figure on this page was measured on earlier code,** which the short hashes name. [Many bugs have been fixed](../journal/costs-of-the-fixes.md) since, and these fixes cost time:
+**Every figure on this page was measured on earlier code,** which the short hashes name. [Many bugs have been fixed](costs-of-the-fixes.md) since, and these fixes cost time:
 
 - The catalog had 9 voters, and a commit needed 5. It now has 13 and needs 9, for a query too. A sample of the other peers also confirms each read and each commit.
-- Peers that stood in for a straggler could [fetch columns ahead](../journal/prefetching.md) of the queries. That is removed, and the latest runs with stragglers had it on.
+- Peers that stood in for a straggler could [fetch columns ahead](prefetching.md) of the queries. That is removed, and the latest runs with stragglers had it on.
   In one comparison on 140 machines, the median waits were 1.2 to 2 times as long without it, and 16 of 800 queries were refused.
 - The root sorts the groups that it keeps, and `approx_top_k` scans the rows where weights are close.
 
-In [one small rough run](../journal/costs-of-the-fixes.md#timings) on 28 peers, with most of the fixes, the median wait rose from 14.5 to 18.7 ms, the p99 stayed at 71 ms, and the processor time rose by 22%.
+In [one small rough run](costs-of-the-fixes.md#timings) on 28 peers, with most of the fixes, the median wait rose from 14.5 to 18.7 ms, the p99 stayed at 71 ms, and the processor time rose by 22%.
 
 A *calm* run has no faults, and in a *rough* one peers stall and die. The p99 is the wait that 1% of queries exceed.
-[benchmark.md](benchmark.md) describes the load, and has the commands. Unless it says otherwise, a figure is for 28 peers on one
+[benchmark.md](../docs/benchmark.md) describes the load, and has the commands. Unless it says otherwise, a figure is for 28 peers on one
 machine of 32 cores, with 100 million rows, while 120,000 rows a second are appended. No run had a wrong answer.
 
 ## A real cell
@@ -30,7 +30,7 @@ Every answer of the first two runs was checked, and none was wrong. The rough ru
 nearly empty.
 
 **The heavy p99 follows the machine that leads the catalog,** which was the busiest in every run. The same 300 calm queries had a p99 of 3.4 and 7.3 s under one leader, and of 1.7 to 2.3 s in four runs under
-another. [tail-of-a-cell.md](../journal/tail-of-a-cell.md) has the profiles: dashboards wait for their relay's one core.
+another. [tail-of-a-cell.md](tail-of-a-cell.md) has the profiles: dashboards wait for their relay's one core.
 
 Two earlier versions ran on another set of machines. Sets differ up to twofold, so the gain over 47be936 is likely, but has not been shown side by side. 4a65fbf stopped asking when 100 queries were open or had failed.
 
@@ -75,7 +75,7 @@ $bench --append-rate 1875 --producers 140 --queries 2000 --rough
 | the same | 17,000 rows a second | 3,600 an hour | **15 of 30 failed** | 33 |
 
 **The crowd does not hold,** even at a fifth of the benchmark's queries, so 9,000 peers on 250 machines were not tried. The fleet's density is worse than 4a65fbf was on 140 other machines, where its p99 was 363 ms calm
-and 824 rough with a sixth of the cores busy. These runs came before [appends were made cheaper](../journal/cost-of-an-append.md), and those of the crowd before the last change to hedging.
+and 824 rough with a sixth of the cores busy. These runs came before [appends were made cheaper](cost-of-an-append.md), and those of the crowd before the last change to hedging.
 
 ## One machine
 
@@ -108,7 +108,7 @@ On 14 peers a dashboard takes 4.9 ms, and 7.7 just after four have frozen (`tool
 
 Everything from here on was measured on 4a65fbf or earlier.
 
-Rough conditions, the [baseline](../journal/baseline.md) and b15ddf4 in turn on a machine that ran nothing else, with the same
+Rough conditions, the [baseline](baseline.md) and b15ddf4 in turn on a machine that ran nothing else, with the same
 three seeds and the same `bench`. Waits are in ms. **The baseline had the easier task:** freezes only, since it cannot be given slow
 disks or links, and 500 queries, since longer runs of it do not end. b15ddf4 had all three kinds, and the full 2,000.
 
@@ -127,8 +127,8 @@ disks or links, and 500 queries, since longer runs of it do not end. b15ddf4 had
 A fault hit the catalog's leader in the baseline's first run only. With b15ddf4 the first 500 queries had a p99 of 666, 284 and 377 ms,
 and the last 500, with 40% more rows, of 2,142, 421 and 1,004.
 
-Since then stand-ins [keep what they are sent](../journal/stash.md), peers that return [get slots back](../journal/placement.md), and a
-[slow root](../journal/slow-peers.md) has another peer relay. 68faec8, which is b15ddf4 with one fix, and f672039 in turn, with new seeds, all three kinds of slowness,
+Since then stand-ins [keep what they are sent](stash.md), peers that return [get slots back](placement.md), and a
+[slow root](slow-peers.md) has another peer relay. 68faec8, which is b15ddf4 with one fix, and f672039 in turn, with new seeds, all three kinds of slowness,
 and 1,300 queries:
 
 | | p50 | p99 | dashboard p99 | adhoc p99 | heavy p99 | slowest | acknowledgement p99 | largest peer |
@@ -178,7 +178,7 @@ slowness, 500 queries, a seed for each pair. Here and in the next table a loop o
 The leader was hit in the old code's first run and the new code's second. Medians, dashboards, acknowledgements and CPU gain in every pair. **The p99 halved in two, and was
 worse in one:** a burst of heavy queries while two peers are out still fills such a machine for seconds. Earlier pairs had made the code between those commits look worse than 5e41171
 (2,887, 2,917 and 3,488 ms against 2,847, 589 and 1,273; at full size 1,910 against 1,144). That did not recur side by side, and the two defects that the search found were in both
-([overload.md](../journal/overload.md)).
+([overload.md](overload.md)).
 
 **0f89c8f at full size,** on 20 cores, one run each from the same loaded rows. The rough run is longer, and so ends with 13% more rows. A fault hit the leader.
 
@@ -190,7 +190,7 @@ worse in one:** a burst of heavy queries while two peers are out still fills suc
 Calm at 40,000 queries an hour, 6b2d100 had a p99 of 594 ms against 401 at 20,000, on a host that withheld a quarter of its time.
 
 **The highest rate.** On 8 cores with 20 million rows, 50,000 queries an hour cost almost nothing, and 100,000 sometimes cost seconds. Past capacity queries are refused before
-they cost much, and appends go on. After 30 s of a million queries an hour, waits were back to normal at once ([overload.md](../journal/overload.md)).
+they cost much, and appends go on. After 30 s of a million queries an hour, waits were back to normal at once ([overload.md](overload.md)).
 
 **Cold caches** (5e41171; 8 cores, 25 million rows, no appends, 200 queries, twice each). With the page cache dropped and one disk of 400 MiB a second under
 all 28 peers, the p99 was 1,580 and 1,577 ms, against 115 and 110 warm. The slowest were the queries of the first two seconds. The medians were 14 ms, against 12.
@@ -223,7 +223,7 @@ Our worst are `top_networks` (2.5 times DuckDB), whose key and measure are on di
 | the slowest query | 205 | 563 | 266 | 0.77 |
 
 There the appends take over a quarter of our cores, and fixed costs weigh more on half the rows. So it does not show whether the
-17% of CPU that dashboards have saved ([short-queries.md](../journal/short-queries.md)) moves the ratio at full size.
+17% of CPU that dashboards have saved ([short-queries.md](short-queries.md)) moves the ratio at full size.
 
 **A crowded host hurts us far more than them,** as 28 processes wake each other. With 11 to 33% of the time withheld during our turn and 7% during
 DuckDB's, 100 million rows gave ratios of 0.41, 2.33 and 2.17 by class, and 1.16 for the slowest query (12878b7).
@@ -232,7 +232,7 @@ DuckDB's, 100 million rows gave ratios of 0.41, 2.33 and 2.17 by class, and 1.16
 
 ![The wait of a sum by three routes, as the share of slow peers grows](results/stragglers.svg)
 
-[journal/stragglers.md](../journal/stragglers.md) explains it, and [the figures](results/stragglers.csv) are here. With 4 of 14
+[journal/stragglers.md](stragglers.md) explains it, and [the figures](results/stragglers.csv) are here. With 4 of 14
 peers slow, dashboard queries of whole hours took 4.7 ms at their root, against 4.5 with none (p99 18 and 14 ms; 10 million
 rows, no appends). Clients whose root was frozen lost 50 ms or more each time.
 
@@ -240,7 +240,7 @@ rows, no appends). Clients whose root was frozen lost 50 ms or more each time.
 
 | target | measured | |
 | --- | --- | --- |
-| dashboards 5 times faster | 4.0 times, on 16 cores and on 8 | **missed.** Messages, and the late rows at a window's edges: [short-queries.md](../journal/short-queries.md) |
+| dashboards 5 times faster | 4.0 times, on 16 cores and on 8 | **missed.** Messages, and the late rows at a window's edges: [short-queries.md](short-queries.md) |
 | adhoc and heavy within 1.5 times | 1.00 and 1.21 on 16 cores; 1.73 and 1.24 on 8 | heavy met; adhoc **missed** on 8 cores |
 | slowest query no slower than theirs | 0.82 and 0.77 | met |
 | rough p99 within 1.25 times or 100 ms of calm, in each class | one pair on 20 cores (0f89c8f): dashboard 152 ms against 69, adhoc 375 against 231, heavy 740 against 487. Earlier on 32 cores, medians of three: 153 against 86, 213 against 156, 613 against 326 | dashboard met, but for the one run of 2,000 queries. Adhoc **missed** on 20 cores. Heavy **missed**, at 1.5 to 1.9 times: a column's first rebuild, and heavy queries that overlap |
@@ -249,8 +249,8 @@ rows, no appends). Clients whose root was frozen lost 50 ms or more each time.
 | bulk load, 60,000 rows a second for each core | 125,000 to 165,000 | met |
 | network bytes a row: 0.1, 1 and 4 by class | 0.014, 0.09 and 0.94 at worst, rough | met |
 | 95% of dashboard rows by the coded route | 98.5 to 98.7% | met |
-| 0.35 disk bytes a CSV byte | 0.41 to 0.42 loaded, and 0.47 for a sealed stripe of small appends. 0.67 to 0.76 after a rough run, with the stashes | **missed:** [column-format.md](../journal/column-format.md) |
+| 0.35 disk bytes a CSV byte | 0.41 to 0.42 loaded, and 0.47 for a sealed stripe of small appends. 0.67 to 0.76 after a rough run, with the stashes | **missed:** [column-format.md](column-format.md) |
 | 20 MiB idle | 5 MiB fresh. After use the median has 16, and the voters (then nine) up to 28 | **missed** by the voters, after use |
-| 256 MiB at most | 214 to 237 MiB in rough runs, and 244 under hostile queries and bodies. 308 and 732 on a machine far short of CPU, and 218 in one short run like those on later code | met, but **missed** in lasting overload on earlier code: [bug 85](../journal/bugs/85-seen-and-never-traced.md) |
+| 256 MiB at most | 214 to 237 MiB in rough runs, and 244 under hostile queries and bodies. 308 and 732 on a machine far short of CPU, and 218 in one short run like those on later code | met, but **missed** in lasting overload on earlier code: [bug 85](bugs/85-seen-and-never-traced.md) |
 
 Not measured: more than 40,000 queries an hour at full size. [fleet.md](fleet.md) has what is known of many machines.

@@ -1,6 +1,6 @@
 # On many machines
 
-All of this was measured before the [scheduling](../journal/scheduling.md) was rebuilt, and has not been repeated: **9,000 peers have not been run on the present code, and 1,000 machines never.**
+All of this was measured before the [scheduling](scheduling.md) was rebuilt, and has not been repeated: **9,000 peers have not been run on the present code, and 1,000 machines never.**
 With a later version, 1,260 peers on 35 machines failed half of their queries. [results.md](results.md) has that, and a cell of 140 machines.
 
 **9,000 peers on 250 machines gave right answers, but missed the targets for waits by far.** They carried the benchmark's 120,000 rows a second if these came in a quarter as
@@ -12,7 +12,7 @@ the second slowest. Every answer on 250 machines in what follows was checked, an
 
 ## 9,000 peers on 250 machines
 
-The peers ran d12e88d with the changes of 49f527e, and held 1.5 billion rows, about 200 GB as CSV, in 7,000 stripes. [operating.md](operating.md) and [benchmark.md](benchmark.md) explain the
+The peers ran d12e88d with the changes of 49f527e, and held 1.5 billion rows, about 200 GB as CSV, in 7,000 stripes. [deploying.md](../docs/deploying.md) and [benchmark.md](../docs/benchmark.md) explain the
 commands, and [results/250-machines](results/250-machines) has the reports.
 
 ```sh
@@ -56,7 +56,7 @@ Waits in ms, as the median and the p99. "Failed" means unanswered 20 s after the
 The rough run had 869 freezes, 360 slow disks or links, 42 deaths, and one machine destroyed after 110 s. None hit the catalog's leader. **Churn and mixed versions cost no answer its truth,
 but stragglers are not beaten at this size:** the median is over six times the calm one. Each query starts from a root that may not yet have met its 64 relays, which a longer run would spare most.
 
-**Overload** no longer stops appends ([how](../journal/crowded-machines.md)): 118,000 rows a second got through, with 0.3 to 0.5% of attempts refused. But it lasts as long as the load does, queries
+**Overload** no longer stops appends ([how](crowded-machines.md)): 118,000 rows a second got through, with 0.3 to 0.5% of attempts refused. But it lasts as long as the load does, queries
 get a quarter of what they ask, and hundreds of live peers are counted as down. We had blamed the clients' pings, and patient clients changed little. A sample of ten machines showed 4,000 stalls and
 1,100 hedged appends a second, and one ordinary machine had time to spare. So we now suspect a minority of slow or busy machines, of which nearly every group has one. That is not confirmed.
 
@@ -78,4 +78,4 @@ if they were dashboards or selective, and 360 to 1,900 if they scanned much (eb0
 the p99 was 7.8 s, and 14 to 57 s as the rows grew to 143 million. These answers were not checked.
 
 **One machine set the pace.** It was 92 to 99% busy, and the average 60 to 75%. A peer that is short of CPU answers pings and has a quick disk, so nobody
-took it for a straggler, and every scan waited for it. One that is far behind its fellows is [now passed over](../journal/slow-peers.md), which has been tried on one machine only.
+took it for a straggler, and every scan waited for it. One that is far behind its fellows is [now passed over](slow-peers.md), which has been tried on one machine only.
