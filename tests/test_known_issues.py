@@ -25,6 +25,6 @@ def test_the_readme_describes_just_the_bugs_that_are_not_fixed():
 
 
 def test_just_the_bugs_that_are_not_fixed_have_tests_that_are_expected_to_fail():
-    marked = {int(number) for path in ROOT.glob("tests/test_*.py") for number in re.findall(r"open_bug\((\d+)", path.read_text())}
+    marked = {int(number) for path in ROOT.glob("tests/**/test_*.py") for number in re.findall(r"open_bug\((\d+)", path.read_text())}
     assert marked - unfixed().keys() == set(), "these are marked as open, and the journal does not say so"
     assert unfixed().keys() - marked - WITHOUT_A_TEST == set(), "no test shows these"
