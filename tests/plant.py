@@ -130,8 +130,8 @@ BUGS = {
     "stripes-reopened": (
         {"durable", "live"},
         [
-            ("catalog/src/state/recovery.rs", "self.filling.clear();", "if !ON { @ }"),
-            ("catalog/src/state/recovery.rs", "stripe.closed = true;", "stripe.closed |= !ON;"),
+            ("records/src/state/recovery.rs", "self.filling.clear();", "if !ON { @ }"),
+            ("records/src/state/recovery.rs", "stripe.closed = true;", "stripe.closed |= !ON;"),
         ],
     ),
     # A member takes another peer's fragment for its own.
@@ -154,7 +154,7 @@ ALTERING_BUGS = {
     # An old snapshot is answered from the rows that are left.
     "expired-unnoticed": (
         {"exact"},
-        [("catalog/src/retention.rs", "from <= to && is_outlived", "@ && !ON")],
+        [("records/src/retention.rs", "from <= to && is_outlived", "@ && !ON")],
     ),
     # A rollup is trimmed of a bucket that is still retained.
     "trimmed-too-far": (

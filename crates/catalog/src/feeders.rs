@@ -5,26 +5,18 @@
 //! peers that then went round their feeders would bring the voters down, and keep them down. So a peer leaves a feeder
 //! only if that has long been silent, or says itself that the voters have.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use imbl::OrdSet;
 use net::{Health, PeerId, Request};
+use records::seniority;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Node;
-use crate::view::Common;
-use crate::{CellId, PeerInfo, View};
 
-/// In a cluster of one cell, up to this many peers all deal with the voters, which saves a hop.
-const SMALL_CLUSTER: usize = 64;
-const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
 const LOYAL_TIMEOUTS: u32 = 5;
@@ -38,58 +30,6 @@ struct IsCutOff;
 impl Request for IsCutOff {
     type Reply = bool;
     const NAME: &'static str = "catalog.is_cut_off";
-}
-
-/// The order in which a cell's peers take on its duties: detectors from the lowest, and feeders mostly from the highest. Ids
-/// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
-pub fn seniority(peer: PeerId) -> (u64, PeerId) {
-    (xxh3_64(&peer.0.to_le_bytes()), peer)
-}
-
-/// Each cell's peers, in the order in which they become its feeders.
-pub(crate) type Lines = BTreeMap<CellId, Vec<PeerId>>;
-
-impl Common {
-    pub fn feeders(&self, cell: CellId) -> Vec<&PeerInfo> {
-        let mut feeders: Vec<&PeerInfo> = Vec::new();
-        if self.peers.len() > SMALL_CLUSTER || self.cells.len() > 1 {
-            let mut line = self.lines.get_or_init(|| self.line_up()).get(&cell).into_iter().flatten();
-            while let Some(peer) = line.next().filter(|_| feeders.len() < FEEDERS).map(|id| &*self.peers[id])
-            {
-                if peer.up && feeders.iter().all(|other| other.domain != peer.domain) {
-                    feeders.push(peer);
-                }
-            }
-        }
-        feeders
-    }
-
-    /// A feeder has the work of dozens of peers, and a query waits for the busiest machine. So the first in each line are
-    /// from the domains that have the fewest so far. Who is up plays no part, or one death would change other cells' feeders.
-    fn line_up(&self) -> Lines {
-        let mut duties = BTreeMap::<&str, u32>::new();
-        let line = |(&cell, members): (&CellId, &OrdSet<PeerId>)| {
-            let mut line: Vec<PeerId> = members.iter().copied().collect();
-            line.sort_by_cached_key(|&peer| Reverse(seniority(peer)));
-            for place in 0..FEEDERS.min(line.len()) {
-                let domain = |peer: PeerId| self.peers[&peer].domain.as_str();
-                let burden = |&other: &usize| duties.get(domain(line[other]));
-                let free = (place..line.len()).find(|other| burden(other).is_none());
-                let best = free.or_else(|| (place..line.len()).min_by_key(burden)).unwrap_or(place);
-                line[place..=best].rotate_right(1);
-                *duties.entry(domain(line[place])).or_default() += 1;
-            }
-            (cell, line)
-        };
-        self.cells.iter().map(line).collect()
-    }
-}
-
-impl View {
-    /// The peers who keep `cell` in touch with the voters, each in another failure domain. A small cluster has none.
-    pub fn feeders(&self, cell: CellId) -> Vec<PeerId> {
-        self.common.feeders(cell).iter().map(|peer| peer.id).collect()
-    }
 }
 
 impl Node {
@@ -148,7 +88,9 @@ impl Node {
     fn appointed_feeders(&self) -> Vec<PeerId> {
         let view = self.feed.view();
         let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
-            _ if view.snapshot.0 > 0 => view.feeders(view.peer(self.me()).map_or(view.cell, |me| me.cell)),
+            _ if view.snapshot().0 > 0 => {
+                view.feeders(view.peer(self.me()).map_or(view.cell(), |me| me.cell))
+            }
             // Its feeders may be waiting for it to tell them their cell.
             _ if self.is_seed() => Vec::new(),
             Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),

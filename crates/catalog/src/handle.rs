@@ -6,20 +6,21 @@ use std::time::Duration;
 
 use host::Host;
 use layout::Snapshot;
+use layout::log::Process;
 use net::{Net, PeerId};
+use records::Proposal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::command::Proposal;
+use crate::arbiters::Arbitration;
 use crate::latest::Among;
 use crate::node::Node;
-use crate::panel::Process;
 use crate::propose::Outbox;
 use crate::roster::Roster;
 use crate::tokens::Tokens;
-use crate::voter::{Arbitration, Seat, forget_if_outlived};
-use crate::{Access, CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
+use crate::voter::{Seat, are_needlessly_crowded, forget_if_outlived};
+use crate::{Access, CellId, Command, Config, Outcome, RecoverError, Recovered, VOTERS, View};
 
 /// A read needs no leader, so it does not wait for an election.
 const READ_LIMIT: Duration = Duration::from_millis(2500);
@@ -92,7 +93,7 @@ impl Catalog {
     /// Tells it of a peer that has called. Until this one has a view it knows only its seeds and the voters on its disk,
     /// who may all be gone.
     pub fn was_called_by(&self, peer: PeerId) {
-        if self.view().snapshot == Snapshot(0) {
+        if self.view().snapshot() == Snapshot(0) {
             self.0.informant.send_replace(Some(peer));
         }
     }
@@ -128,7 +129,7 @@ impl Catalog {
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;
-        Ok(Snapshot(latest.index()))
+        Ok(Snapshot(latest.index))
     }
 
     /// Resolves if this peer has followed commits that the voters have lost. It then serves nothing until its process
@@ -152,7 +153,7 @@ impl Catalog {
     }
 
     /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.
-    pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {
+    pub async fn tokens_after_recovery(&self) -> Result<Access, RecoverError> {
         self.0.tokens_after_recovery().await
     }
 
@@ -170,7 +171,7 @@ impl Catalog {
     pub async fn view_at(&self, snapshot: Snapshot, hint: Option<PeerId>) -> Result<Arc<View>, CatalogError> {
         self.0.feed.check_unforked()?;
         let (view, snapshot) = (self.view(), snapshot.max(Snapshot(1)));
-        if view.snapshot >= snapshot {
+        if view.snapshot() >= snapshot {
             return Ok(view);
         }
         self.0.within(READ_LIMIT, self.0.catch_up(snapshot, hint)).await
@@ -191,7 +192,7 @@ impl Catalog {
         let (id, born) = match &command {
             Command::Commit(commit) => (commit.append.0, commit.born),
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
-            _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
+            _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };
         self.submit(Proposal::new(id, born, command)).await
     }
@@ -218,7 +219,7 @@ impl Catalog {
     /// Whether the voters would survive 4 more losses: all 13 answer, have caught up, and share no
     /// failure domain without need.
     pub async fn robust(&self) -> bool {
-        !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
+        !are_needlessly_crowded(self.view().common(), &self.voters()) && self.0.all_voters_ready().await
     }
 
     /// Whether the voters would be confirmed after 4 more losses and a blackout. A dead peer counts against that until it has
@@ -275,7 +276,7 @@ impl Catalog {
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
     /// peer from the best log among those who do. Commits that only the others had are lost, and those peers
     /// must not come back with their disks.
-    pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
-        self.0.overrule().await
+    pub async fn recover(&self) -> Result<Recovered, RecoverError> {
+        self.0.recover().await
     }
 }

@@ -8,12 +8,11 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use layout::Snapshot;
 use net::{Health, PeerId, Request};
+use records::{Common, Proposal};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::command::Proposal;
 use crate::node::{Backoff, Node, RETRY};
-use crate::view::Common;
 use crate::{CellId, Command, Founding};
 
 /// How long one peer is waited for before another is asked. A newcomer may have to wait long for its cell.
@@ -62,11 +61,11 @@ impl Node {
             let view = voter
                 .as_ref()
                 .map_or(views.borrow_and_update().clone(), |it| Arc::new(it.replica.view(CellId(0))));
-            if let Some(place) = place_in(&view.common, peer) {
+            if let Some(place) = place_in(view.common(), peer) {
                 return place;
             }
             let applied = OptionFuture::from(
-                voter.as_ref().map(|it| it.replica.reaches(Snapshot(view.snapshot.0 + 1))),
+                voter.as_ref().map(|it| it.replica.reaches(Snapshot(view.snapshot().0 + 1))),
             );
             tokio::select! {
                 biased;
@@ -149,7 +148,7 @@ impl Node {
             let address = loop {
                 let view = views.borrow_and_update().clone();
                 match view.peer(self.me()) {
-                    Some(me) if view.snapshot >= joined && me.address != self.net.address() => {
+                    Some(me) if view.snapshot() >= joined && me.address != self.net.address() => {
                         break me.address.clone();
                     }
                     _ => drop(view),

@@ -10,52 +10,30 @@
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
 
-mod access;
-mod change;
-mod command;
-mod dates;
+mod arbiters;
+mod config;
 mod feed;
 mod feeders;
-mod files;
 mod handle;
 mod join;
-mod labels;
 mod latest;
-mod lookups;
 mod node;
-mod panel;
-mod periods;
-mod placement;
 mod propose;
-mod records;
-mod retention;
-mod rollups;
+mod recovery;
 mod roster;
-mod settings;
-mod state;
 mod tokens;
-mod view;
 mod voter;
 
-pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
-pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target, Ticket};
-pub use feeders::seniority;
+pub use config::{Config, Founding};
 pub use handle::{Catalog, CatalogError};
-pub use lookups::MAX_LOOKUP_BYTES;
-pub use panel::Panels;
-pub use placement::Loads;
-pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
-pub use retention::Retention;
-pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
-pub use settings::{Config, Founding, Settings};
-pub use view::View;
-pub use voter::{OverruleError, Overruled};
-
-/// The slots of a group.
-const WIDTH: usize = 14;
-
-/// How many peers may be out, and how many disks may be empty, old or rotten.
-const LOSSES: usize = 4;
+use layout::log::LOSSES;
+pub use records::{
+    Access, AccessChange, Author, Build, BuildId, CellId, Command, Commit, Condition, Fingerprint, Group,
+    Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose, ROOT_TOKEN, Rechain,
+    Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target, Ticket, Verifier, View,
+    seats, seniority,
+};
+pub use recovery::{RecoverError, Recovered};
 
 /// The fewest with which the catalog bears both: see `voter::quorum`.
 pub const VOTERS: usize = 3 * LOSSES + 1;

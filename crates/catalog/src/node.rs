@@ -6,17 +6,19 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Host;
+use layout::log::ClusterId;
 use net::{Health, Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::arbiters::Arbitration;
 use crate::feed::Feed;
 use crate::propose::Outbox;
-use crate::roster::{ClusterId, Roster};
+use crate::roster::Roster;
 use crate::tokens::Tokens;
-use crate::voter::{Arbitration, Seat, Voter};
+use crate::voter::{Seat, Voter};
 use crate::{CatalogError, Config};
 
 pub(crate) struct Node {

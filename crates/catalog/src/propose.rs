@@ -12,12 +12,12 @@ use flow::Batching;
 use futures::future::try_join_all;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
+use records::{Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
-use crate::command::{Proposal, Receipt};
 use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;

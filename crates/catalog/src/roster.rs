@@ -7,18 +7,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use format::files;
 use host::Disk;
+use layout::log::ClusterId;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::VOTERS;
 use crate::node::Node;
-use crate::{VOTERS, files};
 
 const FILE: &str = "roster";
-
-/// Drawn at the founding, so that two clusters with the same peers and certificates never mix.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClusterId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roster {

@@ -7,13 +7,14 @@
 use std::io;
 use std::sync::Arc;
 
+use format::files;
 use host::Disk;
 use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::Access;
 use crate::node::Node;
-use crate::{Access, files};
 
 const FILE: &str = "tokens";
 
@@ -34,7 +35,7 @@ impl Node {
     /// From the view, or else from disk.
     pub fn tokens(&self) -> Option<Tokens> {
         let view = self.feed.view();
-        match view.snapshot {
+        match view.snapshot() {
             Snapshot(0) => self.saved_tokens.clone(),
             snapshot => Some(Tokens { snapshot, access: view.access().clone() }),
         }
@@ -44,13 +45,13 @@ impl Node {
         let (mut views, mut saved) = (self.feed.watch(), self.saved_tokens.clone().map(|it| it.access));
         loop {
             let changed = views.wait_for(|view| {
-                view.snapshot.0 > 0 && !saved.as_ref().is_some_and(|it| it.has_tokens_of(view.access()))
+                view.snapshot().0 > 0 && !saved.as_ref().is_some_and(|it| it.has_tokens_of(view.access()))
             });
             let Ok(view) = changed.await.map(|view| view.clone()) else { return };
             let mut access = Access::default();
             access.take_tokens_of(view.access());
             saved = Some(access.clone());
-            let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot, access });
+            let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot(), access });
             if let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [tokens])).await {
                 tracing::warn!(%error, "cannot save the list of tokens");
                 saved = None;

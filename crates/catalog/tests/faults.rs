@@ -11,7 +11,7 @@ use std::time::Duration;
 use common::{Cluster, SEEDS, eventually};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shardcount_catalog::{CatalogError, Command, OverruleError, Overruled, Settings};
+use shardcount_catalog::{CatalogError, Command, RecoverError, Recovered, Settings};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -384,10 +384,10 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
 #[tokio::test]
 async fn five_lost_voters_need_an_operator() {
     let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
-    let overrule = async |peer: common::Peer| {
-        peer.run(|catalog| async move { Ok(catalog.overrule().await) }).await.unwrap()
+    let try_to_recover = async |peer: common::Peer| {
+        peer.run(|catalog| async move { Ok(catalog.recover().await) }).await.unwrap()
     };
-    assert_eq!(overrule(cluster.bystander()).await.unwrap_err(), OverruleError::NotNeeded);
+    assert_eq!(try_to_recover(cluster.bystander()).await.unwrap_err(), RecoverError::NotNeeded);
     let acknowledged = append(&cluster).await;
     let voters = cluster.voters().await;
     let lost = voters[8..].to_vec();
@@ -396,7 +396,7 @@ async fn five_lost_voters_need_an_operator() {
     cluster.launch(0..PEERS);
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
 
-    assert!(overrule(cluster.bystander()).await.unwrap().kept >= acknowledged);
+    assert!(try_to_recover(cluster.bystander()).await.unwrap().kept >= acknowledged);
     cluster.robust().await;
     assert!(append(&cluster).await > acknowledged);
     assert_eq!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1, 2);
@@ -411,7 +411,7 @@ async fn of_recoveries_at_once_exactly_one_succeeds() {
     // At a voter, at others, twice at one peer, and late enough to hear of the winner on the way.
     let recover = async |(id, delay)| {
         sleep(Duration::from_millis(delay)).await;
-        cluster.peer(id).run(|catalog| async move { Ok(catalog.overrule().await) }).await.unwrap()
+        cluster.peer(id).run(|catalog| async move { Ok(catalog.recover().await) }).await.unwrap()
     };
     let outcomes =
         join_all([(voters[1], 0), (17, 0), (17, 0), (16, 0), (15, 20), (14, 300)].map(recover)).await;
@@ -472,7 +472,7 @@ impl net::Request for Uncopied {
 /// Returns the append's snapshot and the recovery's outcome.
 async fn recover_past_a_late_append(
     mishap: impl AsyncFnOnce(&Cluster, &[u32]),
-) -> (layout::Snapshot, Result<Overruled, OverruleError>) {
+) -> (layout::Snapshot, Result<Recovered, RecoverError>) {
     /// One for the arbiters, and one for the state.
     const COPIES_BEFORE_CLAIM: u64 = 2;
     let mut cluster = cluster().await;
@@ -493,7 +493,7 @@ async fn recover_past_a_late_append(
             let _ = held.lock().recv();
         }
     });
-    let recovery = operator.run(|catalog| async move { Ok(catalog.overrule().await) });
+    let recovery = operator.run(|catalog| async move { Ok(catalog.recover().await) });
     let meanwhile = async {
         eventually(async || (copies.load(Relaxed) >= COPIES_BEFORE_CLAIM).then_some(())).await;
         cluster.thaw();
@@ -529,7 +529,7 @@ async fn a_recovery_that_can_copy_no_log_after_its_claim_loses_nothing_unsaid() 
     })
     .await;
     match outcome {
-        Ok(Overruled { kept, .. }) => assert!(kept >= acknowledged, "{acknowledged} was lost"),
+        Ok(Recovered { kept, .. }) => assert!(kept >= acknowledged, "{acknowledged} was lost"),
         Err(error) => assert!(error.to_string().contains("could not be copied"), "{error}"),
     }
 }
@@ -538,8 +538,8 @@ async fn a_recovery_that_can_copy_no_log_after_its_claim_loses_nothing_unsaid() 
 async fn half_of_the_peers_cannot_recover_since_the_other_half_might() {
     let mut cluster = cluster().await;
     cluster.freeze(0..PEERS / 2);
-    let outcome = cluster.bystander().run(|catalog| async move { Ok(catalog.overrule().await) }).await;
-    assert_eq!(outcome.unwrap().unwrap_err(), OverruleError::TooFewPeers);
+    let outcome = cluster.bystander().run(|catalog| async move { Ok(catalog.recover().await) }).await;
+    assert_eq!(outcome.unwrap().unwrap_err(), RecoverError::TooFewPeers);
     cluster.thaw();
     cluster.robust().await;
 }
@@ -648,8 +648,8 @@ async fn stop(clients: Vec<tokio::task::JoinHandle<()>>) {
 }
 
 /// Tries until it succeeds.
-async fn recover(peer: common::Peer) -> Overruled {
-    eventually(async || peer.run(|it| async move { Ok(it.overrule().await) }).await.unwrap().ok()).await
+async fn recover(peer: common::Peer) -> Recovered {
+    eventually(async || peer.run(|it| async move { Ok(it.recover().await) }).await.unwrap().ok()).await
 }
 
 #[tokio::test]
@@ -675,7 +675,7 @@ async fn a_recovery_that_stalls_keeps_what_was_acknowledged_meanwhile() {
         acknowledged
     };
     let recovery = eventually(async || {
-        let outcome = recovering.run(|it| async move { Ok(it.overrule().await) }).await;
+        let outcome = recovering.run(|it| async move { Ok(it.recover().await) }).await;
         (copied.load(Relaxed) > 1).then_some(outcome)
     });
     let (recovery, acknowledged) = tokio::join!(recovery, meanwhile);

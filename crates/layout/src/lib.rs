@@ -12,6 +12,7 @@ mod ids;
 mod labels;
 mod lane;
 mod lanes;
+pub mod log;
 mod name;
 mod piece;
 mod read;

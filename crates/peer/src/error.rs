@@ -121,8 +121,8 @@ impl From<CatalogError> for Error {
     }
 }
 
-impl From<catalog::OverruleError> for Error {
-    fn from(error: catalog::OverruleError) -> Self {
+impl From<catalog::RecoverError> for Error {
+    fn from(error: catalog::RecoverError) -> Self {
         Self::BadRequest(error.to_string())
     }
 }

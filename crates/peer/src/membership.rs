@@ -1,6 +1,6 @@
 //! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
 
-use catalog::{Command, Outcome, Overruled, Refusal, View};
+use catalog::{Command, Outcome, Recovered, Refusal, View};
 use futures::future::try_join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
@@ -106,9 +106,9 @@ impl Peer {
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
-    pub async fn recover(&self, token: &str) -> Result<Overruled, Error> {
+    pub async fn recover(&self, token: &str) -> Result<Recovered, Error> {
         self.authorize_recovery(token).await?;
-        Ok(self.0.catalog.overrule().await?)
+        Ok(self.0.catalog.recover().await?)
     }
 
     /// Forgets a peer that has been drained.

@@ -45,7 +45,7 @@ impl World {
         matches!(self.request(at, PATIENCE, remove).await, Some(Ok(())))
     }
 
-    pub async fn recover(&self, at: PeerId) -> Option<catalog::Overruled> {
+    pub async fn recover(&self, at: PeerId) -> Option<catalog::Recovered> {
         let recover = |peer: Peer| async move { peer.recover(TOKEN).await };
         let reply = self.request(at, 5 * PATIENCE, recover).await;
         tracing::debug!(%at, ?reply);

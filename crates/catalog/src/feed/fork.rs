@@ -7,52 +7,11 @@
 //! Two histories are told apart by who wrote the entry at some index (see [`EntryId`]). A peer cannot tell which is the
 //! voters', and need not: a needless restart does no harm.
 
-use layout::Snapshot;
-
-use super::{Feed, Update};
+use super::Feed;
+use crate::CatalogError;
 use crate::node::Node;
-use crate::voter::{CheckCommit, EntryId, LogId};
-use crate::{CatalogError, View};
-
-impl View {
-    pub(crate) fn last(&self) -> Option<EntryId> {
-        Some(EntryId { log_id: LogId::new(self.leader?, self.snapshot.0), process: self.process })
-    }
-
-    /// The last entry of each writer from `since` on.
-    pub(super) fn ends_since(&self, since: Snapshot) -> Vec<EntryId> {
-        self.last().map(|last| self.term_ends.since(last, since.0)).unwrap_or_default()
-    }
-
-    fn contradicts(&self, entry: EntryId) -> bool {
-        self.last().is_some_and(|last| self.term_ends.contradicts(last, entry))
-    }
-
-    pub(super) fn forks_from(&self, update: &Update) -> bool {
-        let Some(last) = self.last() else { return false };
-        match update {
-            Update::Whole(view) => {
-                view.contradicts(last) || view.last().is_some_and(|it| self.contradicts(it))
-            }
-            Update::Changes { since, ends, .. } => {
-                let writer = ends.iter().find(|end| *since <= self.snapshot && end.index() >= last.index());
-                writer.is_some_and(|end| end.writer() != last.writer())
-                    || ends.iter().any(|&end| self.contradicts(end))
-            }
-        }
-    }
-
-    /// The same, but as of the last of `ends`.
-    pub(super) fn advanced(&self, ends: &[EntryId]) -> View {
-        let mut view = self.clone();
-        for &end in ends.iter().filter(|end| end.index() > self.snapshot.0) {
-            view.last().into_iter().for_each(|last| view.term_ends.advance(last, end));
-            view.snapshot = Snapshot(end.index());
-            (view.leader, view.process) = (Some(end.log_id.leader_id), end.process);
-        }
-        view
-    }
-}
+use crate::voter::ids::log_id;
+use crate::voter::{CheckCommit, EntryId};
 
 impl Feed {
     pub fn check_unforked(&self) -> Result<(), CatalogError> {
@@ -85,9 +44,9 @@ impl Node {
         let view = self.feed.view();
         if let Some(last) = view.last() {
             self.ask_if_lost(&CheckCommit {
-                committed: last.log_id,
+                committed: log_id(last),
                 last,
-                term_ends: view.term_ends.clone(),
+                term_ends: view.term_ends().clone(),
             })
             .await;
         }

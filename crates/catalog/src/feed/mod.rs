@@ -12,7 +12,6 @@
 //! undoes as much. Its next view is then a whole one, of the other cell.
 
 mod fork;
-mod history;
 mod pull;
 
 use std::sync::Arc;
@@ -22,13 +21,12 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
+use records::{Change, CommonChange, History, Update};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
-use crate::change::{Change, CommonChange};
 use crate::join::{Place, place_in};
 use crate::node::{Backoff, Node};
 use crate::{CellId, View};
@@ -81,7 +79,7 @@ impl Feed {
 
     pub async fn reaches(&self, snapshot: Snapshot) -> Arc<View> {
         let mut views = self.watch();
-        let view = views.wait_for(|view| view.snapshot >= snapshot).await;
+        let view = views.wait_for(|view| view.snapshot() >= snapshot).await;
         view.expect("the feed owns the sender").clone()
     }
 
@@ -102,22 +100,25 @@ impl Feed {
             return;
         }
         let view = match update {
-            Update::Whole(view) if old.cell != cell && view.snapshot >= old.snapshot => {
+            Update::Whole(view) if old.cell() != cell && view.snapshot() >= old.snapshot() => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
-                *history = History::after(view.snapshot);
-                *self.periods_since.lock() = view.snapshot;
+                *history = History::after(view.snapshot());
+                *self.periods_since.lock() = view.snapshot();
                 view
             }
-            _ if old.cell != cell => return,
-            Update::Whole(view) if view.snapshot > old.snapshot => {
+            _ if old.cell() != cell => return,
+            Update::Whole(view) if view.snapshot() > old.snapshot() => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
-                *history = History::after(view.snapshot);
-                *self.periods_since.lock() = view.snapshot;
+                *history = History::after(view.snapshot());
+                *self.periods_since.lock() = view.snapshot();
                 view
             }
-            Update::Changes { since, to, ends, changes } if since <= old.snapshot && old.snapshot < to => {
+            Update::Changes { since, to, ends, changes }
+                if since <= old.snapshot() && old.snapshot() < to =>
+            {
                 let mut view = old.advanced(&ends);
-                for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot)
+                for (snapshot, change) in
+                    changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot())
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
                         net.learn(peer.id, &peer.address);
@@ -135,7 +136,7 @@ impl Feed {
             _ => return,
         };
         if view.lists_elsewhere(net.me()) {
-            self.place.send_replace(place_in(&view.common, net.me()));
+            self.place.send_replace(place_in(view.common(), net.me()));
         }
         // Before the view is shown, or a request that waits for it could still be answered.
         if !view.access().revoked().eq(old.access().revoked()) {

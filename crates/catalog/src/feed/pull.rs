@@ -38,8 +38,8 @@ pub(crate) struct Pull {
 impl Pull {
     /// Asks for what comes after `view`. Another cell's changes cannot be laid on it, so that takes a whole view.
     pub(super) fn next(view: &View, cell: CellId) -> Pull {
-        let (snapshot, last) = (view.snapshot, view.last());
-        match view.cell == cell {
+        let (snapshot, last) = (view.snapshot(), view.last());
+        match view.cell() == cell {
             true => Pull { cell, since: snapshot, last, until: Snapshot(snapshot.0 + 1), urgent: false },
             false => {
                 Pull { cell, since: Snapshot(0), last: None, until: snapshot.max(Snapshot(1)), urgent: false }
@@ -149,14 +149,16 @@ impl Node {
         // A voter that is still rejoining would hold its followers for nothing.
         let feeds = |place: &crate::join::Place| place.feeders.iter().any(|&(feeder, _)| feeder == self.me());
         let expected = self.feed.place.borrow().as_ref().map_or(!self.is_member(), feeds);
-        if self.feed.view().snapshot.0 == 0 && !expected || self.feed.cell().await != cell {
+        if self.feed.view().snapshot().0 == 0 && !expected || self.feed.cell().await != cell {
             return None;
         }
         self.feed.reaches(until).await;
         let history = self.feed.history.lock();
-        let view = Some(self.feed.view()).filter(|view| view.cell == cell)?;
+        let view = Some(self.feed.view()).filter(|view| view.cell() == cell)?;
         Some(
-            history.update(cell, since, view.snapshot, view.ends_since(since)).unwrap_or(Update::Whole(view)),
+            history
+                .update(cell, since, view.snapshot(), view.ends_since(since))
+                .unwrap_or(Update::Whole(view)),
         )
     }
 }

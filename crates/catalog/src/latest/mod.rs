@@ -22,12 +22,12 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
+use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::VOTERS;
 use crate::node::{Node, RETRY};
-use crate::panel::Quorum;
 use crate::roster::Roster;
 use crate::voter::{EntryId, quorum};
 

@@ -13,112 +13,24 @@ use std::time::Duration;
 use futures::future::join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
-use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::ids::{log_id, signed_id};
 use super::image::{Checkpoint, Image};
 use super::rejoin::Barrier;
-use super::{Entry, LeaderId, LogId, Types, Voter};
+use super::{Entry, EntryId, LogId, Types, Voter};
 use crate::node::{Backoff, Node};
-use crate::panel::Process;
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// For each voter's alarm, so that a slow one does not hide what the others have said.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
-/// A commit can be checked half as many leaders back.
-const MOST_ENDS: usize = 2048;
 
-/// Names an entry in any history. Raft's id does so only in one: two starts from the same copy of the disks hold their
-/// elections in the same term, and the same voter may win both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EntryId {
-    pub log_id: LogId,
-    /// The process that wrote the last batch up to here. Raft's own entries name none.
-    pub process: Process,
-}
-
-impl EntryId {
-    /// `None` for one of Raft's own.
-    pub(super) fn signed(entry: &Entry) -> Option<EntryId> {
-        let EntryPayload::Normal(batch) = &entry.payload else { return None };
-        Some(EntryId { log_id: entry.log_id, process: batch.process })
-    }
-
-    pub(super) fn followed_by(self, next: &Entry) -> EntryId {
-        EntryId::signed(next).unwrap_or(EntryId { log_id: next.log_id, ..self })
-    }
-
-    pub fn index(self) -> u64 {
-        self.log_id.index
-    }
-
-    pub fn writer(self) -> (LeaderId, Process) {
-        (self.log_id.leader_id, self.process)
-    }
-
-    /// Whether any batch among `entries` has the leader of this batch, and another process. No history has both.
-    fn has_rival_in(self, entries: &[Entry]) -> bool {
-        let mut batches = entries.iter().filter_map(EntryId::signed);
-        batches.any(|it| it.log_id.leader_id == self.log_id.leader_id && it.process != self.process)
-    }
-}
-
-/// The last committed entry of each earlier writer, the oldest first. It outlasts the entries themselves.
-///
-/// A leader counts as two writers as a rule: up to its first batch, and from there on.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TermEnds(imbl::Vector<EntryId>);
-
-impl TermEnds {
-    /// Notes that `next` was committed right after `last`.
-    pub fn advance(&mut self, last: EntryId, next: EntryId) {
-        if last.writer() != next.writer() {
-            self.0.push_back(last);
-        }
-        if self.0.len() > MOST_ENDS {
-            self.0.pop_front();
-        }
-    }
-
-    /// The last entry of each writer from `index` on, in the history that ends in `last`. Empty if that does not go
-    /// back so far, as after `recover`.
-    pub fn since(&self, last: EntryId, index: u64) -> Vec<EntryId> {
-        if index < self.0.front().unwrap_or(&last).index() {
-            return Vec::new();
-        }
-        let mut ends: Vec<_> = self.0.iter().rev().take_while(|end| end.index() >= index).copied().collect();
-        ends.reverse();
-        ends.push(last);
-        ends
-    }
-
-    /// Who wrote the entry at `index` in the history that ends in `last`, if that is known.
-    fn writer_at(&self, last: EntryId, index: u64) -> Option<(LeaderId, Process)> {
-        (index <= last.index()).then(|| Some(self.since(last, index).first()?.writer()))?
-    }
-
-    /// Whether the history that ends in `last` surely has `entry`.
-    pub fn has(&self, last: EntryId, entry: EntryId) -> bool {
-        self.writer_at(last, entry.index()) == Some(entry.writer())
-    }
-
-    /// Whether the history that ends in `last` has another entry in the place of `entry`.
-    pub fn contradicts(&self, last: EntryId, entry: EntryId) -> bool {
-        self.writer_at(last, entry.index()).is_some_and(|writer| writer != entry.writer())
-    }
-
-    /// Whether the history that ends in `last` surely has no entry with that id. `None` if it has not come that far.
-    pub fn lacks(&self, last: EntryId, entry: LogId) -> Option<bool> {
-        if self.writer_at(last, entry.index).is_some_and(|(leader, _)| leader != entry.leader_id) {
-            return Some(true);
-        }
-        let remembered = self.0.front().is_some_and(|oldest| oldest.log_id.leader_id <= entry.leader_id);
-        let has = |end: &EntryId| end.log_id.leader_id == entry.leader_id && end.index() >= entry.index;
-        (entry <= last.log_id).then(|| remembered && !self.0.iter().chain([&last]).any(has))
-    }
+/// Whether any batch among `entries` has the leader of `batch`, and another process. No history has both.
+fn has_rival(batch: EntryId, entries: &[Entry]) -> bool {
+    entries.iter().filter_map(signed_id).any(|it| it.leader == batch.leader && it.process != batch.process)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -180,7 +92,7 @@ impl Node {
         let voter = self.voter()?;
         let lost = match check.is_lost_to(&voter.replica.checkpoint()) {
             // What a leader commits now comes after all that was ever committed, unless that was lost.
-            None if voter.leads() => (self.clone().answer_barrier(from, Barrier).await?.log_id
+            None if voter.leads() => (log_id(self.clone().answer_barrier(from, Barrier).await?)
                 < check.committed)
                 .then_some(true)?,
             lacks => lacks?,
@@ -193,7 +105,7 @@ impl Node {
 
     pub(crate) fn check_view(&self, voter: &Voter, last: EntryId) {
         if voter.replica.has_lost(last) {
-            self.raise_alarm(last.log_id);
+            self.raise_alarm_at(last.index);
         }
     }
 
@@ -231,7 +143,7 @@ impl Voter {
         let committed = self.log.committed();
         let mut ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
         ids.any(|id| id.index <= committed.index && id.leader_id > committed.leader_id)
-            || self.log.last_signed().is_some_and(|own| own.has_rival_in(&request.entries))
+            || self.log.last_signed().is_some_and(|own| has_rival(own, &request.entries))
     }
 }
 
@@ -241,9 +153,9 @@ mod tests {
 
     use super::*;
     use crate::Settings;
-    use crate::roster::ClusterId;
-    use crate::state::State;
-    use crate::voter::Batch;
+    use crate::voter::{Batch, LeaderId, Process};
+    use layout::log::ClusterId;
+    use records::State;
 
     fn id(term: u64, index: u64) -> LogId {
         LogId::new(LeaderId { term, node_id: 0 }, index)
@@ -274,7 +186,7 @@ mod tests {
         for (own, theirs) in (1..=log.len()).flat_map(|own| (1..=log.len()).map(move |it| (own, it))) {
             assert_eq!(is_lost(&log[..own], &log[..theirs]), (own <= theirs).then_some(false));
         }
-        assert!(log.iter().filter_map(EntryId::signed).all(|batch| !batch.has_rival_in(&log)));
+        assert!(log.iter().filter_map(signed_id).all(|batch| !has_rival(batch, &log)));
     }
 
     #[test]
@@ -284,6 +196,6 @@ mod tests {
             assert_eq!(is_lost(&old[..own], &new[..theirs]), Some(true));
         }
         assert_eq!(is_lost(&old[..1], &new), Some(false));
-        assert!(EntryId::signed(&old[1]).unwrap().has_rival_in(&new[2..]));
+        assert!(has_rival(signed_id(&old[1]).unwrap(), &new[2..]));
     }
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use net::PeerId;
+use records::Common;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::view::Common;
 use crate::{PeerInfo, VOTERS};
 
 /// The least time that a learner is given to answer.
@@ -114,15 +114,13 @@ impl Situation<'_> {
     }
 }
 
-impl Common {
-    /// Whether two of `voters` share a failure domain, though there are enough domains for each to have its own.
-    pub fn are_needlessly_crowded(&self, voters: &[PeerId]) -> bool {
-        let domains = |peers: &mut dyn Iterator<Item = &Arc<PeerInfo>>| {
-            peers.map(|peer| &peer.domain).collect::<BTreeSet<_>>().len()
-        };
-        domains(&mut voters.iter().filter_map(|voter| self.peers.get(voter))) < voters.len()
-            && domains(&mut self.peers.values().filter(|peer| peer.up && !peer.draining)) >= voters.len()
-    }
+/// Whether two of `voters` share a failure domain, though there are enough domains for each to have its own.
+pub fn are_needlessly_crowded(common: &Common, voters: &[PeerId]) -> bool {
+    let domains = |peers: &mut dyn Iterator<Item = &Arc<PeerInfo>>| {
+        peers.map(|peer| &peer.domain).collect::<BTreeSet<_>>().len()
+    };
+    domains(&mut voters.iter().filter_map(|voter| common.peers.get(voter))) < voters.len()
+        && domains(&mut common.peers.values().filter(|peer| peer.up && !peer.draining)) >= voters.len()
 }
 
 #[cfg(test)]

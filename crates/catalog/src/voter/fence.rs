@@ -13,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use format::files;
 use futures::future::join_all;
 use host::Disk;
 use net::{PeerId, Request};
@@ -23,7 +24,6 @@ use serde::{Deserialize, Serialize};
 
 use super::survey::{Heard, Standing};
 use super::{LogId, Types, Vote, Voter};
-use crate::files;
 use crate::node::Node;
 
 const FILE: &str = "term";

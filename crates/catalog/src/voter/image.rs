@@ -6,24 +6,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use format::files::{self, Written};
 use host::Disk;
 use layout::Snapshot;
+use layout::log::{EntryId, Process, TermEnds};
 use net::{PeerId, Request};
 use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
+use records::{Receipt, State};
 use serde::{Deserialize, Serialize};
 
-use super::alarm::{EntryId, TermEnds};
+use super::ids::{entry_id, id_after, leader_of, log_id};
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
-use crate::command::Receipt;
-use crate::files::{self, Written};
 use crate::node::Node;
-use crate::panel::Process;
 use crate::roster::Roster;
-use crate::state::State;
 
-pub(super) const FILE: &str = "checkpoint";
+pub(crate) const FILE: &str = "checkpoint";
 const CHUNK_BYTES: usize = 4 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 const MOST_PARCELS: usize = 16;
@@ -54,12 +53,12 @@ impl Checkpoint {
     }
 
     pub fn id(&self) -> EntryId {
-        EntryId { log_id: self.last, process: self.process }
+        entry_id(self.last, self.process)
     }
 
     pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Receipt>> {
         assert_eq!(entry.log_id.index, self.last.index + 1, "entries are applied in order");
-        let (id, mut proposals) = (self.id().followed_by(&entry), Vec::new());
+        let (id, mut proposals) = (id_after(self.id(), &entry), Vec::new());
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
@@ -71,13 +70,13 @@ impl Checkpoint {
             }
         }
         self.term_ends.advance(self.id(), id);
-        (self.last, self.process) = (id.log_id, id.process);
+        (self.last, self.process) = (log_id(id), id.process);
         Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
     }
 
     /// Whether `entry` is surely not among those that led here. `None` if it may be yet to come.
     pub fn lacks(&self, entry: LogId) -> Option<bool> {
-        self.term_ends.lacks(self.id(), entry)
+        self.term_ends.lacks(self.id(), leader_of(entry), entry.index)
     }
 
     /// Whether another entry than this led here from its place.
@@ -183,15 +182,15 @@ impl Image {
     /// Whether it has another entry in the place of this one, or a later leader's before that place. It does not for any
     /// from before a `recover`.
     pub fn contradicts(&self, entry: EntryId) -> bool {
-        entry.index() > self.last().index && entry.log_id < self.last()
+        entry.index > self.last().index && log_id(entry) < self.last()
             || self.checkpoint.contradicts(entry)
-            || self.ids().any(|id| id.index() == entry.index() && id != entry)
+            || self.ids().any(|id| id.index == entry.index && id != entry)
     }
 
     /// Those of its entries.
     pub fn ids(&self) -> impl Iterator<Item = EntryId> {
         self.entries.iter().scan(self.checkpoint.id(), |id, entry| {
-            *id = id.followed_by(entry);
+            *id = id_after(*id, entry);
             Some(*id)
         })
     }
@@ -213,7 +212,7 @@ impl Image {
 
 /// Asks for a piece of a peer's image. Offset 0 makes a new copy, which the other offsets continue.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Fetch {
+pub(crate) struct Fetch {
     parcel: u64,
     offset: u64,
 }
@@ -226,11 +225,11 @@ impl Request for Fetch {
 
 /// Encoded images that are being fetched, one for each peer at most.
 #[derive(Default)]
-pub(super) struct Parcels(Mutex<BTreeMap<PeerId, (u64, Bytes)>>);
+pub(crate) struct Parcels(Mutex<BTreeMap<PeerId, (u64, Bytes)>>);
 
 impl Node {
     /// From disk unless Raft is running. What a survey is told then follows what was found there.
-    pub(super) async fn own_image(&self) -> io::Result<Option<Image>> {
+    pub(crate) async fn own_image(&self) -> io::Result<Option<Image>> {
         let mut seat = self.seat.voter.subscribe();
         // A voter that is starting takes the files and never gives them back.
         let _not_rewritten = tokio::select! {
@@ -247,7 +246,7 @@ impl Node {
         image
     }
 
-    pub(super) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {
+    pub(crate) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {
         let (parcel, bytes) = if fetch.offset == 0 {
             let image = self.own_image().await.ok()??;
             (fetch.parcel, self.host.blocking(move || files::encode(&image).into()).await)
@@ -267,7 +266,7 @@ impl Node {
     }
 
     /// An image that goes as far as `at_least`: its own if that is among the sources, or else each one's in turn.
-    pub(super) async fn fetch_any(
+    pub(crate) async fn fetch_any(
         &self,
         sources: impl IntoIterator<Item = PeerId>,
         at_least: LogId,
@@ -286,7 +285,7 @@ impl Node {
         None
     }
 
-    pub(super) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
+    pub(crate) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
         let (parcel, mut bytes) = (self.host.random(), Vec::new());
         while (bytes.len() as u64) < files::MOST_BYTES {
             let call =
@@ -305,7 +304,7 @@ impl Node {
 }
 
 impl super::Voter {
-    pub(super) fn image(&self) -> Image {
+    pub(crate) fn image(&self) -> Image {
         // In this order: a purge in between leaves the checkpoint newer, not a gap.
         let (vote, entries) = self.log.contents();
         Image::new(Some(vote), self.replica.checkpoint(), entries)
@@ -319,7 +318,7 @@ mod tests {
 
     use super::*;
     use crate::Settings;
-    use crate::roster::ClusterId;
+    use layout::log::ClusterId;
 
     #[test]
     fn a_mark_beyond_a_log_shows_that_its_own_leader_s_entries_are_committed() {

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
+use format::files::{self, Written};
 use host::{Disk, File, Host};
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
@@ -18,10 +19,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
+use super::ids::{id_after, log_id, signed_id};
 use super::image::Image;
 use super::replica::Machine;
 use super::{Entry, EntryId, LogId, Types, Vote};
-use crate::files::{self, Written};
 use crate::node::Node;
 
 const FILE: &str = "log";
@@ -189,7 +190,7 @@ impl Log {
 
     /// The last entry that has proposals, even if an empty list of them.
     pub fn last_signed(&self) -> Option<EntryId> {
-        self.contents.lock().entries.iter().rev().find_map(EntryId::signed)
+        self.contents.lock().entries.iter().rev().find_map(signed_id)
     }
 
     pub fn last_membership_index(&self) -> Option<u64> {
@@ -215,13 +216,13 @@ impl Log {
     pub fn reached_from(&self, applied: EntryId) -> EntryId {
         let contents = self.contents.lock();
         let mut id = applied;
-        for entry in contents.entries.range(contents.below(applied.index() + 1)..) {
-            if entry.log_id.index != id.index() + 1 || entry.log_id.index > contents.committed.index {
+        for entry in contents.entries.range(contents.below(applied.index + 1)..) {
+            if entry.log_id.index != id.index + 1 || entry.log_id.index > contents.committed.index {
                 break;
             }
-            id = id.followed_by(entry);
+            id = id_after(id, entry);
         }
-        if id.log_id == contents.committed { id } else { applied }
+        if log_id(id) == contents.committed { id } else { applied }
     }
 
     pub fn bytes_written(&self) -> u64 {

@@ -2,64 +2,62 @@
 //! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
 
 mod alarm;
-mod arbiter;
 mod choice;
-mod claim;
-mod confirm;
 mod fence;
-mod image;
+pub(crate) mod ids;
+pub(crate) mod image;
 mod log;
 #[cfg(test)]
 mod model;
 mod oust;
 mod outlived;
-mod overrule;
 mod quorum;
-mod rejoin;
+pub(crate) mod rejoin;
 mod replica;
 mod room;
-mod search;
 mod seat;
 mod steward;
-mod survey;
+pub(crate) mod survey;
 mod transport;
 mod watch;
 
-use std::fmt;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use flow::Batching;
+use format::files;
 use futures::FutureExt;
 use layout::Snapshot;
+pub(crate) use layout::log::EntryId;
+use layout::log::Process;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias;
 use openraft::{Instant, SnapshotPolicy};
 use parking_lot::Mutex;
+use records::panel::Quorum;
+use records::{Command, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::alarm::{CheckCommit, EntryId, TermEnds};
-pub(crate) use self::arbiter::Arbitration;
+pub(crate) use self::alarm::CheckCommit;
+pub(crate) use self::choice::are_needlessly_crowded;
+use self::ids::{entry_id, log_id};
 use self::image::Image;
 use self::log::Log;
 pub(crate) use self::outlived::forget_if_outlived;
-pub use self::overrule::{OverruleError, Overruled};
 pub(crate) use self::quorum::quorum;
 use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
-use crate::command::{Command, Proposal, Receipt};
-use crate::files;
+use crate::arbiters::confirm;
 use crate::node::Node;
-use crate::panel::{Process, Quorum};
 use crate::propose::{Pending, Queue};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Receipt>, NodeId = u32, Membership = Members);
@@ -118,9 +116,9 @@ pub(crate) struct Voter {
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
     told: Mutex<Option<EntryId>>,
     /// Those who wait for its next round of the arbiters, and those for whom half of them will do.
-    unconfirmed: [mpsc::Sender<confirm::Waiter>; 2],
+    pub unconfirmed: [mpsc::Sender<confirm::Waiter>; 2],
     /// A peer has started, and may be an arbiter.
-    seen_a_join: AtomicBool,
+    pub seen_a_join: AtomicBool,
     /// Held while it answers a request for its vote.
     voting: tokio::sync::Mutex<()>,
     stop: CancellationToken,
@@ -206,6 +204,10 @@ impl Voter {
         self.raft.server_metrics().borrow_watched().current_leader.map(PeerId)
     }
 
+    pub(super) fn log_end(&self) -> u64 {
+        self.log.position().1.index
+    }
+
     pub fn leads(&self) -> bool {
         self.raft.is_leader()
     }
@@ -224,7 +226,7 @@ impl Voter {
     pub fn raise_mark(&self, roster: u64, at_least: Option<EntryId>) -> Option<EntryId> {
         // A leader that was given up may follow the news here, with an entry that it would then acknowledge.
         let is_lost = |mark: EntryId| {
-            self.replica.read(|state| state.common.lost.iter().any(|it| it.contains(&Snapshot(mark.index()))))
+            self.replica.read(|state| state.common.lost.iter().any(|it| it.contains(&Snapshot(mark.index))))
         };
         if at_least.is_some_and(is_lost) {
             return None;
@@ -237,9 +239,10 @@ impl Voter {
     }
 
     /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.
-    pub async fn learn_of_commit(&self, mark: LogId) {
+    pub async fn learn_of_commit(&self, mark: EntryId) {
+        let mark = log_id(mark);
         let leader = mark.leader_id;
-        if leader.node_id != self.me.0 && self.replica.progress().0.log_id < mark && self.log.has(mark) {
+        if leader.node_id != self.me.0 && log_id(self.replica.progress().0) < mark && self.log.has(mark) {
             let vote = Vote::new_committed(leader.term, leader.node_id);
             let (prev_log_id, leader_commit) = (Some(mark), Some(mark));
             let notice = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit };
@@ -248,14 +251,14 @@ impl Voter {
     }
 
     /// Commits a new entry, if this is the leader of a quorum.
-    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(EntryId, Vec<Receipt>)> {
+    pub async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(EntryId, Vec<Receipt>)> {
         let process = node.arbitration.process;
         let written = node
             .within(WRITE_LIMIT, self.raft.client_write(Batch::of(process, proposals)))
             .await
             .ok()?
             .ok()?;
-        Some((EntryId { log_id: written.log_id, process }, written.data))
+        Some((entry_id(written.log_id, process), written.data))
     }
 
     async fn batch(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Pending>) {

@@ -13,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use format::files;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Disk;
@@ -21,10 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::overrule::GAP;
 use super::rejoin::Barrier;
-use crate::files;
 use crate::node::{Node, RETRY};
+use crate::recovery::GAP;
 
 /// While it is there, the catalog's other files are to be deleted.
 const FILE: &str = "outlived";

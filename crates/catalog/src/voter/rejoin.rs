@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::fence::{MARGIN, abstention};
+use super::ids::log_id;
 use super::image::{Checkpoint, Image};
 use super::survey::{Doubt, Heard, Ledger, holders, surely_best};
 use super::{EntryId, LogId, Vote};
@@ -39,7 +40,7 @@ const MOST_SOURCES: usize = 3;
 
 /// How long each silent voter has been asked in vain.
 #[derive(Default)]
-pub(super) struct Waiting {
+pub(crate) struct Waiting {
     surveyed: Option<Instant>,
     silent_for: BTreeMap<PeerId, Duration>,
     /// Those whose logs could not be copied, and since when that has been tried.
@@ -65,7 +66,7 @@ impl Waiting {
 
 /// Asks the leader to commit an empty entry, which it does only if the arbiters confirm its catalog.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Barrier;
+pub(crate) struct Barrier;
 
 impl Request for Barrier {
     type Reply = EntryId;
@@ -73,14 +74,14 @@ impl Request for Barrier {
 }
 
 /// What a voter may start from.
-pub(super) struct Permit {
+pub(crate) struct Permit {
     pub image: Image,
     /// An entry committed since this process began, if that is how it got in.
     pub barrier: Option<EntryId>,
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum RejoinError {
+pub(crate) enum RejoinError {
     #[error("no leader can commit, and {0}; if that is for good, run `shardcount recover`")]
     Unsure(#[from] Doubt),
     #[error("no leader can commit; waiting a little for the voters {0:?}")]
@@ -94,13 +95,13 @@ pub(super) enum RejoinError {
 }
 
 impl Node {
-    pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<EntryId> {
+    pub(crate) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<EntryId> {
         let voter = self.voter()?;
         voter.may_decide(&self).await.then_some(())?;
         Some(voter.write(&self, &[]).await?.0)
     }
 
-    pub(super) async fn barrier(&self, leader: PeerId) -> Option<EntryId> {
+    pub(crate) async fn barrier(&self, leader: PeerId) -> Option<EntryId> {
         tokio::select! {
             committed = self.call(leader, Barrier) => committed,
             () = self.stays_stalled(leader) => None,
@@ -108,7 +109,7 @@ impl Node {
     }
 
     /// Surveys the roster's members, and those whom their logs name.
-    pub(super) async fn survey_members(&self, others: impl IntoIterator<Item = PeerId>) -> Heard {
+    pub(crate) async fn survey_members(&self, others: impl IntoIterator<Item = PeerId>) -> Heard {
         let members = self.known_roster().await.members.clone().into_keys();
         let asked: Vec<PeerId> = members.chain(others).chain([self.me()]).collect();
         let mut heard = self.survey(asked.clone()).await;
@@ -120,7 +121,7 @@ impl Node {
     }
 
     /// One attempt. `waiting` covers the attempts since nothing but silent or slow voters has kept this one out.
-    pub(super) async fn rejoin(&self, waiting: &mut Waiting) -> Result<Permit, RejoinError> {
+    pub(crate) async fn rejoin(&self, waiting: &mut Waiting) -> Result<Permit, RejoinError> {
         let mut so_far = std::mem::take(waiting);
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
@@ -136,7 +137,7 @@ impl Node {
             let mut sources = self.by_health(followers.map(|(&peer, _)| peer));
             sources.insert(0, leader);
             sources.truncate(MOST_SOURCES);
-            let mut image = self.fetch_from(sources, barrier.log_id).await?;
+            let mut image = self.fetch_from(sources, log_id(barrier)).await?;
             match self.own_checkpoint_beyond(&image).await? {
                 // The leader has all that was committed before the barrier, unless too many disks have gone back.
                 Some(own) if !image.ids().any(|id| id == own.id()) => self.raise_alarm(own.last),
@@ -230,7 +231,7 @@ impl Node {
 
 /// What was heard, less the logs that rank higher than five others though they lack what those have committed. Then a
 /// quorum's disks had gone back, and it has worked on since: it cannot have left five out. `None` if `best` is not such a log.
-pub(super) fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
+pub(crate) fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
     let ledgers = heard.values().flat_map(|standing| &standing.ledger);
     let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.reached)).collect();
     let theirs = others.iter().max_by_key(|ledger| ledger.last)?;

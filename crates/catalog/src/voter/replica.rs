@@ -4,20 +4,20 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use format::files;
 use futures::{Stream, TryStreamExt};
 use layout::Snapshot;
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use parking_lot::Mutex;
+use records::{History, State, Update};
 use tokio::sync::watch;
 
+use super::ids::log_id;
 use super::image::{self, Checkpoint};
 use super::{EntryId, LogId, Membership, Types};
-use crate::feed::{History, Update};
-use crate::files;
 use crate::node::Node;
-use crate::state::State;
 use crate::{CellId, View};
 
 /// Some 15 s of all cells' commits at Larchmont's rate.
@@ -27,11 +27,11 @@ pub(crate) struct Replica {
     applied: Mutex<(Checkpoint, History)>,
     snapshot: watch::Sender<Snapshot>,
     /// The size of the last checkpoint saved.
-    pub(super) saved_bytes: AtomicU64,
+    pub(crate) saved_bytes: AtomicU64,
 }
 
 impl Replica {
-    pub(super) fn new(checkpoint: Checkpoint) -> Arc<Replica> {
+    pub(crate) fn new(checkpoint: Checkpoint) -> Arc<Replica> {
         let snapshot = checkpoint.state.snapshot;
         Arc::new(Replica {
             applied: Mutex::new((checkpoint, History::after(snapshot))),
@@ -50,10 +50,8 @@ impl Replica {
     }
 
     pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
-        let (checkpoint @ Checkpoint { state, last, process, term_ends, .. }, history) =
-            &*self.applied.lock();
-        let (leader, process) = (Some(last.leader_id), *process);
-        let whole = || View { leader, process, term_ends: term_ends.clone(), ..state.view(cell) };
+        let (checkpoint @ Checkpoint { state, term_ends, .. }, history) = &*self.applied.lock();
+        let whole = || state.view(cell).reached_by(checkpoint.id(), term_ends.clone());
         history
             .update(cell, since, state.snapshot, term_ends.since(checkpoint.id(), since.0))
             .unwrap_or_else(|| Update::Whole(Arc::new(whole())))
@@ -66,16 +64,16 @@ impl Replica {
     }
 
     /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
-    pub(super) fn has_lost(&self, entry: EntryId) -> bool {
+    pub(crate) fn has_lost(&self, entry: EntryId) -> bool {
         let (checkpoint, _) = &*self.applied.lock();
         entry.writer() != checkpoint.id().writer()
-            && checkpoint.state.common.lost.last().is_none_or(|lost| lost.end.0 <= entry.index())
-            && (checkpoint.contradicts(entry) || checkpoint.lacks(entry.log_id) == Some(true))
+            && checkpoint.state.common.lost.last().is_none_or(|lost| lost.end.0 <= entry.index)
+            && (checkpoint.contradicts(entry) || checkpoint.lacks(log_id(entry)) == Some(true))
     }
 
     /// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
     /// In one cell only the producers can be many. It cannot make way, and must not take the room of the peer's other work.
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         let (Checkpoint { state, .. }, history) = &*self.applied.lock();
         match state.common.cells.len() {
             0 | 1 => 3 * state.producer_bytes(),
@@ -83,16 +81,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+    pub(crate) fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         read(&self.applied.lock().0.state)
     }
 
-    pub(super) fn checkpoint(&self) -> Checkpoint {
+    pub(crate) fn checkpoint(&self) -> Checkpoint {
         self.applied.lock().0.clone()
     }
 
     /// The last entry applied, and the index of the membership unless that is half-way through a change.
-    pub(super) fn progress(&self) -> (EntryId, Option<u64>) {
+    pub(crate) fn progress(&self) -> (EntryId, Option<u64>) {
         let (checkpoint @ Checkpoint { membership, .. }, _) = &*self.applied.lock();
         (
             checkpoint.id(),
@@ -113,7 +111,7 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub(super) fn new(node: Arc<Node>, replica: Arc<Replica>) -> Machine {
+    pub(crate) fn new(node: Arc<Node>, replica: Arc<Replica>) -> Machine {
         let checkpoint = replica.checkpoint();
         node.hear(checkpoint.roster());
         Machine { node, replica, saved: Arc::new(checkpoint.into()) }
@@ -137,13 +135,13 @@ impl Machine {
     }
 
     /// Writes the checkpoint's file anew from memory.
-    pub(super) async fn rewrite(&self) -> io::Result<()> {
+    pub(crate) async fn rewrite(&self) -> io::Result<()> {
         let saved = self.saved.lock().await.clone();
         self.save(saved).await
     }
 
     /// Does that if the file is not as it was left.
-    pub(super) async fn mend(&self) -> io::Result<()> {
+    pub(crate) async fn mend(&self) -> io::Result<()> {
         let saved = self.saved.lock().await;
         let (disk, left) = (self.node.host.disk().clone(), self.node.seat.checkpoint.lock().clone());
         if !self.node.host.blocking(move || left.is_lost(&*disk, image::FILE)).await {
@@ -155,12 +153,12 @@ impl Machine {
     }
 
     /// Waits until no checkpoint is being written.
-    pub(super) async fn quiet(&self) {
+    pub(crate) async fn quiet(&self) {
         drop(self.saved.lock().await);
     }
 }
 
-pub(super) fn for_raft(checkpoint: Checkpoint) -> SnapshotOf<Types, Checkpoint> {
+pub(crate) fn for_raft(checkpoint: Checkpoint) -> SnapshotOf<Types, Checkpoint> {
     let (last_log_id, last_membership) = (Some(checkpoint.last), checkpoint.membership.clone());
     openraft::storage::Snapshot {
         meta: SnapshotMetaOf::<Types> { last_log_id, last_membership },

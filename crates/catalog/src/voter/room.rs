@@ -5,10 +5,9 @@
 
 use std::io;
 
+use format::files::{CHUNK_BYTES, Written};
 use host::Disk;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::files::{CHUNK_BYTES, Written};
 
 const FILE: &str = "catalog/room";
 /// What the store leaves free at the least, and what it leaves as long as it takes rows.
@@ -66,11 +65,11 @@ mod tests {
     use openraft::impls::leader_id_adv::LeaderId;
 
     use super::*;
-    use crate::command::Proposal;
-    use crate::state::State;
     use crate::voter::LogId;
     use crate::voter::image::Checkpoint;
     use crate::{Command, Settings};
+    use records::Proposal;
+    use records::State;
 
     /// A long address stands for the stripes of a large cluster.
     fn checkpoint_of(bytes: u64) -> Checkpoint {

@@ -7,10 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use format::files::Written;
 use layout::Snapshot;
+use layout::log::ClusterId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::leader_id_adv::LeaderId;
 use parking_lot::Mutex;
+use records::State;
+use records::panel::{Panel, Panels};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
@@ -19,11 +23,7 @@ use super::outlived::Unchecked;
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Heard, Ledger, Seated, Survey, SurveyWith};
 use super::{EntryId, LogId, Voter, fence, log, room, transport};
-use crate::files::Written;
 use crate::node::{Backoff, Node, RETRY};
-use crate::panel::{Panel, Panels};
-use crate::roster::ClusterId;
-use crate::state::State;
 use crate::{Access, Settings, VOTERS};
 
 const WARN_EVERY: Duration = Duration::from_secs(3);
@@ -34,23 +34,23 @@ pub(crate) struct Seat {
     /// Whether it runs Raft and its marks count.
     ready: watch::Sender<bool>,
     /// How far the log on disk goes, while Raft is not running.
-    pub(super) stored: Mutex<Option<Ledger>>,
+    pub(crate) stored: Mutex<Option<Ledger>>,
     /// Held by whoever writes the log, or reads it from disk.
-    pub(super) files: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) files: Arc<tokio::sync::Mutex<()>>,
     /// The checkpoint's file as it was last written.
-    pub(super) checkpoint: Arc<Mutex<Written>>,
-    pub(super) parcels: Parcels,
+    pub(crate) checkpoint: Arc<Mutex<Written>>,
+    pub(crate) parcels: Parcels,
     /// The founder and the operator start Raft from an image of their own making.
-    pub(super) orders: mpsc::Sender<Image>,
+    pub(crate) orders: mpsc::Sender<Image>,
     /// The term that it has promised to a fence. Locked while Raft starts, so that no promise is missed.
-    pub(super) promised: Arc<tokio::sync::Mutex<u64>>,
+    pub(crate) promised: Arc<tokio::sync::Mutex<u64>>,
     /// A committed snapshot that it knows to be lost.
     pub alarm: Mutex<Option<Snapshot>>,
     /// Held while a recovery runs on this peer.
-    pub(super) recovering: tokio::sync::Mutex<()>,
+    pub(crate) recovering: tokio::sync::Mutex<()>,
     /// The tokens in the best log, and when it was copied.
-    pub(super) recent_tokens: tokio::sync::Mutex<Option<(Instant, Access)>>,
-    pub(super) unchecked: Unchecked,
+    pub(crate) recent_tokens: tokio::sync::Mutex<Option<(Instant, Access)>>,
+    pub(crate) unchecked: Unchecked,
 }
 
 impl Seat {

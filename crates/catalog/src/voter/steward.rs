@@ -8,14 +8,13 @@ use std::time::Duration;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, Instant as _};
+use records::panel::Panel;
+use records::{State, WIDTH};
 use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use super::choice::{Member, PRESENT, Situation, Step};
-use crate::WIDTH;
 use crate::node::Node;
-use crate::panel::Panel;
-use crate::state::State;
 
 const TICK: Duration = Duration::from_millis(200);
 /// A checkpoint is due once the log has grown by this, and by a quarter of the last checkpoint.

@@ -12,6 +12,7 @@ use net::{PeerId, Request};
 use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
 
+use super::ids::log_id;
 use super::quorum::{FEWEST_VOTERS, quorum};
 use super::{EntryId, LogId, Types, Vote, Voter};
 use crate::LOSSES;
@@ -24,7 +25,7 @@ const STALL_GRACE: Duration = Duration::from_millis(250);
 
 /// It is answered outside any cluster.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Survey;
+pub(crate) struct Survey;
 
 impl Request for Survey {
     type Reply = Standing;
@@ -33,7 +34,7 @@ impl Request for Survey {
 
 /// The same, from a peer that has a roster.
 #[derive(Serialize, Deserialize)]
-pub(super) struct SurveyWith {
+pub(crate) struct SurveyWith {
     pub roster: u64,
 }
 
@@ -58,7 +59,7 @@ pub(crate) struct Standing {
 
 /// Answered only by a peer that runs Raft.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Seated;
+pub(crate) struct Seated;
 
 impl Request for Seated {
     type Reply = ();
@@ -83,7 +84,7 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(super) fn new(
+    pub(crate) fn new(
         vote: Vote,
         last: LogId,
         committed: LogId,
@@ -100,7 +101,7 @@ pub(crate) type Heard = BTreeMap<PeerId, Standing>;
 
 /// Why the best log heard of may lack a committed entry.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Doubt {
+pub(crate) enum Doubt {
     #[error("no peer that answers has a log")]
     NoLog,
     #[error("the best log is older than a known list of voters")]
@@ -110,7 +111,7 @@ pub(super) enum Doubt {
 }
 
 /// The peer with the most advanced log, that log, and the highest vote that anyone has cast.
-pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
+pub(crate) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
     let ledgers = || heard.iter().filter_map(|(&peer, standing)| Some((peer, standing.ledger.as_ref()?)));
     let (peer, ledger) = ledgers().max_by_key(|(_, ledger)| ledger.last)?;
     let vote =
@@ -119,14 +120,14 @@ pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
 }
 
 /// The peers whose logs end in `last`, and so are all the same.
-pub(super) fn holders(heard: &Heard, last: LogId) -> impl Iterator<Item = PeerId> {
+pub(crate) fn holders(heard: &Heard, last: LogId) -> impl Iterator<Item = PeerId> {
     let holds = move |standing: &Standing| standing.ledger.as_ref().is_some_and(|ledger| ledger.last == last);
     heard.iter().filter(move |(_, standing)| holds(standing)).map(|(&peer, _)| peer)
 }
 
 impl Ledger {
     /// The voters that it names and that did not answer.
-    pub(super) fn silent(&self, heard: &Heard) -> BTreeSet<PeerId> {
+    pub(crate) fn silent(&self, heard: &Heard) -> BTreeSet<PeerId> {
         self.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect()
     }
 }
@@ -136,7 +137,7 @@ impl Ledger {
 /// A committed entry was on 9 of 13 disks, so on five of any nine that answer. While at most 4 disks are bad, one of
 /// the five is heard with the entry. Old disks cannot be seen, but five empty or damaged ones show that more are bad. If the
 /// voters have changed since the best log, that change was itself such an entry.
-pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
+pub(crate) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
     if heard.values().flat_map(|standing| &standing.roster).any(|roster| roster.index > ledger.last.index) {
         return Err(Doubt::Outdated);
@@ -159,7 +160,7 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
 }
 
 impl Voter {
-    pub(super) fn ledger(&self) -> Ledger {
+    pub(crate) fn ledger(&self) -> Ledger {
         let (vote, last) = self.log.position();
         let ledger = Ledger::new(
             vote,
@@ -168,12 +169,12 @@ impl Voter {
             self.log.reached_from(self.replica.progress().0),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         );
-        Ledger { mark: self.told.lock().map(|mark| mark.log_id), ..ledger }
+        Ledger { mark: self.told.lock().map(log_id), ..ledger }
     }
 }
 
 impl Node {
-    pub(super) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self) -> Standing {
         let voter = self.voter();
         Standing {
             domain: self.config.domain.clone(),
@@ -185,7 +186,7 @@ impl Node {
         }
     }
 
-    pub(super) fn moved_members(&self) -> Vec<(PeerId, String)> {
+    pub(crate) fn moved_members(&self) -> Vec<(PeerId, String)> {
         let Some(roster) = self.roster() else { return Vec::new() };
         let moved = |(&peer, listed): (&PeerId, &String)| {
             Some((peer, self.net.connected_at(peer).filter(|address| address != listed)?))

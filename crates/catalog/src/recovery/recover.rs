@@ -12,22 +12,22 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::PeerId;
 use openraft::impls::leader_id_adv::LeaderId;
+use records::State;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::claim::Claim;
-use super::image::{Checkpoint, Image};
-use super::rejoin::without_those_left_behind;
-use super::survey::{Heard, best, surely_best};
-use super::{EntryId, LogId};
 use crate::latest::Among;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
-use crate::state::State;
+use crate::voter::image::{Checkpoint, Image};
+use crate::voter::rejoin::without_those_left_behind;
+use crate::voter::survey::{Heard, best, surely_best};
+use crate::voter::{EntryId, LogId};
 use crate::{Access, Command};
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
-pub(super) const GAP: u64 = 1 << 30;
+pub(crate) const GAP: u64 = 1 << 30;
 /// Long enough for an election.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// Long enough for voters that can come back by themselves to have done so.
@@ -38,7 +38,7 @@ const START_LIMIT: Duration = Duration::from_secs(20);
 const MOST_COPIES: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Overruled {
+pub struct Recovered {
     /// The peer whose log was taken.
     pub source: PeerId,
     /// Appends acknowledged after this snapshot, if there were any, are lost.
@@ -50,7 +50,7 @@ pub struct Overruled {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum OverruleError {
+pub enum RecoverError {
     #[error("the voters can commit, so there is nothing to recover")]
     NotNeeded,
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
@@ -77,14 +77,14 @@ fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
 }
 
 impl Node {
-    pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
-        let _alone = self.seat.recovering.try_lock().map_err(|_| OverruleError::Overtaken)?;
+    pub async fn recover(&self) -> Result<Recovered, RecoverError> {
+        let _alone = self.seat.recovering.try_lock().map_err(|_| RecoverError::Overtaken)?;
         let heard = self.survey_for_logs().await?;
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
         let replaces = self.known_roster().await.index;
         let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
         if self.within(chance, self.commit_something()).await.is_ok() {
-            return Err(OverruleError::NotNeeded);
+            return Err(RecoverError::NotNeeded);
         }
         let (mut heard, found) = self.search_for_logs(heard).await?;
         let panels = self.find_arbiters(self.panels_in(&found), &heard).await?;
@@ -125,9 +125,9 @@ impl Node {
         };
         let (kept, noted) = (state.snapshot, self.noted_since(last_kept, later.keys().copied()).await);
         if kept.0 >= index || self.known_roster().await.index != index {
-            return Err(OverruleError::Overtaken);
+            return Err(RecoverError::Overtaken);
         }
-        let (_, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
+        let (_, ledger, vote) = best(&heard).ok_or(RecoverError::NoLog)?;
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.skip(index - kept.0);
@@ -139,7 +139,7 @@ impl Node {
         let last = LogId::new(LeaderId { term, node_id: self.me().0 }, index);
         let checkpoint = Checkpoint::first(last, alone, state);
         self.start_from(checkpoint).await?;
-        Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
+        Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
     }
 
     /// A read would not do, since it needs no leader.
@@ -157,7 +157,7 @@ impl Node {
         }
     }
 
-    pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {
+    pub async fn tokens_after_recovery(&self) -> Result<Access, RecoverError> {
         // Anybody can cause this before showing a valid token, so one copy serves all who ask for a while.
         let mut recent = self.seat.recent_tokens.lock().await;
         if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
@@ -168,15 +168,15 @@ impl Node {
         Ok(access)
     }
 
-    async fn survey_for_logs(&self) -> Result<Heard, OverruleError> {
+    async fn survey_for_logs(&self) -> Result<Heard, RecoverError> {
         self.survey(self.seeds()).await;
-        let roster = self.roster().ok_or(OverruleError::NoLog)?;
+        let roster = self.roster().ok_or(RecoverError::NoLog)?;
         Ok(self.survey_members(self.seeds().chain(roster.former.keys().copied())).await)
     }
 
     /// The best log that can be copied, as far as any peer knows it to be committed, whose it is, and its last entry.
     /// A token stays revoked if this peer knows more than that log.
-    pub(super) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State, EntryId), OverruleError> {
+    pub(crate) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State, EntryId), RecoverError> {
         let (mut source, mut image) = self.best_image(heard).await?;
         // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
         let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
@@ -188,15 +188,15 @@ impl Node {
         }
         let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
         let replayed = self.host.blocking(move || image.committed_state(&marks));
-        let (mut state, last) = replayed.await.map_err(|_| OverruleError::NoLog)?;
+        let (mut state, last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }
         Ok((source, state, last))
     }
 
-    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image), OverruleError> {
-        let (holder, longest, _) = best(heard).ok_or(OverruleError::NoLog)?;
+    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image), RecoverError> {
+        let (holder, longest, _) = best(heard).ok_or(RecoverError::NoLog)?;
         // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
         let needed = marks(heard).fold(longest.committed, LogId::max).min(longest.last);
         let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
@@ -207,19 +207,18 @@ impl Node {
                 return Ok((source, image));
             }
         }
-        Err(OverruleError::CopyFailed(holder))
+        Err(RecoverError::CopyFailed(holder))
     }
 
     /// Returns once the new catalog answers.
-    async fn start_from(&self, checkpoint: Checkpoint) -> Result<(), OverruleError> {
+    async fn start_from(&self, checkpoint: Checkpoint) -> Result<(), RecoverError> {
         let first = checkpoint.last.index;
         let started = async {
             self.seat.orders.send(Image::new(None, checkpoint, Vec::new())).await.ok()?;
             Some(self.read_mark(Among::Quorum).await)
         };
-        let mark =
-            self.within(START_LIMIT, started).await.ok().flatten().ok_or(OverruleError::DidNotStart)?;
+        let mark = self.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;
         // If this peer stalled for long, the answer may come from the catalog of a later recovery.
-        if mark.index() < first + GAP { Ok(()) } else { Err(OverruleError::Overtaken) }
+        if mark.index < first + GAP { Ok(()) } else { Err(RecoverError::Overtaken) }
     }
 }

@@ -321,7 +321,7 @@ pub enum Refusal {
 
 /// A command as it is stored in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub struct Proposal {
     /// Tells a second delivery from a new command.
     pub id: u64,
     /// A snapshot from before the first delivery.
@@ -338,7 +338,7 @@ impl Proposal {
 }
 
 /// `None` if the proposal's first delivery, if there was one, has been forgotten.
-pub(crate) type Verdict = Option<Outcome>;
+pub type Verdict = Option<Outcome>;
 
 /// With the snapshot at which it was decided, which for a second delivery is that of the first.
-pub(crate) type Receipt = (Snapshot, Verdict);
+pub type Receipt = (Snapshot, Verdict);

@@ -20,6 +20,7 @@ mod tests;
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use layout::log::ClusterId;
 use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId, Type};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,6 @@ use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Receipt};
 use crate::dates::{Dates, FreedNames};
-use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
 use crate::{AccessChange, CellId, Command, Condition, Outcome, Panels, Refusal, Settings, View};
 
@@ -42,7 +42,7 @@ const MOST_TABLE_BYTES: usize = 16 << 20;
 type Decision = Result<Outcome, Refusal>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     pub cluster: ClusterId,
     pub snapshot: Snapshot,
     pub settings: Settings,

@@ -21,7 +21,7 @@ pub(crate) fn lookup_width(ty: Type) -> u64 {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Contents {
+pub struct Contents {
     pub bytes: u64,
     pub last_append: Snapshot,
 }

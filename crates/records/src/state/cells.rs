@@ -10,7 +10,7 @@ use crate::change::CommonChange;
 use crate::{CellId, Condition, Outcome, PeerInfo, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Applicant {
+pub struct Applicant {
     pub address: String,
     pub domain: String,
     pub cell: Option<CellId>,

@@ -464,7 +464,7 @@ proptest! {
             prop_assert!(view.groups().all(|group| group.members.iter().collect::<BTreeSet<_>>().len() == 14));
             prop_assert_eq!(view.groups().filter(|group| group.parent.is_none()).count(), homes);
         }
-        let encode = crate::files::encode;
+        let encode = format::files::encode;
         prop_assert_eq!(encode(&script.followed), encode(&script.state.view(CellId(0))));
         script.run(Command::DropTable { table: script.table, cascade: false });
         prop_assert!(script.followed.all_stripes().len() == 0 && script.followed.groups().all(|group| group.open));

@@ -1,8 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::periods::Floor;
-use crate::{Build, BuildId, Retention};
+use crate::{Build, BuildId, Floor, Retention};
 
 const PERIOD: Duration = Duration::from_secs(60);
 const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);

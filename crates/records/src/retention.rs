@@ -31,7 +31,7 @@ pub struct Retention {
     /// Each with the snapshot from which it holds, oldest first. Those under the floor are forgotten.
     pub(crate) horizons: Vec<(Snapshot, i64)>,
     /// The period from which the latest horizon was worked out.
-    pub(crate) expired_by: Duration,
+    pub expired_by: Duration,
     /// No row that a horizon has passed has an earlier time than this.
     pub(crate) earliest: i64,
     /// The snapshots that saw a row which has expired since, oldest first.
@@ -126,4 +126,12 @@ impl View {
     pub fn retentions(&self) -> impl Iterator<Item = (TableId, &Retention)> {
         self.common.retentions.iter().map(|(&table, retention)| (table, retention))
     }
+}
+
+/// How far a table's rows have been deleted, as a peer notes it for a recovery.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Floor {
+    pub time: i64,
+    /// That of the latest horizon, which is not before the floor. So it errs only towards closing too many times.
+    pub expired_by: Duration,
 }

@@ -7,14 +7,13 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use net::PeerId;
+use records::panel::Edition;
+use records::{Common, State};
 
-use super::OverruleError;
-use super::arbiter::{ASK_LIMIT, Motion};
-use super::survey::{Heard, best};
+use super::RecoverError;
+use crate::arbiters::{ASK_LIMIT, Motion};
 use crate::node::Node;
-use crate::panel::Edition;
-use crate::state::State;
-use crate::view::Common;
+use crate::voter::survey::{Heard, best};
 
 /// If thousands were dialled at once, some that are up would not answer in time.
 const MOST_AT_ONCE: usize = 256;
@@ -28,8 +27,8 @@ struct Search {
 
 impl Node {
     /// Adds to `heard` those that have a log or the newest panels, and returns it with the state of the best log.
-    pub(super) async fn search_for_logs(&self, heard: Heard) -> Result<(Heard, State), OverruleError> {
-        let mut peers = self.listed_in(&self.feed.view().common);
+    pub(super) async fn search_for_logs(&self, heard: Heard) -> Result<(Heard, State), RecoverError> {
+        let mut peers = self.listed_in(self.feed.view().common());
         // One that nothing names still calls the voters that it knew.
         peers.extend(heard.keys().copied().chain(self.net.connected().into_iter().map(|(peer, _)| peer)));
         let mut search = Search { heard, asked: BTreeSet::new(), edition: Edition::default() };

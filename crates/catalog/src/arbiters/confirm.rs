@@ -14,25 +14,25 @@ use flow::Batching;
 use futures::future::join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
+use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::arbiter::{ASK_LIMIT, Motion};
-use super::{EntryId, Voter};
+use crate::arbiters::{ASK_LIMIT, Motion};
 use crate::node::{Node, RETRY};
-use crate::panel::Quorum;
+use crate::voter::{EntryId, Voter};
 
-pub(super) const MOST_WAITING: usize = 16_384;
+pub(crate) const MOST_WAITING: usize = 16_384;
 /// One round at a time, unless it takes long.
 const ROUNDS: Batching = Batching { size: MOST_WAITING, period: Duration::ZERO, delay: RETRY };
 /// A voter rests for a millisecond between rounds for each so many arbiters, or a large panel would keep it busy.
 const ARBITERS_PER_MS: usize = 32;
 
-pub(super) type Waiter = oneshot::Sender<Snapshot>;
+pub(crate) type Waiter = oneshot::Sender<Snapshot>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Confirm(Quorum);
+pub(crate) struct Confirm(Quorum);
 
 impl Request for Confirm {
     /// Where the voter's log began anew at its last recovery. No later one had claimed the cluster when the call began.
@@ -41,7 +41,7 @@ impl Request for Confirm {
 }
 
 impl Node {
-    pub(super) async fn answer_confirm(self: Arc<Self>, _: PeerId, Confirm(by): Confirm) -> Option<Snapshot> {
+    pub(crate) async fn answer_confirm(self: Arc<Self>, _: PeerId, Confirm(by): Confirm) -> Option<Snapshot> {
         let (waiter, reply) = oneshot::channel();
         self.voter()?.unconfirmed[usize::from(matches!(by, Quorum::Half))].try_send(waiter).ok()?;
         reply.await.ok()
@@ -52,7 +52,7 @@ impl Node {
     pub async fn confirmed(&self, by: Quorum, mark: impl Future<Output = EntryId>) -> Option<EntryId> {
         let (mark, began) = tokio::join!(biased; mark, self.confirm(by));
         // The marks may be of voters that were given up, and the word of one that took their place.
-        (mark.index() >= began.0).then_some(mark)
+        (mark.index >= began.0).then_some(mark)
     }
 
     async fn confirm(&self, by: Quorum) -> Snapshot {
@@ -70,12 +70,12 @@ impl Node {
 impl Voter {
     /// Whether its catalog had not been replaced before this call. Voters that may have been given up must decide
     /// nothing, since the peers on their side would act on it.
-    pub(super) async fn may_decide(&self, node: &Node) -> bool {
+    pub(crate) async fn may_decide(&self, node: &Node) -> bool {
         let own = self.replica.read(|state| state.panels.edition.recovery);
         node.within(ASK_LIMIT, node.confirm(Quorum::Confirm)).await.is_ok_and(|began| began.0 <= own)
     }
 
-    pub(super) async fn keep_confirming(
+    pub(crate) async fn keep_confirming(
         self: Arc<Self>,
         node: Arc<Node>,
         by: Quorum,

@@ -5,20 +5,19 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
+use layout::log::{Leader, Process, TermEnds};
 use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::dates::{Dates, Past};
 use crate::lookups::Contents;
-use crate::panel::Process;
 use crate::rollups::Chain;
-use crate::voter::{LeaderId, TermEnds};
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Common {
+pub struct Common {
     pub tables: OrdMap<TableId, Arc<Table>>,
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
@@ -40,7 +39,7 @@ pub(crate) struct Common {
 
 /// The part that only one cell follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Holdings {
+pub struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
     pub stripes: OrdMap<StripeId, Arc<Stripe>>,
     pub chains: OrdMap<RollupId, Chain>,
@@ -51,8 +50,8 @@ pub(crate) struct Holdings {
 pub struct View {
     pub(crate) snapshot: Snapshot,
     /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
-    pub(crate) leader: Option<LeaderId>,
-    /// See [`crate::voter::EntryId::process`].
+    pub(crate) leader: Option<Leader>,
+    /// See [`layout::log::EntryId::process`].
     pub(crate) process: Process,
     /// And who wrote the entries before it.
     pub(crate) term_ends: TermEnds,
@@ -64,6 +63,10 @@ pub struct View {
 impl View {
     pub fn snapshot(&self) -> Snapshot {
         self.snapshot
+    }
+
+    pub fn common(&self) -> &Common {
+        &self.common
     }
 
     /// Whether `recover` has given up this snapshot, if it was ever given out.

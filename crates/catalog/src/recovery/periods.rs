@@ -11,26 +11,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use format::files;
 use futures::future::join_all;
+use layout::log::{EntryId, TermEnds};
 use layout::{Snapshot, TableId};
 use net::{PeerId, Request};
+use records::{Floor, State};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::View;
 use crate::node::Node;
-use crate::state::State;
-use crate::voter::{EntryId, TermEnds};
-use crate::{View, files};
 
 const FILE: &str = "periods";
 const ASK_LIMIT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Floor {
-    pub time: i64,
-    /// That of the latest horizon, which is not before the floor. So it errs only towards closing too many times.
-    pub expired_by: Duration,
-}
 
 /// As of one snapshot. A table in which nothing expires has `Duration::MAX`, unless it never had a retention.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,8 +43,8 @@ impl Periods {
         let floors = BTreeMap::from_iter(
             deleted.map(|(table, it)| (table, Floor { time: it.floor, expired_by: it.expired_by })),
         );
-        let history = view.last().filter(|_| !floors.is_empty()).map(|last| (last, view.term_ends.clone()));
-        Periods { snapshot: view.snapshot, history, floors, by_table: periods.collect() }
+        let history = view.last().filter(|_| !floors.is_empty()).map(|last| (last, view.term_ends().clone()));
+        Periods { snapshot: view.snapshot(), history, floors, by_table: periods.collect() }
     }
 
     /// Without its history, and without the floors unless that has `kept`.
@@ -81,7 +75,7 @@ impl Node {
             let is_news = |view: &Arc<View>| {
                 let Periods { by_table, floors, .. } = Periods::of(view);
                 let may_have_changed = !by_table.is_empty() && self.feed.periods_since() > saved.snapshot;
-                view.snapshot > saved.snapshot
+                view.snapshot() > saved.snapshot
                     && (by_table != saved.by_table || floors != saved.floors || may_have_changed)
             };
             let Ok(periods) = views.wait_for(is_news).await.map(|view| Periods::of(&view)) else { return };
@@ -117,7 +111,7 @@ impl Node {
         let replies =
             join_all(peers.map(|peer| self.within(ASK_LIMIT, self.call(peer, TellPeriods { kept })))).await;
         let notes = replies.into_iter().flatten().flatten().flatten();
-        Noted(notes.filter(|it| it.snapshot.0 > kept.index()).collect())
+        Noted(notes.filter(|it| it.snapshot.0 > kept.index).collect())
     }
 }
 
@@ -150,13 +144,13 @@ impl Noted {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::panel::Process;
-    use crate::voter::{LeaderId, LogId};
+    use layout::log::{Leader, Process};
 
     #[test]
     fn a_floor_counts_only_if_its_history_surely_has_the_kept_entry() {
         let entry = |term, index, process| EntryId {
-            log_id: LogId::new(LeaderId { term, node_id: 0 }, index),
+            leader: Leader { term, peer: 0 },
+            index,
             process: Process(process),
         };
         let (mut ends, last) = (TermEnds::default(), entry(3, 30, 3));

@@ -1,8 +1,9 @@
 //! The log holds effects: it means the same to every build, whatever policy wrote it.
 
+use format::files::encode;
+
 use super::churn::Churn;
 use super::*;
-use crate::files::encode;
 use crate::{Members, Purpose};
 
 /// Fourteen consecutive peers: a policy that `placement` would never follow.
@@ -165,5 +166,5 @@ fn the_log_and_the_state_are_encoded_as_when_the_files_got_their_version() {
     script.append(home, 100, None);
     script.run_for_group(script.stripe().move_to(Target::New(with(run_of(0), 2, 20))));
     let digest = xxhash_rust::xxh3::xxh3_64(&encode(&(&script.log, &script.state)));
-    assert_eq!((crate::files::VERSION, digest), (22, 3_006_060_550_109_377_756));
+    assert_eq!((format::files::VERSION, digest), (22, 3_006_060_550_109_377_756));
 }

@@ -1,35 +1,32 @@
 //! The *arbiters*: a sample of ordinary peers who decide between the voters and a `recover` that would give them up.
 //!
-//! A confirmation (`voter::confirm`), a recovery's claim (`voter::claim`) and a change of the panel each need a quorum of it. Whatever
+//! A confirmation (`catalog::arbiters::confirm`), a recovery's claim (`catalog::recovery::claim`) and a change of the panel each need a quorum of it. Whatever
 //! a quorum has stored, an arbiter of every later quorum remembers, though 4 peers have empty or old disks or run twice. For a
 //! panel names a process for each arbiter, and there are two ways to make a quorum:
 //!
 //! - over half of those very processes, which have forgotten nothing and are in one place each;
 //! - a few more of any processes, so many that they share five arbiters with the other quorum.
 //!
-//! Nothing here does I/O: `voter::arbiter` asks and answers.
+//! Nothing here does I/O: `catalog::arbiters` asks and answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use layout::log::{LOSSES, Process};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::WIDTH;
 use crate::view::Common;
-use crate::{LOSSES, WIDTH};
 
 /// Few enough to call at once, and enough that a quorum of them is up when most peers are.
 const MOST_ARBITERS: usize = 127;
 
-/// Drawn by a process when it starts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Process(pub u64);
-
 /// Those who have said yes.
-pub(crate) type Ayes = BTreeMap<PeerId, Process>;
+pub type Ayes = BTreeMap<PeerId, Process>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Arbiter {
+pub struct Arbiter {
     pub id: PeerId,
     pub address: String,
     pub process: Option<Process>,
@@ -37,7 +34,7 @@ pub(crate) struct Arbiter {
 
 /// In the same order, whoever draws it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Panel(pub Vec<Arbiter>);
+pub struct Panel(pub Vec<Arbiter>);
 
 fn lot(peer: PeerId) -> u64 {
     xxh3_64(&peer.0.to_le_bytes())
@@ -59,7 +56,7 @@ fn spare_domains<'a>(arbiters: usize, domains: impl Iterator<Item = &'a str>) ->
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Quorum {
+pub enum Quorum {
     /// Two of these meet too, so that voters that run twice cannot serve on both sides of a cut.
     Confirm,
     /// As many but for one, if that leaves just half. It still meets every claim, in one arbiter fewer.
@@ -142,7 +139,7 @@ impl Panel {
 
 /// Orders all [`Panels`] that a cluster ever has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Edition {
+pub struct Edition {
     /// Where the log began anew at the last recovery.
     pub recovery: u64,
     step: u64,
@@ -151,13 +148,13 @@ pub(crate) struct Edition {
 /// The panel, and during a change also the one that takes over. A quorum is then one of each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Panels {
-    pub(crate) edition: Edition,
-    pub(crate) sitting: Panel,
-    pub(crate) next: Option<Panel>,
+    pub edition: Edition,
+    pub sitting: Panel,
+    pub next: Option<Panel>,
 }
 
 impl Panels {
-    pub(crate) fn first(sitting: Panel) -> Panels {
+    pub fn first(sitting: Panel) -> Panels {
         Panels { sitting, ..Panels::default() }
     }
 
@@ -165,35 +162,35 @@ impl Panels {
         Panels { edition: Edition { step: self.edition.step + 1, ..self.edition }, sitting, next }
     }
 
-    pub(crate) fn changing_to(&self, next: Panel) -> Panels {
+    pub fn changing_to(&self, next: Panel) -> Panels {
         self.then(self.sitting.clone(), Some(next))
     }
 
     /// The end of the change. It may be committed only once a quorum has `self` on disk.
-    pub(crate) fn changed(&self) -> Option<Panels> {
+    pub fn changed(&self) -> Option<Panels> {
         Some(self.then(self.next.clone()?, None))
     }
 
-    pub(crate) fn recovered_at(&self, recovery: u64) -> Panels {
+    pub fn recovered_at(&self, recovery: u64) -> Panels {
         Panels { edition: Edition { recovery, step: 0 }, ..self.clone() }
     }
 
     /// Each once, and with its latest address.
-    pub(crate) fn arbiters(&self) -> impl Iterator<Item = &Arbiter> {
+    pub fn arbiters(&self) -> impl Iterator<Item = &Arbiter> {
         let mut seen = BTreeSet::new();
         self.next.iter().chain([&self.sitting]).flat_map(|it| &it.0).filter(move |it| seen.insert(it.id))
     }
 
-    pub(crate) fn ids(&self) -> impl Iterator<Item = PeerId> {
+    pub fn ids(&self) -> impl Iterator<Item = PeerId> {
         self.arbiters().map(|arbiter| arbiter.id)
     }
 
-    pub(crate) fn have_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
+    pub fn have_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
         self.next.iter().chain([&self.sitting]).all(|panel| panel.has_quorum(quorum, ayes))
     }
 
     /// Like [`Quorum::Reserve`], but without any four failure domains.
-    pub(crate) fn spare_four_domains(&self, ayes: &Ayes, common: &Common) -> bool {
+    pub fn spare_four_domains(&self, ayes: &Ayes, common: &Common) -> bool {
         self.next.iter().chain([&self.sitting]).all(|Panel(arbiters)| {
             let serving = arbiters.iter().filter(|it| ayes.contains_key(&it.id));
             let domains = serving.filter_map(|it| Some(&*common.peers.get(&it.id)?.domain));

@@ -4,11 +4,14 @@
 //! which an arbiter refuses once it has taken a claim. So whoever asks an old panel, be it a recovery from an old log or a voter
 //! that lags, is sent on to every later one that a confirmation can rest on.
 
+pub(crate) mod confirm;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use format::files;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -16,19 +19,18 @@ use host::Disk;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
+use records::panel::{Ayes, Edition, Panel, Panels, Process, Quorum};
+use records::{Proposal, State};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::Voter;
-use super::claim::Claim;
-use crate::command::Proposal;
+use crate::Command;
 use crate::node::{Node, RETRY};
-use crate::panel::{Ayes, Edition, Panel, Panels, Process, Quorum};
-use crate::state::State;
-use crate::{Command, files};
+use crate::recovery::claim::Claim;
+use crate::voter::Voter;
 
 const FILE: &str = "panels";
-pub(super) const ASK_LIMIT: Duration = Duration::from_secs(2);
+pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// As long as status waits for any other peer.
 const RESERVE_LIMIT: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(5);
@@ -37,7 +39,7 @@ const TICK: Duration = Duration::from_millis(500);
 const POLL_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Motion {
+pub(crate) enum Motion {
     /// That no roster is newer than the end of the caller's log, as a recovery's would be.
     Vouch {
         log_end: u64,
@@ -51,13 +53,13 @@ pub(super) enum Motion {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Arbitrate {
+pub(crate) struct Arbitrate {
     known: Edition,
     motion: Motion,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Ruling {
+pub(crate) struct Ruling {
     pub agrees: bool,
     process: Process,
     stored: Option<Edition>,
@@ -72,7 +74,7 @@ impl Request for Arbitrate {
 /// Asks a voter whether a peer that was drained by that snapshot is still on a panel that it should leave. The reply waits a
 /// little for it to have left.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct IsLeaving(PeerId, Snapshot);
+pub(crate) struct IsLeaving(PeerId, Snapshot);
 
 impl Request for IsLeaving {
     type Reply = bool;
@@ -81,7 +83,7 @@ impl Request for IsLeaving {
 
 /// Asks a voter whether a [`Quorum::Reserve`] answers it, also of the panel that the leader is about to change to.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct HasReserve {
+pub(crate) struct HasReserve {
     /// It must also be able to spare any four failure domains.
     of_domains: bool,
 }
@@ -93,7 +95,7 @@ impl Request for HasReserve {
 
 /// What any peer keeps as an arbiter.
 pub(crate) struct Arbitration {
-    pub(super) process: Process,
+    pub(crate) process: Process,
     stored: Arc<Mutex<Option<Arc<Panels>>>>,
     /// Held from agreeing to store until `stored` shows it.
     storing: Arc<tokio::sync::Mutex<()>>,
@@ -107,7 +109,7 @@ impl Arbitration {
 }
 
 impl Node {
-    pub(super) async fn answer_arbitrate(self: Arc<Self>, _: PeerId, request: Arbitrate) -> Option<Ruling> {
+    pub(crate) async fn answer_arbitrate(self: Arc<Self>, _: PeerId, request: Arbitrate) -> Option<Ruling> {
         let agrees = match request.motion {
             Motion::Vouch { log_end } => self.vouches_for(log_end),
             Motion::Store { log_end, panels } => self.store_panels(log_end, panels).await.ok()?,
@@ -149,14 +151,14 @@ impl Node {
         self.host.blocking(store).await
     }
 
-    pub(super) async fn mend_stored_panels(&self) -> io::Result<()> {
+    pub(crate) async fn mend_stored_panels(&self) -> io::Result<()> {
         let storing = self.arbitration.storing.clone().lock_owned().await;
         let Some(panels) = self.arbitration.stored.lock().clone() else { return Ok(()) };
         let disk = self.host.disk().clone();
         self.host.blocking(move || files::mend(&*disk, FILE, &panels).inspect(|()| drop(storing))).await
     }
 
-    pub(super) async fn answer_is_leaving(
+    pub(crate) async fn answer_is_leaving(
         self: Arc<Self>,
         _: PeerId,
         IsLeaving(peer, since): IsLeaving,
@@ -182,7 +184,7 @@ impl Node {
         self.hedged(|| self.voters_by_health(), ASK_LIMIT, IsLeaving(peer, drained)).await
     }
 
-    pub(super) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, asked: HasReserve) -> Option<bool> {
+    pub(crate) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, asked: HasReserve) -> Option<bool> {
         let voter = self.voter()?;
         let (panels, common) = voter.replica.read(|state| (self.panels_in(state), state.common.clone()));
         let vouch = Motion::Vouch { log_end: voter.log_end() };
@@ -212,7 +214,7 @@ impl Node {
     }
 
     /// Also learns where the arbiters are.
-    pub(super) fn panels_in(&self, state: &State) -> Arc<Panels> {
+    pub(crate) fn panels_in(&self, state: &State) -> Arc<Panels> {
         for arbiter in state.panels.arbiters() {
             let listed = state.common.peers.get(&arbiter.id).map(|peer| &peer.address);
             self.net.learn(arbiter.id, listed.unwrap_or(&arbiter.address));
@@ -220,12 +222,12 @@ impl Node {
         state.panels.clone()
     }
 
-    pub(super) async fn put(&self, motion: &Motion, peer: PeerId, known: Edition) -> Option<Ruling> {
+    pub(crate) async fn put(&self, motion: &Motion, peer: PeerId, known: Edition) -> Option<Ruling> {
         self.call(peer, Arbitrate { known, motion: motion.clone() }).await
     }
 
     /// Puts a motion to the arbiters, and anew to any later ones that they or `others` tell of. Returns the panels that agreed.
-    pub(super) async fn carry(
+    pub(crate) async fn carry(
         &self,
         motion: &Motion,
         quorum: Quorum,
@@ -273,12 +275,8 @@ impl Node {
 }
 
 impl Voter {
-    pub(super) fn log_end(&self) -> u64 {
-        self.log.position().1.index
-    }
-
     /// The leader keeps the panel to the peers that are up, and to the processes that they run.
-    pub(super) async fn tend_panels(self: Arc<Self>, node: Arc<Node>) {
+    pub(crate) async fn tend_panels(self: Arc<Self>, node: Arc<Node>) {
         let mut polled: Option<(Panel, Instant)> = None;
         loop {
             sleep(TICK).await;
@@ -296,7 +294,7 @@ impl Voter {
         }
     }
 
-    pub(super) async fn mend_panels(&self, node: &Node, wanted: &Panel) {
+    pub(crate) async fn mend_panels(&self, node: &Node, wanted: &Panel) {
         // To finish an earlier change, to make one, and to tell the arbiters that it is over.
         for _ in 0..4 {
             if wanted.0.is_empty() || self.step_towards(node, wanted).await.is_none() {

@@ -9,8 +9,7 @@ use layout::{StripeId, TableId};
 
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
-use crate::periods::Floor;
-use crate::{CellId, Outcome, Refusal, Retention};
+use crate::{CellId, Floor, Outcome, Refusal, Retention};
 
 impl State {
     fn retention(&self, table: TableId) -> Result<Retention, Refusal> {

@@ -56,7 +56,7 @@ pub struct SheetSize {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Chain {
+pub struct Chain {
     pub home: GroupId,
     /// Oldest first, and never empty.
     pub builds: Vec<Arc<Build>>,

@@ -20,7 +20,7 @@ const MOST_READABLE_BYTES: usize = 2 << 20;
 const MOST_ONLY_LISTED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Dates {
+pub struct Dates {
     /// See [`View::defined_since`].
     pub since: Snapshot,
     /// The first snapshot that lists it. Only a new view may be read before that.
@@ -67,7 +67,7 @@ impl FreedNames {
 
 /// The tables and views that have been replaced or dropped.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Past {
+pub struct Past {
     /// Views, in the order in which they ended.
     readable: Vector<Former>,
     /// These have room of their own, so that they crowd out no view that can be read.

@@ -16,13 +16,13 @@ use crate::view::{Common, Holdings};
 use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     Common(CommonChange),
     Cell(CellId, CellChange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CommonChange {
+pub enum CommonChange {
     Table(Arc<Table>),
     TableDropped(TableId, Snapshot),
     Labels {
@@ -44,7 +44,7 @@ pub(crate) enum CommonChange {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CellChange {
+pub enum CellChange {
     Group(Box<Group>),
     GroupDropped(GroupId),
     /// Adds an append to a stripe, which its first append creates.

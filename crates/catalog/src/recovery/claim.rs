@@ -10,22 +10,22 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use net::PeerId;
+use records::panel::{Panels, Quorum};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::OverruleError;
-use super::arbiter::{ASK_LIMIT, Motion};
-use super::survey::{Heard, Standing};
+use super::RecoverError;
+use crate::arbiters::{ASK_LIMIT, Motion};
 use crate::node::{Node, RETRY};
-use crate::panel::{Panels, Quorum};
 use crate::roster::Roster;
+use crate::voter::survey::{Heard, Standing};
 
 const CLAIM_LIMIT: Duration = Duration::from_secs(5);
 /// A peer that cannot be told of the claim must not hold up the recovery for ever.
 const MOST_SURVEYS: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// The index of the newest roster that was known when the recovery began.
     pub replaces: u64,
     pub roster: Arc<Roster>,
@@ -33,7 +33,7 @@ pub(super) struct Claim {
 
 impl Node {
     /// Whether this peer now has the claim's roster, and on disk.
-    pub(super) async fn grant(&self, claim: &Claim) -> io::Result<bool> {
+    pub(crate) async fn grant(&self, claim: &Claim) -> io::Result<bool> {
         let taken = self.take(claim);
         self.save_roster().await.map(|()| taken)
     }
@@ -44,40 +44,40 @@ impl Node {
     }
 
     /// The newest panels, if a quorum of them answers. That is checked before a claim, which spreads to all once one takes it.
-    pub(super) async fn find_arbiters(
+    pub(crate) async fn find_arbiters(
         &self,
         panels: Arc<Panels>,
         heard: &Heard,
-    ) -> Result<Arc<Panels>, OverruleError> {
+    ) -> Result<Arc<Panels>, RecoverError> {
         let (anything, others) = (Motion::Vouch { log_end: u64::MAX }, Vec::from_iter(heard.keys().copied()));
-        self.insist(&anything, panels, &others).await.ok_or(OverruleError::TooFewPeers)
+        self.insist(&anything, panels, &others).await.ok_or(RecoverError::TooFewPeers)
     }
 
     /// Returns the panels that took it. `heard` has the arbiters that answer.
-    pub(super) async fn claim(
+    pub(crate) async fn claim(
         &self,
         claim: Claim,
         panels: Arc<Panels>,
         heard: &Heard,
-    ) -> Result<Arc<Panels>, OverruleError> {
+    ) -> Result<Arc<Panels>, RecoverError> {
         let offer = Motion::Claim(claim.clone());
         for first in panels.ids().filter(|peer| heard.contains_key(peer)) {
             match self.within(CLAIM_LIMIT, self.put(&offer, first, panels.edition)).await {
                 Ok(Some(ruling)) if ruling.agrees => break,
-                Ok(Some(_)) => return Err(OverruleError::Overtaken),
+                Ok(Some(_)) => return Err(RecoverError::Overtaken),
                 _ => {}
             }
         }
         let agreed = self.insist(&offer, panels, &[]).await;
         if !self.take(&claim) {
-            return Err(OverruleError::Overtaken);
+            return Err(RecoverError::Overtaken);
         }
-        agreed.ok_or(OverruleError::TooFewPeers)
+        agreed.ok_or(RecoverError::TooFewPeers)
     }
 
     /// What the logs hold for good. A request that was confirmed before the claim may still be under way, and a voter
     /// takes its mark until it has heard of the claim. So those that have not are told, and asked again.
-    pub(super) async fn survey_after(&self, claim: &Claim, panels: &Panels, before: &Heard) -> Heard {
+    pub(crate) async fn survey_after(&self, claim: &Claim, panels: &Panels, before: &Heard) -> Heard {
         let offer = Motion::Claim(claim.clone());
         let is_unaware = |it: &Standing| {
             it.ledger.is_some() && it.roster.as_ref().is_some_and(|roster| roster.index < claim.roster.index)

@@ -14,18 +14,18 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const DIRECTORY: &str = "catalog";
 /// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
-pub(crate) const VERSION: u32 = 22;
+pub const VERSION: u32 = 22;
 /// Far above the state of 9,000 peers and 300,000 stripes.
-pub(crate) const MOST_BYTES: u64 = 1 << 31;
-pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+pub const MOST_BYTES: u64 = 1 << 31;
+pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
-pub(crate) const WRITE_AGAIN: Duration = Duration::from_secs(2);
+pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
 }
 
-pub(crate) fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
+pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     let payload = encode(value);
     bytes.extend(u32::try_from(payload.len()).expect("a record is under 4 GiB").to_le_bytes());
     bytes.extend(xxh3_64(&payload).to_le_bytes());
@@ -41,7 +41,7 @@ fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
-pub(crate) fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let read = || match disk.open(&format!("{DIRECTORY}/{name}")) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
@@ -68,12 +68,12 @@ pub(crate) fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
 }
 
 /// The sound records at the start of a file. One that is missing, or for ever unreadable, has none.
-pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
+pub fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
     Ok(parse(&read_bytes(disk, name)?, name)?.0)
 }
 
 /// The sound records at the start of a file, and where they end.
-pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result<(Vec<T>, usize)> {
+pub fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result<(Vec<T>, usize)> {
     let mut rest = bytes;
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
@@ -102,7 +102,7 @@ pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result
 
 /// The length and checksum of what this process has written to a file.
 #[derive(Clone, Default)]
-pub(crate) struct Written {
+pub struct Written {
     pub len: u64,
     checksum: Xxh3Default,
 }
@@ -132,23 +132,19 @@ impl Written {
 }
 
 /// Whether the file of this name is gone, cut or not `as_left`. An open file does not show that. Other errors say nothing.
-pub(crate) fn has_changed(
-    disk: &dyn Disk,
-    name: &str,
-    as_left: impl FnOnce(&dyn File) -> io::Result<bool>,
-) -> bool {
+pub fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(&dyn File) -> io::Result<bool>) -> bool {
     match disk.open(&format!("{DIRECTORY}/{name}")).and_then(|file| as_left(&*file)) {
         Ok(as_left) => !as_left,
         Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
     }
 }
 
-pub(crate) fn warn_of_change(name: &str) {
+pub fn warn_of_change(name: &str) {
     tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
 }
 
 /// Writes a file of one record anew if it has changed.
-pub(crate) fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
+pub fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
     if Written::of(&contents(name, [record])).is_lost(disk, name) {
         warn_of_change(name);
         replace(disk, name, [record])?;
@@ -157,7 +153,7 @@ pub(crate) fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::
 }
 
 /// Removes every file, and the one of this name only when the others are gone for good.
-pub(crate) fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
+pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
     let remove = |name: &str| disk.remove(&format!("{DIRECTORY}/{name}"));
     disk.list(DIRECTORY)?.iter().filter(|name| *name != last).try_for_each(|name| remove(name))?;
     disk.sync_dir(DIRECTORY)?;
@@ -173,7 +169,7 @@ fn contents<T: Serialize>(name: &str, records: impl IntoIterator<Item = T>) -> V
 }
 
 /// Replaces a file, atomically and durably, and leaves it open.
-pub(crate) fn replace<T: Serialize>(
+pub fn replace<T: Serialize>(
     disk: &dyn Disk,
     name: &str,
     records: impl IntoIterator<Item = T>,
@@ -181,7 +177,7 @@ pub(crate) fn replace<T: Serialize>(
     replace_in_chunks(disk, name, records, &|| {})
 }
 
-pub(crate) fn replace_in_chunks<T: Serialize>(
+pub fn replace_in_chunks<T: Serialize>(
     disk: &dyn Disk,
     name: &str,
     records: impl IntoIterator<Item = T>,

@@ -1,0 +1,43 @@
+//! What the catalog records: tables, peers, groups and stripes, and the commands that change them.
+//!
+//! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
+//! - `state` checks and applies commands, and says what changed.
+//! - `view` is one cell's part of the state, and `history` holds the changes that keep a view current.
+//! - `panel` says which peers decide between the voters and a `recover` that would give them up.
+//!
+//! Nothing here does I/O, reads a clock or knows Raft, so the same commands give the same records on every peer.
+
+mod access;
+mod change;
+mod command;
+mod dates;
+mod feeders;
+mod history;
+mod labels;
+mod lookups;
+pub mod panel;
+mod placement;
+mod records;
+mod retention;
+mod rollups;
+mod settings;
+mod state;
+mod view;
+
+pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
+pub use change::{Change, CommonChange};
+pub use command::{Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket};
+pub use feeders::seniority;
+pub use history::{History, Update};
+pub use lookups::MAX_LOOKUP_BYTES;
+pub use panel::Panels;
+pub use placement::Loads;
+pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
+pub use retention::{Floor, Retention};
+pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
+pub use settings::Settings;
+pub use state::State;
+pub use view::{Common, View};
+
+/// The slots of a group.
+pub const WIDTH: usize = 14;
