@@ -99,7 +99,7 @@ BUGS = {
         {"durable"},
         [
             (
-                "catalog/src/voter/seat.rs",
+                "consensus/src/seat/mod.rs",
                 "match self.rejoin(&mut waiting).await {",
                 "if ON && let Ok(Some(image)) = self.own_image().await { return Permit { image, barrier: None }; } @",
             )
@@ -108,7 +108,7 @@ BUGS = {
     # Voters go on without the silent ones, and do not fence them off. Rows that a query has shown are lost.
     "no-fence": (
         {"durable"},
-        [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
+        [("consensus/src/seat/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
     ),
     # A member that is being replaced deletes its fragment when the move begins.
     "deleted-early": (
@@ -124,7 +124,7 @@ BUGS = {
     # `recover` keeps the entries at the end of the best log, which a later leader may have overwritten.
     "uncommitted-kept": (
         {"durable", "live"},
-        [("catalog/src/voter/image.rs", "into_iter().take(known)", "into_iter().take(if ON { usize::MAX } else { known })")],
+        [("consensus/src/raft/image.rs", "into_iter().take(known)", "into_iter().take(if ON { usize::MAX } else { known })")],
     ),
     # After `recover`, appends go on into the stripes that were open.
     "stripes-reopened": (

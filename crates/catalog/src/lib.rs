@@ -1,32 +1,37 @@
-//! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
+//! The catalog: the cluster's `records`, kept in a `consensus` log and brought to every peer.
 //!
-//! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
-//! - `state` checks and applies commands, purely, and says what changed.
-//! - `voter` runs that state machine under Raft on 13 of the peers, and brings back those who restart.
-//! - `panel` says which peers decide between the voters and a `recover` that would give them up.
-//! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
-//! - `feeders` stand between a cell and the voters in a large cluster.
-//! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
+//! Each part uses only those above it:
+//!
+//! - `machine` makes the records the log's state machine.
+//! - `views` holds this peer's [`View`] of its own cell, and `tokens` keeps a part of that on disk.
+//! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
+//! - `arbiters` decide between the voters and a `recover` that would give them up.
+//! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
+//! - `steward` is the leader's work, and `join` is a newcomer's.
+//! - `recovery` goes on from the best log that is left.
+//! - `handle` puts them together.
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
 
 mod arbiters;
 mod config;
+mod error;
 mod feed;
-mod feeders;
 mod handle;
 mod join;
 mod latest;
-mod node;
+mod machine;
 mod propose;
 mod recovery;
-mod roster;
+mod routes;
+mod steward;
 mod tokens;
-mod voter;
+mod views;
 
 pub use config::{Config, Founding};
-pub use handle::{Catalog, CatalogError};
-use layout::log::LOSSES;
+pub use consensus::VOTERS;
+pub use error::CatalogError;
+pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, Author, Build, BuildId, CellId, Command, Commit, Condition, Fingerprint, Group,
     Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose, ROOT_TOKEN, Rechain,
@@ -34,6 +39,3 @@ pub use records::{
     seats, seniority,
 };
 pub use recovery::{RecoverError, Recovered};
-
-/// The fewest with which the catalog bears both: see `voter::quorum`.
-pub const VOTERS: usize = 3 * LOSSES + 1;

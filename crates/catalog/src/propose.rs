@@ -8,17 +8,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::{Backoff, Link, RETRY};
 use flow::Batching;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
+use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
-use records::{Proposal, Receipt};
+use records::{Command, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
-use crate::node::{Backoff, Node, RETRY};
+use crate::machine::Seat;
+use crate::routes::Routes;
+use crate::views::Views;
 
 const MOST_WAITING: usize = 16_384;
 /// By [`Pending::weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
@@ -43,7 +47,8 @@ impl Pending {
 }
 
 /// A bounded queue of proposals that are waiting to be batched.
-pub(crate) struct Queue(mpsc::Sender<Pending>);
+#[derive(Clone)]
+struct Queue(mpsc::Sender<Pending>);
 
 impl Queue {
     pub fn new() -> (Queue, mpsc::Receiver<Pending>) {
@@ -57,27 +62,9 @@ impl Queue {
         Ok(receipt)
     }
 
-    pub async fn send_all(&self, node: &Node, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+    pub async fn send_all(&self, link: &Link, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
         let receipts: Result<Vec<_>, _> = proposals.into_iter().map(|proposal| self.send(proposal)).collect();
-        node.within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
-    }
-}
-
-pub(crate) struct Outbox {
-    own: Queue,
-    /// Other peers' proposals. These go to a voter, and from a voter to the leader, so none goes round in a circle.
-    relayed: Queue,
-    leader: Mutex<Option<PeerId>>,
-}
-
-impl Outbox {
-    pub fn new() -> (Outbox, [mpsc::Receiver<Pending>; 2]) {
-        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
-        (Outbox { own, relayed, leader: Mutex::default() }, [own_waiting, relayed_waiting])
-    }
-
-    pub fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
-        self.own.send(proposal)
+        link.within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
     }
 }
 
@@ -102,30 +89,75 @@ impl Request for WhoLeads {
     const NAME: &'static str = "catalog.who_leads";
 }
 
-impl Node {
-    pub fn start_outbox(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
-        self.serve(|node, _, WhoLeads| async move {
-            let voter = node.voter()?;
-            voter.doubted.notify_one();
-            voter.leader()
-        });
-        self.serve(|node, _, Submit { proposals, relay }| async move {
-            let receipts = match node.voter().filter(|voter| voter.leads()) {
-                _ if relay => node.outbox.relayed.send_all(&node, proposals).await?,
-                Some(leader) => leader.inbox.send_all(&node, proposals).await?,
-                None => Vec::new(),
-            };
-            Some((receipts, node.leader()))
-        });
-        for (waiting, is_own) in [(own, true), (relayed, false)] {
-            let node = self.clone();
-            let deliver = move |batch| node.clone().deliver(batch, is_own);
-            self.spawn(self.net.clone().in_batches(waiting, PROPOSALS, Pending::weight, deliver));
+/// Carries proposals one step towards the leader.
+pub(crate) struct Outbox {
+    link: Arc<Link>,
+    seat: Arc<Seat>,
+    views: Arc<Views>,
+    routes: Arc<Routes>,
+    own: Queue,
+    /// Other peers' proposals. These go to a voter, and from a voter to the leader, so none goes round in a circle.
+    relayed: Queue,
+    /// Proposals that wait for the next entry, if this peer leads. Each start of Raft has its own queue.
+    inbox: Mutex<Option<Queue>>,
+}
+
+impl Outbox {
+    pub fn new(
+        link: Arc<Link>,
+        seat: Arc<Seat>,
+        views: Arc<Views>,
+        routes: Arc<Routes>,
+    ) -> (Arc<Outbox>, [mpsc::Receiver<Pending>; 2]) {
+        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
+        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox: Mutex::default() };
+        (Arc::new(outbox), [own_waiting, relayed_waiting])
+    }
+
+    pub fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
+        self.own.send(proposal)
+    }
+
+    /// Proposes a command that may be delivered any number of times, and returns the snapshot of one of them.
+    pub async fn until_decided(&self, command: Command) -> Snapshot {
+        let proposal = Proposal::new(0, Snapshot(0), command);
+        loop {
+            if let Some(Ok((at, _))) = OptionFuture::from(self.send(proposal.clone()).ok()).await {
+                return at;
+            }
+            sleep(RETRY).await;
         }
     }
 
-    pub fn leader(&self) -> Option<PeerId> {
-        self.voter().and_then(|voter| voter.leader()).or(*self.outbox.leader.lock())
+    /// The proposals that reach this peer as the leader from now on.
+    pub fn open_inbox(&self) -> mpsc::Receiver<Pending> {
+        let (inbox, waiting) = Queue::new();
+        *self.inbox.lock() = Some(inbox);
+        waiting
+    }
+
+    pub fn start(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
+        self.link.serve(self, |outbox, _, WhoLeads| async move {
+            let voter = outbox.seat.voter()?;
+            voter.doubted.notify_one();
+            voter.leader()
+        });
+        self.link.serve(self, |outbox, _, Submit { proposals, relay }| async move {
+            let receipts = match outbox.seat.voter().filter(|voter| voter.leads()) {
+                _ if relay => outbox.relayed.send_all(&outbox.link, proposals).await?,
+                Some(_) => {
+                    let inbox = outbox.inbox.lock().clone()?;
+                    inbox.send_all(&outbox.link, proposals).await?
+                }
+                None => Vec::new(),
+            };
+            Some((receipts, outbox.routes.leader()))
+        });
+        for (waiting, is_own) in [(own, true), (relayed, false)] {
+            let outbox = self.clone();
+            let deliver = move |batch| outbox.clone().deliver(batch, is_own);
+            self.link.spawn(self.link.net.clone().in_batches(waiting, PROPOSALS, Pending::weight, deliver));
+        }
     }
 
     async fn deliver(self: Arc<Self>, mut batch: Vec<Pending>, is_own: bool) {
@@ -145,7 +177,7 @@ impl Node {
                 None if relays.is_empty() => self.submit_to_leader(proposals, is_own).await,
                 None => {
                     failed.clear();
-                    sleep(self.hedge_after(pause.next())).await;
+                    sleep(self.link.hedge_after(pause.next_pause())).await;
                     continue;
                 }
             };
@@ -159,10 +191,10 @@ impl Node {
 
     /// Who may pass a batch on, the best first. Nobody, if this peer should go to the leader itself.
     fn relays(&self, is_own: bool) -> Vec<PeerId> {
-        let mut relays = if is_own { self.go_betweens() } else { Vec::new() };
-        if relays.is_empty() && !self.is_member() && self.feed.view().cells().len() > 1 {
-            relays = self.own_voters();
-            relays.sort_by_cached_key(|&voter| self.net.health(voter));
+        let mut relays = if is_own { self.routes.go_betweens() } else { Vec::new() };
+        if relays.is_empty() && !self.seat.is_member() && self.views.view().cells().len() > 1 {
+            relays = self.routes.own_voters();
+            relays.sort_by_cached_key(|&voter| self.link.net.health(voter));
         }
         relays
     }
@@ -179,44 +211,48 @@ impl Node {
             loop {
                 sleep(rest).await;
                 rest = (rest * 2).min(HOLD_LIMIT);
-                if timeout(self.net.timeout() * WATCHED_TIMEOUTS, self.net.stalled(relay)).await.is_err() {
+                if timeout(self.link.net.timeout() * WATCHED_TIMEOUTS, self.link.net.stalled(relay))
+                    .await
+                    .is_err()
+                {
                     continue;
                 }
                 // When all look stalled, the one that has the batch is as good as any.
-                let best = self.relays(is_own).first().map(|&best| self.net.health(best));
-                if best.is_none_or(|best| best < self.net.health(relay)) {
+                let best = self.relays(is_own).first().map(|&best| self.link.net.health(best));
+                if best.is_none_or(|best| best < self.link.net.health(relay)) {
                     return;
                 }
             }
         };
         let (receipts, leader) = tokio::select! {
             biased;
-            reply = self.call(relay, Submit { proposals, relay: true }) => reply?,
+            reply = self.link.call(relay, Submit { proposals, relay: true }) => reply?,
             () = outdone => return None,
-            never = self.doubt_feeders() => never,
+            never = self.routes.doubt_feeders() => never,
         };
-        *self.outbox.leader.lock() = leader;
+        *self.routes.leader.lock() = leader;
         Some(receipts)
     }
 
     async fn submit_to_leader(&self, proposals: Vec<Proposal>, is_own: bool) -> Option<Vec<Receipt>> {
         // A voter that has lost touch with the rest would name the same leader for ever.
-        let known = *self.outbox.leader.lock();
+        let known = *self.routes.leader.lock();
         let leader = match known {
             Some(leader) => leader,
-            None => self.within(HOLD_LIMIT, self.who_leads()).await.ok()?,
+            None => self.link.within(HOLD_LIMIT, self.who_leads()).await.ok()?,
         };
-        *self.outbox.leader.lock() = Some(leader);
+        *self.routes.leader.lock() = Some(leader);
         // The voters may hear a leader that this peer cannot reach, and then they will choose no other.
         let way_round = || {
-            let is_other = |&voter: &PeerId| voter != self.me() && !self.net.health(voter).is_silent();
-            let is_needed = is_own && self.has_long_been_silent(leader);
-            is_needed.then(|| self.voters_by_health().into_iter().find(is_other)).flatten()
+            let is_other =
+                |&voter: &PeerId| voter != self.link.me() && !self.link.net.health(voter).is_silent();
+            let is_needed = is_own && self.routes.has_long_been_silent(leader);
+            is_needed.then(|| self.link.voters_by_health().into_iter().find(is_other)).flatten()
         };
         if let Some(voter) = way_round() {
-            let submit = self.call(voter, Submit { proposals, relay: true });
-            let reply = self.within(HOLD_LIMIT, submit).await.ok().flatten();
-            *self.outbox.leader.lock() = reply.as_ref().and_then(|(_, leader)| *leader);
+            let submit = self.link.call(voter, Submit { proposals, relay: true });
+            let reply = self.link.within(HOLD_LIMIT, submit).await.ok().flatten();
+            *self.routes.leader.lock() = reply.as_ref().and_then(|(_, leader)| *leader);
             if reply.is_none() {
                 sleep(RETRY).await;
             }
@@ -224,30 +260,30 @@ impl Node {
         }
         tokio::select! {
             biased;
-            reply = self.call(leader, Submit { proposals, relay: false }) => match reply {
+            reply = self.link.call(leader, Submit { proposals, relay: false }) => match reply {
                 Some((receipts, _)) if !receipts.is_empty() => return Some(receipts),
                 refusal => {
-                    self.outbox.leader.lock().take_if(|known| *known == leader);
+                    self.routes.leader.lock().take_if(|known| *known == leader);
                     sleep(RETRY).await;
                     return refusal.map(|(none, _)| none);
                 }
             },
-            named = self.successor_of(leader, || way_round().is_some()) => *self.outbox.leader.lock() = Some(named),
+            named = self.successor_of(leader, || way_round().is_some()) => *self.routes.leader.lock() = Some(named),
         }
         None
     }
 
     pub async fn who_leads(&self) -> PeerId {
-        self.hedged(|| self.voters_by_health(), self.hedge_after(RETRY), WhoLeads).await
+        self.link.hedged(|| self.link.voters_by_health(), self.link.hedge_after(RETRY), WhoLeads).await
     }
 
     /// Resolves if `leader` stalls and a voter names another, or the same one once that is `given_up`.
     async fn successor_of(&self, leader: PeerId, given_up: impl Fn() -> bool) -> PeerId {
         sleep(UNWATCHED).await;
         loop {
-            self.net.stalled(leader).await;
+            self.link.net.stalled(leader).await;
             match self.who_leads().await {
-                named if named == leader && !given_up() => sleep(self.hedge_after(RETRY)).await,
+                named if named == leader && !given_up() => sleep(self.link.hedge_after(RETRY)).await,
                 successor => return successor,
             }
         }

@@ -8,13 +8,13 @@ use std::io;
 use std::sync::Arc;
 
 use format::files;
-use host::Disk;
+use host::Host;
 use layout::Snapshot;
+use records::Access;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::Access;
-use crate::node::Node;
+use crate::views::Views;
 
 const FILE: &str = "tokens";
 
@@ -25,24 +25,31 @@ pub(crate) struct Tokens {
     pub access: Access,
 }
 
-impl Tokens {
-    pub fn load(disk: &dyn Disk) -> io::Result<Option<Tokens>> {
-        Ok(files::read(disk, FILE)?.pop())
-    }
+pub(crate) struct TokenFile {
+    host: Host,
+    views: Arc<Views>,
+    /// What the disk had at the start.
+    saved: Option<Tokens>,
 }
 
-impl Node {
+impl TokenFile {
+    pub async fn open(host: Host, views: Arc<Views>) -> io::Result<TokenFile> {
+        let disk = host.disk().clone();
+        let saved = host.blocking(move || files::read(&*disk, FILE)).await?.pop();
+        Ok(TokenFile { host, views, saved })
+    }
+
     /// From the view, or else from disk.
-    pub fn tokens(&self) -> Option<Tokens> {
-        let view = self.feed.view();
+    pub fn latest(&self) -> Option<Tokens> {
+        let view = self.views.view();
         match view.snapshot() {
-            Snapshot(0) => self.saved_tokens.clone(),
+            Snapshot(0) => self.saved.clone(),
             snapshot => Some(Tokens { snapshot, access: view.access().clone() }),
         }
     }
 
-    pub async fn keep_tokens(self: Arc<Self>) {
-        let (mut views, mut saved) = (self.feed.watch(), self.saved_tokens.clone().map(|it| it.access));
+    pub async fn keep(self: Arc<Self>) {
+        let (mut views, mut saved) = (self.views.watch(), self.saved.clone().map(|it| it.access));
         loop {
             let changed = views.wait_for(|view| {
                 view.snapshot().0 > 0 && !saved.as_ref().is_some_and(|it| it.has_tokens_of(view.access()))

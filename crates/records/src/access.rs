@@ -138,11 +138,11 @@ impl Access {
         self.tokens.iter().map(|(&token, &(_, _, verifier))| (token, verifier))
     }
 
-    pub(crate) fn has_tokens_of(&self, other: &Access) -> bool {
+    pub fn has_tokens_of(&self, other: &Access) -> bool {
         self.root_revoked == other.root_revoked && self.tokens == other.tokens
     }
 
-    pub(crate) fn take_tokens_of(&mut self, other: &Access) {
+    pub fn take_tokens_of(&mut self, other: &Access) {
         (self.tokens, self.root_revoked) = (other.tokens.clone(), other.root_revoked);
     }
 

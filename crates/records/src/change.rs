@@ -79,7 +79,7 @@ impl Change {
 }
 
 impl View {
-    pub(crate) fn apply(&mut self, change: &Change) {
+    pub fn apply(&mut self, change: &Change) {
         assert!(change.concerns(self.cell), "a change of another cell");
         match change {
             Change::Common(change) => self.common.apply(change),

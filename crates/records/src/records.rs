@@ -68,7 +68,7 @@ impl PeerInfo {
     }
 
     /// Whether it is eligible whenever it is up.
-    pub(crate) fn is_willing(&self) -> bool {
+    pub fn is_willing(&self) -> bool {
         !self.draining && self.condition == Condition::Sound
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Voters that were only paused or cut off would come back with the old roster, and be a majority of it. No clock can tell
 //! them how long they were away. So each read and each commit has the catalog *confirmed*: a quorum of the arbiters (see
-//! `panel`), asked after it began, knows of no recovery. One of them would know of any claim that was complete by then, and a
+//! `records::panel`), asked after it began, knows of no recovery. One of them would know of any claim that was complete by then, and a
 //! new catalog says nothing before its claim is. So whatever is confirmed began before anything that a later catalog has said.
 //!
 //! Only voters ask the arbiters, and all who wait at one share its next round. So their work does not grow with the cluster.
@@ -10,18 +10,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::RETRY;
 use flow::Batching;
 use futures::future::join_all;
 use layout::Snapshot;
+use layout::log::EntryId;
 use net::{PeerId, Request};
 use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use crate::arbiters::{ASK_LIMIT, Motion};
-use crate::node::{Node, RETRY};
-use crate::voter::{EntryId, Voter};
+use super::{ASK_LIMIT, Arbiters, Motion};
+use crate::machine::Voter;
 
 pub(crate) const MOST_WAITING: usize = 16_384;
 /// One round at a time, unless it takes long.
@@ -40,10 +41,11 @@ impl Request for Confirm {
     const NAME: &'static str = "catalog.confirm";
 }
 
-impl Node {
+impl Arbiters {
     pub(crate) async fn answer_confirm(self: Arc<Self>, _: PeerId, Confirm(by): Confirm) -> Option<Snapshot> {
         let (waiter, reply) = oneshot::channel();
-        self.voter()?.unconfirmed[usize::from(matches!(by, Quorum::Half))].try_send(waiter).ok()?;
+        self.seat.voter()?;
+        self.unconfirmed.lock().as_ref()?[usize::from(matches!(by, Quorum::Half))].try_send(waiter).ok()?;
         reply.await.ok()
     }
 
@@ -59,39 +61,43 @@ impl Node {
         // All who are no voters turn to the same one, so that they share its rounds.
         let voters = || {
             let (mut voters, leader) =
-                (self.roster().map_or(Vec::new(), |it| it.voters.clone()), self.leader());
-            voters.sort_by_cached_key(|&it| (it != self.me(), self.net.health(it), Some(it) != leader));
+                (self.link.roster().map_or(Vec::new(), |it| it.voters.clone()), self.routes.leader());
+            voters.sort_by_cached_key(|&it| {
+                (it != self.link.me(), self.link.net.health(it), Some(it) != leader)
+            });
             voters
         };
-        self.hedged(voters, self.hedge_after(RETRY), Confirm(by)).await
+        self.link.hedged(voters, self.link.hedge_after(RETRY), Confirm(by)).await
     }
-}
 
-impl Voter {
     /// Whether its catalog had not been replaced before this call. Voters that may have been given up must decide
     /// nothing, since the peers on their side would act on it.
-    pub(crate) async fn may_decide(&self, node: &Node) -> bool {
-        let own = self.replica.read(|state| state.panels.edition.recovery);
-        node.within(ASK_LIMIT, node.confirm(Quorum::Confirm)).await.is_ok_and(|began| began.0 <= own)
+    pub(crate) async fn may_decide(&self, voter: &Voter) -> bool {
+        let own = voter.replica.read(|state| state.panels.edition.recovery);
+        self.link.within(ASK_LIMIT, self.confirm(Quorum::Confirm)).await.is_ok_and(|began| began.0 <= own)
     }
 
     pub(crate) async fn keep_confirming(
         self: Arc<Self>,
-        node: Arc<Node>,
+        voter: Arc<Voter>,
         by: Quorum,
         waiting: mpsc::Receiver<Waiter>,
     ) {
-        node.net.clone().in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&node, by, waiters)).await;
+        self.link
+            .net
+            .clone()
+            .in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&voter, by, waiters))
+            .await;
     }
 
-    async fn round(&self, node: &Node, by: Quorum, mut waiters: Vec<Waiter>) {
+    async fn round(&self, voter: &Voter, by: Quorum, mut waiters: Vec<Waiter>) {
         // In this order, since it may be taking in a later recovery's checkpoint. Its log follows its state there.
-        let vouch = Motion::Vouch { log_end: self.log_end() };
-        let own = self.replica.read(|state| node.panels_in(state));
+        let vouch = Motion::Vouch { log_end: voter.log_end() };
+        let own = voter.replica.read(|state| self.panels_in(state));
         let agreed = tokio::select! {
             biased;
             _ = join_all(waiters.iter_mut().map(Waiter::closed)) => return,
-            agreed = node.within(ASK_LIMIT, node.carry(&vouch, by, own.clone(), &[])) => agreed,
+            agreed = self.link.within(ASK_LIMIT, self.carry(&vouch, by, own.clone(), &[])) => agreed,
         };
         // The panels of a later recovery never took its claim.
         if agreed.ok().flatten().is_some_and(|agreed| agreed.edition.recovery == own.edition.recovery) {

@@ -11,25 +11,23 @@
 //! A peer follows the cell that its newest view lists it in. That changes if it is removed and joins again, or if `recover`
 //! undoes as much. Its next view is then a whole one, of the other cell.
 
-mod fork;
 mod pull;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use layout::Snapshot;
-use net::{Net, PeerId};
+use consensus::{Backoff, Link};
+use net::PeerId;
 use parking_lot::Mutex;
-use records::{Change, CommonChange, History, Update};
-use tokio::sync::{Notify, watch};
+use records::{CellId, Update};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
-use tokio_util::sync::CancellationToken;
 
 use self::pull::Pull;
-use crate::join::{Place, place_in};
-use crate::node::{Backoff, Node};
-use crate::{CellId, View};
+use crate::machine::Seat;
+use crate::routes::Routes;
+use crate::views::Views;
 
 /// How long an upstream holds a call when nothing happens.
 const LONG_POLL: Duration = Duration::from_secs(3);
@@ -37,162 +35,81 @@ const LONG_POLL: Duration = Duration::from_secs(3);
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 /// For each other cell. So all cells' feeders together call the voters no more often than a few cells' would.
 const FEEDERS_REST: Duration = Duration::from_millis(10);
-/// Some 30 s of a cell's commits at Larchmont's rate.
-const HISTORY: usize = 1024;
 
-#[derive(Default)]
+/// Fetches this peer's changes, and serves those of its followers.
 pub(crate) struct Feed {
-    pub place: watch::Sender<Option<Place>>,
-    view: watch::Sender<Arc<View>>,
-    /// Locked while the view changes, so that the two agree.
-    history: Mutex<History>,
-    /// No table's period has changed after this snapshot. It is set before the view is shown.
-    periods_since: Mutex<Snapshot>,
+    link: Arc<Link>,
+    seat: Arc<Seat>,
+    views: Arc<Views>,
+    routes: Arc<Routes>,
     /// When the upstream last vouched that the view is current.
     confirmed: Mutex<Option<Instant>>,
-    /// Whether that was a voter, because every feeder had failed.
-    pub bypassed: AtomicBool,
-    /// The feeders that last said that they cannot reach the voters.
-    pub cut_off: Mutex<Vec<PeerId>>,
-    /// Somebody has waited long for the feeders.
-    pub let_down: Notify,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
-    /// Set for good once the view and another's have different histories.
-    forked: CancellationToken,
     /// Held by the one who pulls for all who are waiting.
     pulling: tokio::sync::Mutex<()>,
 }
 
 impl Feed {
-    pub fn view(&self) -> Arc<View> {
-        self.view.borrow().clone()
+    pub fn new(link: Arc<Link>, seat: Arc<Seat>, views: Arc<Views>, routes: Arc<Routes>) -> Feed {
+        let (confirmed, doubted, pulling) = Default::default();
+        Feed { link, seat, views, routes, confirmed, doubted, pulling }
     }
 
-    pub fn watch(&self) -> watch::Receiver<Arc<View>> {
-        self.view.subscribe()
+    pub fn start(self: &Arc<Self>) {
+        self.link.serve(self, Feed::answer_pull);
+        self.link.spawn(self.clone().follow());
     }
 
-    pub fn periods_since(&self) -> Snapshot {
-        *self.periods_since.lock()
-    }
-
-    pub async fn reaches(&self, snapshot: Snapshot) -> Arc<View> {
-        let mut views = self.watch();
-        let view = views.wait_for(|view| view.snapshot() >= snapshot).await;
-        view.expect("the feed owns the sender").clone()
-    }
-
-    async fn cell(&self) -> CellId {
-        let mut place = self.place.subscribe();
-        let place = place.wait_for(Option::is_some).await;
-        place.ok().and_then(|place| Some(place.as_ref()?.cell)).expect("the feed owns the sender")
-    }
-
-    /// Updates may overlap, since several can be on their way at once. `cell` is the one that was asked about.
-    fn absorb(&self, cell: CellId, update: Update, net: &Net) {
-        let mut history = self.history.lock();
-        let old = self.view();
-        if self.forked.is_cancelled() || old.forks_from(&update) {
-            return self.forked.cancel();
+    /// Resolves once the view has forked and the voters have been told, since the restart destroys the evidence.
+    pub async fn forked(&self) {
+        self.views.forked.cancelled().await;
+        let view = self.views.view();
+        if let Some(last) = view.last() {
+            self.seat.report_history(last, view.term_ends().clone()).await;
         }
-        if self.place.borrow().as_ref().is_none_or(|place| place.cell != cell) {
-            return;
-        }
-        let view = match update {
-            Update::Whole(view) if old.cell() != cell && view.snapshot() >= old.snapshot() => {
-                view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
-                *history = History::after(view.snapshot());
-                *self.periods_since.lock() = view.snapshot();
-                view
-            }
-            _ if old.cell() != cell => return,
-            Update::Whole(view) if view.snapshot() > old.snapshot() => {
-                view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
-                *history = History::after(view.snapshot());
-                *self.periods_since.lock() = view.snapshot();
-                view
-            }
-            Update::Changes { since, to, ends, changes }
-                if since <= old.snapshot() && old.snapshot() < to =>
-            {
-                let mut view = old.advanced(&ends);
-                for (snapshot, change) in
-                    changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot())
-                {
-                    if let Change::Common(CommonChange::Peer(peer)) = &change {
-                        net.learn(peer.id, &peer.address);
-                    }
-                    if let Change::Common(CommonChange::Retention(table, new)) = &change
-                        && view.retention(*table).is_none_or(|old| old.in_force() != new.in_force())
-                    {
-                        *self.periods_since.lock() = snapshot;
-                    }
-                    view.apply(&change);
-                    history.push(snapshot, change, HISTORY);
-                }
-                Arc::new(view)
-            }
-            _ => return,
-        };
-        if view.lists_elsewhere(net.me()) {
-            self.place.send_replace(place_in(view.common(), net.me()));
-        }
-        // Before the view is shown, or a request that waits for it could still be answered.
-        if !view.access().revoked().eq(old.access().revoked()) {
-            view.access().revoked().filter(|&peer| peer != net.me()).for_each(|peer| net.revoke(peer));
-        }
-        self.view.send_replace(view);
-    }
-}
-
-impl Node {
-    pub fn start_feed(self: &Arc<Self>) {
-        self.serve(Node::answer_pull);
-        self.spawn(self.clone().follow());
-        self.start_checking_feeders();
     }
 
     /// Whom to follow, the best first. The order holds still, so that an idle peer keeps one connection.
     fn upstreams(&self, confirmed: Instant) -> Vec<PeerId> {
-        let feeders = self.own_first(self.feeders());
+        let feeders = self.routes.own_first(self.routes.feeders());
         // Feeders that answer and know nothing new most likely wait for the voters, who are better left alone then.
-        let waits = confirmed.elapsed() < FEEDERS_TRUSTED && !self.go_betweens().is_empty();
-        let voters = if waits { Vec::new() } else { self.own_voters() };
-        self.voter().map(|_| self.me()).into_iter().chain(feeders).chain(voters).collect()
+        let waits = confirmed.elapsed() < FEEDERS_TRUSTED && !self.routes.go_betweens().is_empty();
+        let voters = if waits { Vec::new() } else { self.routes.own_voters() };
+        self.seat.voter().map(|_| self.link.me()).into_iter().chain(feeders).chain(voters).collect()
     }
 
     async fn follow(self: Arc<Self>) {
         let (mut pause, mut confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
         let mut failed: Vec<(PeerId, Instant)> = Vec::new();
         loop {
-            let cell = self.feed.cell().await;
+            let cell = self.views.cell().await;
             failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
             let Some(upstream) = self.upstreams(confirmed).into_iter().find(untried) else {
-                if self.go_betweens().is_empty() {
-                    self.look_for_voters().await;
+                if self.routes.go_betweens().is_empty() {
+                    self.routes.look_for_voters().await;
                 }
-                sleep(pause.next()).await;
+                sleep(pause.next_pause()).await;
                 failed.clear();
                 continue;
             };
             match self.poll(upstream, cell).await {
                 Some(update) => {
                     (pause, confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
-                    *self.feed.confirmed.lock() = Some(confirmed);
-                    let feeders = self.feeders();
-                    self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
+                    *self.confirmed.lock() = Some(confirmed);
+                    let feeders = self.routes.feeders();
+                    self.routes.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
-                    self.feed.absorb(cell, update, &self.net);
-                    self.feed.halt_if_forked().await;
+                    self.views.absorb(cell, update, &self.link.net);
+                    self.views.halt_if_forked().await;
                     if is_news {
                         self.rest(!feeders.is_empty()).await;
                     }
                 }
                 None => {
                     failed.push((upstream, Instant::now()));
-                    self.feed.let_down.notify_one();
+                    self.routes.let_down.notify_one();
                 }
             }
         }
@@ -200,32 +117,32 @@ impl Node {
 
     /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.
     async fn rest(&self, is_fed: bool) {
-        let other_cells = self.feed.view().cells().len().saturating_sub(1) as u32;
+        let other_cells = self.views.view().cells().len().saturating_sub(1) as u32;
         if is_fed {
-            sleep_until(self.host.next_tick()).await;
-        } else if other_cells > 0 && self.voter().is_none() {
+            sleep_until(self.link.host.next_tick()).await;
+        } else if other_cells > 0 && self.seat.voter().is_none() {
             sleep(FEEDERS_REST * other_cells).await;
         }
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        let pull = Pull::next(&self.feed.view(), cell);
+        let pull = Pull::next(&self.views.view(), cell);
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
-            if self.is_healthy(upstream) {
-                self.feed.doubted.notified().await;
+            if self.link.is_healthy(upstream) {
+                self.doubted.notified().await;
             }
-            self.net.stalled(upstream).await;
+            self.link.net.stalled(upstream).await;
         };
         // Counted in ticks, so that a peer that was frozen has not yet been patient.
         let overdue = async {
             for _ in 0..LONG_POLL.as_secs() + 2 {
-                sleep_until(self.host.next_tick()).await;
+                sleep_until(self.link.host.next_tick()).await;
             }
         };
         tokio::select! {
             biased;
-            update = self.call(upstream, pull) => update,
+            update = self.link.call(upstream, pull) => update,
             () = overdue => None,
             () = stalled => None,
         }

@@ -4,16 +4,17 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::marks::{self, Among};
 use layout::Snapshot;
+use layout::log::EntryId;
 use net::{PeerId, Request};
+use records::{CellId, Update, View};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout_at};
 
-use super::{LONG_POLL, Update};
-use crate::latest::Among;
-use crate::node::Node;
-use crate::voter::EntryId;
-use crate::{CellId, View};
+use super::{Feed, LONG_POLL};
+use crate::machine::Voter;
+use crate::views::Place;
 
 /// How long a query waits for one peer's changes before it asks another too.
 const HEDGE: Duration = Duration::from_millis(10);
@@ -53,47 +54,57 @@ impl Request for Pull {
     const NAME: &'static str = "catalog.pull";
 }
 
-impl Node {
+fn update_from_log(voter: &Voter, cell: CellId, since: Snapshot) -> Update {
+    voter.replica.read_with_history(|applied, history| {
+        let whole = || applied.state.view(cell).reached_by(applied.id(), applied.term_ends.clone());
+        history
+            .update(cell, since, applied.state.snapshot, applied.ends_since(since))
+            .unwrap_or_else(|| Update::Whole(Arc::new(whole())))
+    })
+}
+
+impl Feed {
     /// Takes for ever if nobody has the snapshot.
     pub async fn catch_up(&self, until: Snapshot, hint: Option<PeerId>) -> Arc<View> {
-        self.feed.doubted.notify_waiters();
+        self.doubted.notify_waiters();
         let pull = async {
             loop {
                 // Every request that reaches a peer which has just started or thawed comes here, and each reply is large.
-                let _turn = self.feed.pulling.lock().await;
-                let (cell, view) = (self.feed.cell().await, self.feed.view());
-                let hint =
-                    hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
+                let _turn = self.pulling.lock().await;
+                let (cell, view) = (self.views.cell().await, self.views.view());
+                let hint = hint
+                    .filter(|&id| id != self.link.me() && view.peer(id).is_some_and(|it| it.cell == cell));
                 let sources = || {
-                    let (own, mut upstreams) = (self.voter().map(|_| self.me()), self.go_betweens());
+                    let (own, mut upstreams) =
+                        (self.seat.voter().map(|_| self.link.me()), self.routes.go_betweens());
                     if upstreams.is_empty() {
-                        upstreams = self.own_voters();
-                        upstreams.retain(|&voter| voter != self.me());
+                        upstreams = self.routes.own_voters();
+                        upstreams.retain(|&voter| voter != self.link.me());
                     }
                     // Whoever has just told this peer of the snapshot is awake, while its own log waits for the leader.
-                    upstreams.sort_by_cached_key(|&peer| Reverse(self.net.estimate(peer).heard));
+                    upstreams.sort_by_cached_key(|&peer| Reverse(self.link.net.estimate(peer).heard));
                     let mut sources: Vec<_> = hint.into_iter().chain(upstreams).collect();
                     own.into_iter().for_each(|own| sources.insert(sources.len().min(1), own));
                     sources
                 };
                 let pull = Pull { until, urgent: true, ..Pull::next(&view, cell) };
-                let hedge = self.hedge_after(if pull.since.0 == 0 { WHOLE_HEDGE } else { HEDGE });
-                self.feed.absorb(cell, self.hedged(sources, hedge, pull).await, &self.net);
-                self.feed.halt_if_forked().await;
+                let hedge = self.link.hedge_after(if pull.since.0 == 0 { WHOLE_HEDGE } else { HEDGE });
+                self.views.absorb(cell, self.link.hedged(sources, hedge, pull).await, &self.link.net);
+                self.views.halt_if_forked().await;
                 tokio::task::yield_now().await;
             }
         };
         tokio::select! {
             biased;
-            view = self.feed.reaches(until) => view,
+            view = self.views.reaches(until) => view,
             never = pull => never,
-            never = self.doubt_feeders() => never,
+            never = self.routes.doubt_feeders() => never,
         }
     }
 
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
         let pull = Pull { cell, since: Snapshot(0), last: None, until, urgent: true };
-        match self.hedged(|| self.voters_by_health(), WHOLE_HEDGE, pull).await {
+        match self.link.hedged(|| self.link.voters_by_health(), WHOLE_HEDGE, pull).await {
             Update::Whole(view) => Some(view),
             Update::Changes { .. } => None,
         }
@@ -101,14 +112,17 @@ impl Node {
 
     pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
         let Pull { cell, since, last, until, urgent } = pull;
-        self.feed.check_unforked().ok()?;
-        let voter = self.voter();
+        self.views.check_unforked().ok()?;
+        let voter = self.seat.voter();
         if let (Some(voter), Some(last)) = (&voter, last) {
-            self.check_view(voter, last);
+            self.seat.check_view(voter, last);
         }
         let update = async {
             match &voter {
-                Some(voter) => Some(voter.replica.reaches(until).await.update(cell, since)),
+                Some(voter) => {
+                    voter.replica.reaches(until).await;
+                    Some(update_from_log(voter, cell, since))
+                }
                 None => self.update_from_view(cell, since, until).await,
             }
         };
@@ -116,14 +130,14 @@ impl Node {
             match &voter {
                 Some(voter) if urgent => {
                     sleep(NOTICE_OVERDUE).await;
-                    voter.learn_of_commit(self.unconfirmed_mark(Among::Majority).await.log_id).await;
+                    voter.learn_of_commit(marks::settle(&self.link, Among::Majority, None).await).await;
                 }
-                None if urgent && self.feeders().is_empty() => drop(self.catch_up(until, None).await),
+                None if urgent && self.routes.feeders().is_empty() => drop(self.catch_up(until, None).await),
                 _ => {}
             }
             std::future::pending().await
         };
-        let waited = timeout_at(self.host.next_tick() + LONG_POLL - host::TICK, async {
+        let waited = timeout_at(self.link.host.next_tick() + LONG_POLL - host::TICK, async {
             tokio::select! {
                 biased;
                 update = update => update,
@@ -138,23 +152,25 @@ impl Node {
         // "Nothing new" is said only by one who would know.
         let informed = match &voter {
             Some(voter) => voter.is_in_touch(),
-            None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 2),
+            None => self.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 2),
         };
-        let ends =
-            voter.map_or_else(|| self.feed.view().ends_since(since), |it| it.replica.ends_since(since));
+        let ends = voter.map_or_else(
+            || self.views.view().ends_since(since),
+            |it| it.replica.read_with_history(|applied, _| applied.ends_since(since)),
+        );
         (informed && !urgent).then(|| Update::Changes { since, to: since, ends, changes: Vec::new() })
     }
 
     async fn update_from_view(&self, cell: CellId, since: Snapshot, until: Snapshot) -> Option<Update> {
         // A voter that is still rejoining would hold its followers for nothing.
-        let feeds = |place: &crate::join::Place| place.feeders.iter().any(|&(feeder, _)| feeder == self.me());
-        let expected = self.feed.place.borrow().as_ref().map_or(!self.is_member(), feeds);
-        if self.feed.view().snapshot().0 == 0 && !expected || self.feed.cell().await != cell {
+        let feeds = |place: &Place| place.feeders.iter().any(|&(feeder, _)| feeder == self.link.me());
+        let expected = self.views.place.borrow().as_ref().map_or(!self.seat.is_member(), feeds);
+        if self.views.view().snapshot().0 == 0 && !expected || self.views.cell().await != cell {
             return None;
         }
-        self.feed.reaches(until).await;
-        let history = self.feed.history.lock();
-        let view = Some(self.feed.view()).filter(|view| view.cell() == cell)?;
+        self.views.reaches(until).await;
+        let history = self.views.history.lock();
+        let view = Some(self.views.view()).filter(|view| view.cell() == cell)?;
         Some(
             history
                 .update(cell, since, view.snapshot(), view.ends_since(since))

@@ -1,50 +1,28 @@
-//! Of several recoveries at once, one wins. There is no catalog to decide that, so the arbiters do (see `panel`).
+//! Of several recoveries at once, one wins. There is no catalog to decide that, so the arbiters do (see `records::panel`).
 //!
 //! A recovery claims the cluster by offering them its new roster. Each takes it only in place of the roster that the
 //! recovery set out from, so it takes one offer at most, and a recovery goes on only once a quorum has it on disk. The first
 //! arbiter is asked alone, so that two recoveries do not split the rest and both fail.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::{Heard, RETRY, Standing};
 use futures::future::join_all;
 use net::PeerId;
 use records::panel::{Panels, Quorum};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::RecoverError;
-use crate::arbiters::{ASK_LIMIT, Motion};
-use crate::node::{Node, RETRY};
-use crate::roster::Roster;
-use crate::voter::survey::{Heard, Standing};
+use super::{RecoverError, Recovery};
+use crate::arbiters::{ASK_LIMIT, Claim, Motion};
 
 const CLAIM_LIMIT: Duration = Duration::from_secs(5);
 /// A peer that cannot be told of the claim must not hold up the recovery for ever.
 const MOST_SURVEYS: usize = 3;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    /// The index of the newest roster that was known when the recovery began.
-    pub replaces: u64,
-    pub roster: Arc<Roster>,
-}
-
-impl Node {
-    /// Whether this peer now has the claim's roster, and on disk.
-    pub(crate) async fn grant(&self, claim: &Claim) -> io::Result<bool> {
-        let taken = self.take(claim);
-        self.save_roster().await.map(|()| taken)
-    }
-
-    fn take(&self, claim: &Claim) -> bool {
-        self.hear_if(claim.roster.clone(), |known| known.index <= claim.replaces);
-        self.roster().as_ref() == Some(&claim.roster)
-    }
-
+impl Recovery {
     /// The newest panels, if a quorum of them answers. That is checked before a claim, which spreads to all once one takes it.
-    pub(crate) async fn find_arbiters(
+    pub(super) async fn find_arbiters(
         &self,
         panels: Arc<Panels>,
         heard: &Heard,
@@ -54,7 +32,7 @@ impl Node {
     }
 
     /// Returns the panels that took it. `heard` has the arbiters that answer.
-    pub(crate) async fn claim(
+    pub(super) async fn claim(
         &self,
         claim: Claim,
         panels: Arc<Panels>,
@@ -62,14 +40,14 @@ impl Node {
     ) -> Result<Arc<Panels>, RecoverError> {
         let offer = Motion::Claim(claim.clone());
         for first in panels.ids().filter(|peer| heard.contains_key(peer)) {
-            match self.within(CLAIM_LIMIT, self.put(&offer, first, panels.edition)).await {
+            match self.link.within(CLAIM_LIMIT, self.arbiters.put(&offer, first, panels.edition)).await {
                 Ok(Some(ruling)) if ruling.agrees => break,
                 Ok(Some(_)) => return Err(RecoverError::Overtaken),
                 _ => {}
             }
         }
         let agreed = self.insist(&offer, panels, &[]).await;
-        if !self.take(&claim) {
+        if !self.arbiters.take(&claim) {
             return Err(RecoverError::Overtaken);
         }
         agreed.ok_or(RecoverError::TooFewPeers)
@@ -77,7 +55,7 @@ impl Node {
 
     /// What the logs hold for good. A request that was confirmed before the claim may still be under way, and a voter
     /// takes its mark until it has heard of the claim. So those that have not are told, and asked again.
-    pub(crate) async fn survey_after(&self, claim: &Claim, panels: &Panels, before: &Heard) -> Heard {
+    pub(super) async fn survey_after(&self, claim: &Claim, panels: &Panels, before: &Heard) -> Heard {
         let offer = Motion::Claim(claim.clone());
         let is_unaware = |it: &Standing| {
             it.ledger.is_some() && it.roster.as_ref().is_some_and(|roster| roster.index < claim.roster.index)
@@ -85,11 +63,11 @@ impl Node {
         let mut heard = before.clone();
         for _ in 0..MOST_SURVEYS {
             let unaware = heard.iter().filter(|(_, standing)| is_unaware(standing));
-            join_all(
-                unaware.map(|(&peer, _)| self.within(ASK_LIMIT, self.put(&offer, peer, panels.edition))),
-            )
+            join_all(unaware.map(|(&peer, _)| {
+                self.link.within(ASK_LIMIT, self.arbiters.put(&offer, peer, panels.edition))
+            }))
             .await;
-            heard = self.survey_members(before.keys().copied().chain(panels.ids())).await;
+            heard = self.seat.survey_members(before.keys().copied().chain(panels.ids())).await;
             if !heard.values().any(is_unaware) {
                 break;
             }
@@ -100,7 +78,11 @@ impl Node {
     /// A peer with an empty disk answers only once it has heard of the cluster.
     async fn insist(&self, motion: &Motion, panels: Arc<Panels>, others: &[PeerId]) -> Option<Arc<Panels>> {
         for _ in 0..2 {
-            match self.within(CLAIM_LIMIT, self.carry(motion, Quorum::Claim, panels.clone(), others)).await {
+            match self
+                .link
+                .within(CLAIM_LIMIT, self.arbiters.carry(motion, Quorum::Claim, panels.clone(), others))
+                .await
+            {
                 Ok(None) | Err(_) => sleep(10 * RETRY).await,
                 Ok(agreed) => return agreed,
             }

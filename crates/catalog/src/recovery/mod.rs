@@ -1,9 +1,49 @@
-//! `recover`: going on from the best log that is left, on the operator's word.
+//! `recover`: going on from the best log that is left, on the operator's word. No other part of the catalog calls this one.
+//!
+//! - `recover` takes the steps, and `search` looks for the logs.
+//! - `claim` lets one of several recoveries win.
+//! - `periods` keeps what every peer must remember of retention, in case the end of the log is given up.
 
-pub(crate) mod claim;
+mod claim;
 mod periods;
 mod recover;
 mod search;
 
-pub(crate) use self::recover::GAP;
+use std::sync::Arc;
+
+use consensus::Link;
+use records::Access;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
 pub use self::recover::{RecoverError, Recovered};
+use crate::arbiters::Arbiters;
+use crate::latest::Reader;
+use crate::machine::Seat;
+use crate::propose::Outbox;
+use crate::routes::Routes;
+use crate::tokens::TokenFile;
+use crate::views::Views;
+
+/// Runs a recovery on this peer, and answers those on others.
+pub(crate) struct Recovery {
+    pub link: Arc<Link>,
+    pub seat: Arc<Seat>,
+    pub views: Arc<Views>,
+    pub routes: Arc<Routes>,
+    pub arbiters: Arc<Arbiters>,
+    pub reader: Arc<Reader>,
+    pub outbox: Arc<Outbox>,
+    pub tokens: Arc<TokenFile>,
+    /// Held while a recovery runs on this peer.
+    pub recovering: Mutex<()>,
+    /// The tokens in the best log, and when it was copied.
+    pub recent_tokens: Mutex<Option<(Instant, Access)>>,
+}
+
+impl Recovery {
+    pub fn start(self: &Arc<Self>) {
+        self.link.spawn(self.clone().keep_periods());
+        self.link.serve(self, Recovery::answer_tell_periods);
+    }
+}

@@ -16,12 +16,11 @@ use futures::future::join_all;
 use layout::log::{EntryId, TermEnds};
 use layout::{Snapshot, TableId};
 use net::{PeerId, Request};
-use records::{Floor, State};
+use records::{Floor, State, View};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::View;
-use crate::node::Node;
+use super::Recovery;
 
 const FILE: &str = "periods";
 const ASK_LIMIT: Duration = Duration::from_secs(3);
@@ -67,20 +66,24 @@ impl Request for TellPeriods {
     const NAME: &'static str = "catalog.tell_periods";
 }
 
-impl Node {
+impl Recovery {
     pub async fn keep_periods(self: Arc<Self>) {
-        let (mut views, mut saved) = (self.feed.watch(), self.saved_periods().await);
+        let (mut views, mut saved) = (self.views.watch(), self.saved_periods().await);
         loop {
             // A period that has changed and changed back is news too: a recovery may keep only the first change.
             let is_news = |view: &Arc<View>| {
                 let Periods { by_table, floors, .. } = Periods::of(view);
-                let may_have_changed = !by_table.is_empty() && self.feed.periods_since() > saved.snapshot;
+                let may_have_changed = !by_table.is_empty() && self.views.periods_since() > saved.snapshot;
                 view.snapshot() > saved.snapshot
                     && (by_table != saved.by_table || floors != saved.floors || may_have_changed)
             };
             let Ok(periods) = views.wait_for(is_news).await.map(|view| Periods::of(&view)) else { return };
-            let disk = self.host.disk().clone();
-            match self.host.blocking(move || files::replace(&*disk, FILE, [&periods]).map(|_| periods)).await
+            let disk = self.link.host.disk().clone();
+            match self
+                .link
+                .host
+                .blocking(move || files::replace(&*disk, FILE, [&periods]).map(|_| periods))
+                .await
             {
                 Ok(periods) => saved = periods,
                 Err(error) => {
@@ -92,8 +95,8 @@ impl Node {
     }
 
     async fn saved_periods(&self) -> Periods {
-        let disk = self.host.disk().clone();
-        self.host.blocking(move || files::read(&*disk, FILE).ok()?.pop()).await.unwrap_or_default()
+        let disk = self.link.host.disk().clone();
+        self.link.host.blocking(move || files::read(&*disk, FILE).ok()?.pop()).await.unwrap_or_default()
     }
 
     pub async fn answer_tell_periods(
@@ -102,14 +105,17 @@ impl Node {
         TellPeriods { kept }: TellPeriods,
     ) -> Option<[Periods; 2]> {
         Some(
-            [self.saved_periods().await, Periods::of(&self.feed.view())].map(|it| it.for_recovery_from(kept)),
+            [self.saved_periods().await, Periods::of(&self.views.view())]
+                .map(|it| it.for_recovery_from(kept)),
         )
     }
 
     /// What `peers` have noted after the `kept` entry.
     pub async fn noted_since(&self, kept: EntryId, peers: impl Iterator<Item = PeerId>) -> Noted {
-        let replies =
-            join_all(peers.map(|peer| self.within(ASK_LIMIT, self.call(peer, TellPeriods { kept })))).await;
+        let replies = join_all(
+            peers.map(|peer| self.link.within(ASK_LIMIT, self.link.call(peer, TellPeriods { kept }))),
+        )
+        .await;
         let notes = replies.into_iter().flatten().flatten().flatten();
         Noted(notes.filter(|it| it.snapshot.0 > kept.index).collect())
     }

@@ -9,25 +9,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, without_those_left_behind};
 use layout::Snapshot;
+use layout::log::EntryId;
 use net::PeerId;
-use openraft::impls::leader_id_adv::LeaderId;
-use records::State;
+use records::{Access, Command, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::claim::Claim;
-use crate::latest::Among;
-use crate::node::{Node, RETRY};
-use crate::roster::Roster;
-use crate::voter::image::{Checkpoint, Image};
-use crate::voter::rejoin::without_those_left_behind;
-use crate::voter::survey::{Heard, best, surely_best};
-use crate::voter::{EntryId, LogId};
-use crate::{Access, Command};
+use super::Recovery;
+use crate::arbiters::Claim;
+use crate::latest::Witnesses;
+use crate::machine::Replicated;
 
-/// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
-pub(crate) const GAP: u64 = 1 << 30;
 /// Long enough for an election.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// Long enough for voters that can come back by themselves to have done so.
@@ -76,33 +70,39 @@ fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
     heard.values().flat_map(|it| &it.ledger).flat_map(|it| it.mark.into_iter().chain([it.committed]))
 }
 
-impl Node {
+impl Recovery {
     pub async fn recover(&self) -> Result<Recovered, RecoverError> {
-        let _alone = self.seat.recovering.try_lock().map_err(|_| RecoverError::Overtaken)?;
+        let _alone = self.recovering.try_lock().map_err(|_| RecoverError::Overtaken)?;
         let heard = self.survey_for_logs().await?;
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
-        let replaces = self.known_roster().await.index;
+        let replaces = self.link.known_roster().await.index;
         let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
-        if self.within(chance, self.commit_something()).await.is_ok() {
+        if self.link.within(chance, self.commit_something()).await.is_ok() {
             return Err(RecoverError::NotNeeded);
         }
         let (mut heard, found) = self.search_for_logs(heard).await?;
-        let panels = self.find_arbiters(self.panels_in(&found), &heard).await?;
+        let panels = self.find_arbiters(self.arbiters.panels_in(&found), &heard).await?;
         drop(found);
         // The claim of an earlier recovery may have come to be known only through the arbiters.
-        let former = self.known_roster().await.former.clone().into_keys();
+        let former = self.link.known_roster().await.former.clone().into_keys();
         heard = self
-            .survey_members(self.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
+            .seat
+            .survey_members(self.routes.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
         let (mut source, mut state, mut last_kept) = self.best_state(&heard).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
         let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
-        let alone = BTreeMap::from([(self.me(), self.net.address().to_owned())]);
-        let Roster { members, mut former, .. } = Roster::clone(&*self.known_roster().await);
+        let alone = BTreeMap::from([(self.link.me(), self.link.net.address().to_owned())]);
+        let Roster { members, mut former, .. } = Roster::clone(&*self.link.known_roster().await);
         former.extend(members);
-        let roster =
-            Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone(), former };
+        let roster = Roster {
+            cluster: state.cluster,
+            index,
+            voters: vec![self.link.me()],
+            members: alone.clone(),
+            former,
+        };
         let claim = Claim { replaces, roster: Arc::new(roster) };
         let panels = self.claim(claim.clone(), panels, &heard).await?;
         // Until now the old voters could have come back and acknowledged more.
@@ -124,7 +124,7 @@ impl Node {
             break later;
         };
         let (kept, noted) = (state.snapshot, self.noted_since(last_kept, later.keys().copied()).await);
-        if kept.0 >= index || self.known_roster().await.index != index {
+        if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
         let (_, ledger, vote) = best(&heard).ok_or(RecoverError::NoLog)?;
@@ -136,16 +136,14 @@ impl Node {
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
-        let last = LogId::new(LeaderId { term, node_id: self.me().0 }, index);
-        let checkpoint = Checkpoint::first(last, alone, state);
-        self.start_from(checkpoint).await?;
+        self.start_from(term, index, alone, state).await?;
         Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
     }
 
     /// A read would not do, since it needs no leader.
     async fn commit_something(&self) {
         let directly = async {
-            while self.barrier(self.who_leads().await).await.is_none() {
+            while self.seat.barrier(self.outbox.who_leads().await).await.is_none() {
                 sleep(RETRY).await;
             }
         };
@@ -153,13 +151,13 @@ impl Node {
             biased;
             () = directly => {}
             // A proposal finds a way round, if only this peer's link to the leader is broken. This one changes nothing.
-            _ = self.until_decided(Command::Admit(Vec::new())) => {}
+            _ = self.outbox.until_decided(Command::Admit(Vec::new())) => {}
         }
     }
 
     pub async fn tokens_after_recovery(&self) -> Result<Access, RecoverError> {
         // Anybody can cause this before showing a valid token, so one copy serves all who ask for a while.
-        let mut recent = self.seat.recent_tokens.lock().await;
+        let mut recent = self.recent_tokens.lock().await;
         if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
             return Ok(access.clone());
         }
@@ -169,9 +167,9 @@ impl Node {
     }
 
     async fn survey_for_logs(&self) -> Result<Heard, RecoverError> {
-        self.survey(self.seeds()).await;
-        let roster = self.roster().ok_or(RecoverError::NoLog)?;
-        Ok(self.survey_members(self.seeds().chain(roster.former.keys().copied())).await)
+        self.seat.survey(self.routes.seeds()).await;
+        let roster = self.link.roster().ok_or(RecoverError::NoLog)?;
+        Ok(self.seat.survey_members(self.routes.seeds().chain(roster.former.keys().copied())).await)
     }
 
     /// The best log that can be copied, as far as any peer knows it to be committed, whose it is, and its last entry.
@@ -187,23 +185,24 @@ impl Node {
             (source, image) = self.best_image(rest).await?;
         }
         let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
-        let replayed = self.host.blocking(move || image.committed_state(&marks));
-        let (mut state, last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
-        if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
+        let replayed = self.link.host.blocking(move || image.committed_state(&marks));
+        let (Replicated(mut state), last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
+        if let Some(newer) = self.tokens.latest().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }
         Ok((source, state, last))
     }
 
-    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image), RecoverError> {
+    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image<Replicated>), RecoverError> {
         let (holder, longest, _) = best(heard).ok_or(RecoverError::NoLog)?;
         // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
         let needed = marks(heard).fold(longest.committed, LogId::max).min(longest.last);
         let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
-        let mut sources = self.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
-        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.me()));
+        let mut sources =
+            self.link.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
+        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.link.me()));
         for source in sources {
-            if let Some(image) = self.fetch_any([source], needed).await {
+            if let Some(image) = self.seat.fetch_any([source], needed).await {
                 return Ok((source, image));
             }
         }
@@ -211,13 +210,19 @@ impl Node {
     }
 
     /// Returns once the new catalog answers.
-    async fn start_from(&self, checkpoint: Checkpoint) -> Result<(), RecoverError> {
-        let first = checkpoint.last.index;
+    async fn start_from(
+        &self,
+        term: u64,
+        first: u64,
+        voters: BTreeMap<PeerId, String>,
+        state: State,
+    ) -> Result<(), RecoverError> {
         let started = async {
-            self.seat.orders.send(Image::new(None, checkpoint, Vec::new())).await.ok()?;
-            Some(self.read_mark(Among::Quorum).await)
+            self.seat.begin_log(term, first, voters, Replicated(state)).await?;
+            Some(self.reader.read_mark(Witnesses::Quorum).await)
         };
-        let mark = self.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;
+        let mark =
+            self.link.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;
         // If this peer stalled for long, the answer may come from the catalog of a later recovery.
         if mark.index < first + GAP { Ok(()) } else { Err(RecoverError::Overtaken) }
     }

@@ -5,15 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use consensus::{Heard, best};
 use futures::{StreamExt, stream};
 use net::PeerId;
 use records::panel::Edition;
 use records::{Common, State};
 
-use super::RecoverError;
+use super::{RecoverError, Recovery};
 use crate::arbiters::{ASK_LIMIT, Motion};
-use crate::node::Node;
-use crate::voter::survey::{Heard, best};
 
 /// If thousands were dialled at once, some that are up would not answer in time.
 const MOST_AT_ONCE: usize = 256;
@@ -25,12 +24,13 @@ struct Search {
     edition: Edition,
 }
 
-impl Node {
+impl Recovery {
     /// Adds to `heard` those that have a log or the newest panels, and returns it with the state of the best log.
     pub(super) async fn search_for_logs(&self, heard: Heard) -> Result<(Heard, State), RecoverError> {
-        let mut peers = self.listed_in(self.feed.view().common());
+        let mut peers = self.listed_in(self.views.view().common());
         // One that nothing names still calls the voters that it knew.
-        peers.extend(heard.keys().copied().chain(self.net.connected().into_iter().map(|(peer, _)| peer)));
+        peers
+            .extend(heard.keys().copied().chain(self.link.net.connected().into_iter().map(|(peer, _)| peer)));
         let mut search = Search { heard, asked: BTreeSet::new(), edition: Edition::default() };
         self.widen(&mut search, peers).await;
         let end = |search: &Search| best(&search.heard).map(|(_, ledger, _)| ledger.last);
@@ -46,7 +46,7 @@ impl Node {
     /// Also learns where they may be.
     fn listed_in(&self, common: &Common) -> BTreeSet<PeerId> {
         let peers = || common.peers.values().filter(|peer| !common.access.is_revoked(peer.id));
-        peers().for_each(|peer| self.net.suggest(peer.id, peer.address.clone()));
+        peers().for_each(|peer| self.link.net.suggest(peer.id, peer.address.clone()));
         peers().map(|peer| peer.id).collect()
     }
 
@@ -57,8 +57,13 @@ impl Node {
             peers.retain(|&peer| search.asked.insert(peer));
             let known = search.edition;
             let ask = |peer: PeerId| async move {
-                let standing = self.survey([peer]).await.remove(&peer)?;
-                let ruling = self.within(ASK_LIMIT, self.put(anything, peer, known)).await.ok().flatten();
+                let standing = self.seat.survey([peer]).await.remove(&peer)?;
+                let ruling = self
+                    .link
+                    .within(ASK_LIMIT, self.arbiters.put(anything, peer, known))
+                    .await
+                    .ok()
+                    .flatten();
                 Some((peer, standing, ruling.and_then(|ruling| ruling.newer)))
             };
             let mut replies =
@@ -70,7 +75,7 @@ impl Node {
                 if let Some(panels) = &newest {
                     search.edition = panels.edition;
                     for arbiter in panels.arbiters() {
-                        self.net.suggest(arbiter.id, arbiter.address.clone());
+                        self.link.net.suggest(arbiter.id, arbiter.address.clone());
                         peers.insert(arbiter.id);
                     }
                 }

@@ -1,0 +1,67 @@
+//! The catalog's records as the state machine of a replicated log.
+
+use std::ops::{Deref, Range};
+use std::time::Duration;
+
+use consensus::StateMachine;
+use layout::Snapshot;
+use layout::log::ClusterId;
+use net::PeerId;
+use records::{History, Proposal, Receipt, State};
+use serde::{Deserialize, Serialize};
+
+/// Some 15 s of all cells' commits at Larchmont's rate.
+const HISTORY: usize = 1 << 15;
+
+pub(crate) type Seat = consensus::Seat<Replicated>;
+pub(crate) type Voter = consensus::Voter<Replicated>;
+
+/// Joins two crates that know nothing of each other. It is stored just as the state is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct Replicated(pub State);
+
+impl Deref for Replicated {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl StateMachine for Replicated {
+    type Proposal = Proposal;
+    type Receipt = Receipt;
+    type History = History;
+
+    fn apply(&mut self, at: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
+        self.0.apply(at, proposals)
+    }
+
+    fn set_members(&mut self, members: Vec<PeerId>) {
+        self.0.seated = members;
+    }
+
+    fn new_history(&self) -> History {
+        History::after(self.snapshot)
+    }
+
+    fn take_changes(&mut self, history: Option<&mut History>) {
+        let changes = self.0.take_changes();
+        if let Some(history) = history {
+            changes.into_iter().for_each(|change| history.push(self.snapshot, change, HISTORY));
+        }
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    fn given_up(&self) -> &[Range<Snapshot>] {
+        &self.common.lost
+    }
+
+    fn rewrite_period(&self) -> Duration {
+        Duration::from_millis(self.settings.rewrite_ms)
+    }
+}

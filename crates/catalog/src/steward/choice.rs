@@ -1,0 +1,211 @@
+//! Which peers should be the voters: 13 that answer, in as many failure domains as there are.
+//!
+//! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
+//! fewer than 13. Nothing here does I/O: `steward` takes the steps.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::VOTERS;
+use net::PeerId;
+use records::{Common, PeerInfo};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The least time that a learner is given to answer.
+const ENLIST_LIMIT: Duration = Duration::from_secs(5);
+/// A member silent for longer is not given a vote or the lead.
+pub(super) const PRESENT: Duration = Duration::from_secs(1);
+
+/// The leader's knowledge of one member.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Member {
+    pub votes: bool,
+    pub silent_for: Duration,
+    pub caught_up: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    Enlist(PeerId),
+    Dismiss(PeerId),
+    Promote { learner: PeerId, instead_of: Option<PeerId> },
+    HandOver(PeerId),
+}
+
+pub(super) struct Situation<'a> {
+    pub leader: PeerId,
+    pub members: BTreeMap<PeerId, Member>,
+    pub common: &'a Common,
+    pub grace: Duration,
+    /// The order in which to try peers that are otherwise equal.
+    pub lot: u64,
+}
+
+/// What speaks against a voter: how many others share its failure domain, and then that it is full or slow. So a
+/// vote never leaves a working peer for a domain that has more of them.
+type Drawback = (usize, bool);
+
+impl Situation<'_> {
+    fn voters(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.members.iter().filter(|(_, member)| member.votes).map(|(&peer, _)| peer)
+    }
+
+    fn info(&self, peer: PeerId) -> Option<&PeerInfo> {
+        self.common.peers.get(&peer).map(|peer| &**peer)
+    }
+
+    /// Whoever takes its place is better.
+    fn must_go(&self, peer: PeerId) -> bool {
+        self.members[&peer].silent_for > self.grace || self.info(peer).is_none_or(|it| it.draining)
+    }
+
+    pub fn next_step(&self, may_try: impl Fn(&PeerInfo) -> bool) -> Option<Step> {
+        let short = self.voters().count() < VOTERS;
+        let voters: Vec<_> = self.voters().filter_map(|voter| self.info(voter)).collect();
+        let drawback = |peer: &PeerInfo, except: Option<PeerId>| -> Drawback {
+            let others = voters.iter().filter(|it| it.id != peer.id && Some(it.id) != except);
+            (others.filter(|it| it.domain == peer.domain).count(), !peer.is_willing())
+        };
+        let going = self.voters().filter(|&it| self.must_go(it)).max_by_key(|it| self.members[it].silent_for);
+        let mut flawed: Vec<_> = voters.iter().map(|voter| (drawback(voter, None), voter.id)).collect();
+        flawed.retain(|&(drawback, voter)| drawback > (0, false) && voter != self.leader);
+        flawed.sort_by_key(|&it| Reverse(it));
+        // `None` if its vote is not wanted. Otherwise whom it would replace, if anyone.
+        let place_for = |peer: &PeerInfo| match going {
+            _ if peer.draining => None,
+            _ if short => Some(None),
+            Some(voter) => Some(Some(voter)),
+            None => {
+                flawed.iter().find(|&&(worse, it)| drawback(peer, Some(it)) < worse).map(|&(_, it)| Some(it))
+            }
+        };
+
+        if let Some((&learner, member)) = self.members.iter().find(|(_, member)| !member.votes) {
+            let answers = member.silent_for <= ENLIST_LIMIT.max(self.grace);
+            let Some(instead_of) = self.info(learner).and_then(place_for).filter(|_| answers) else {
+                return Some(Step::Dismiss(learner));
+            };
+            return (member.caught_up && member.silent_for < PRESENT)
+                .then_some(Step::Promote { learner, instead_of });
+        }
+        let is_willing = |voter| self.info(voter).is_some_and(PeerInfo::is_willing);
+        let is_heir =
+            |&voter: &PeerId| is_willing(voter) && self.members[&voter].silent_for < PRESENT.min(self.grace);
+        if !short
+            && !is_willing(self.leader)
+            && let Some(heir) = self.voters().find(is_heir)
+        {
+            return Some(Step::HandOver(heir));
+        }
+        if !short && going.is_none() && flawed.is_empty() {
+            return None;
+        }
+        // While voters are short nobody can be marked up, so the mark is only a preference then.
+        let outsiders =
+            self.common.peers.values().filter(|it| (it.up || short) && !self.members.contains_key(&it.id));
+        let candidates = outsiders.filter_map(|it| Some((it, place_for(it)?))).filter(|(it, _)| may_try(it));
+        let lot = |peer: PeerId| xxh3_64_with_seed(&peer.0.to_le_bytes(), self.lot);
+        candidates
+            .min_by_key(|&(it, instead_of)| (!it.up, drawback(it, instead_of), lot(it.id)))
+            .map(|(it, _)| Step::Enlist(it.id))
+    }
+}
+
+/// Whether two of `voters` share a failure domain, though there are enough domains for each to have its own.
+pub fn are_needlessly_crowded(common: &Common, voters: &[PeerId]) -> bool {
+    let domains = |peers: &mut dyn Iterator<Item = &Arc<PeerInfo>>| {
+        peers.map(|peer| &peer.domain).collect::<BTreeSet<_>>().len()
+    };
+    domains(&mut voters.iter().filter_map(|voter| common.peers.get(voter))) < voters.len()
+        && domains(&mut common.peers.values().filter(|peer| peer.up && !peer.draining)) >= voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CellId, Condition};
+
+    /// Takes every step, from peers 0 to 12 as voters. Returns the voters' machines.
+    fn settle(machine_of: impl Fn(u32) -> u32, dead: &[u32]) -> Vec<u32> {
+        settle_where(machine_of, dead, |_| {})
+    }
+
+    fn settle_where(
+        machine_of: impl Fn(u32) -> u32,
+        dead: &[u32],
+        change: impl Fn(&mut PeerInfo),
+    ) -> Vec<u32> {
+        let mut common = Common::default();
+        for id in (0..70).map(PeerId) {
+            let (address, domain, up) = (String::new(), machine_of(id.0).to_string(), !dead.contains(&id.0));
+            let mut peer = PeerInfo {
+                id,
+                address,
+                cell: CellId(0),
+                domain,
+                up,
+                draining: false,
+                drained: false,
+                condition: Default::default(),
+            };
+            change(&mut peer);
+            common.peers.insert(id, Arc::new(peer));
+        }
+        let member = |peer: PeerId, votes| {
+            let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
+            (peer, Member { votes, silent_for, caught_up: true })
+        };
+        let members = (0..13).map(|id| member(PeerId(id), true)).collect();
+        let mut now = Situation { leader: PeerId(0), members, common: &common, grace: PRESENT, lot: 0 };
+        for _ in 0..30 {
+            match now.next_step(|_| true) {
+                None => {
+                    assert!(!are_needlessly_crowded(&common, &Vec::from_iter(now.voters())));
+                    return now.voters().map(|voter| machine_of(voter.0)).collect();
+                }
+                Some(Step::HandOver(heir)) => now.leader = heir,
+                Some(Step::Enlist(peer)) => now.members.extend([member(peer, false)]),
+                Some(Step::Promote { learner, instead_of: Some(leaving) }) => {
+                    now.members.remove(&leaving);
+                    now.members.extend([member(learner, true)]);
+                }
+                other => panic!("{other:?} was not called for"),
+            }
+        }
+        panic!("the voters never settle");
+    }
+
+    fn most_on_one(machines: &[u32]) -> usize {
+        machines
+            .iter()
+            .map(|machine| machines.iter().filter(|other| *other == machine).count())
+            .max()
+            .unwrap()
+    }
+
+    #[test]
+    fn voters_spread_as_far_as_the_machines_allow_and_then_stay() {
+        assert_eq!(most_on_one(&settle(|peer| peer / 5, &[])), 1);
+        assert_eq!(most_on_one(&settle(|peer| peer / 24, &[])), 5);
+        assert_eq!(most_on_one(&settle(|_| 0, &[])), 13);
+    }
+
+    #[test]
+    fn full_voters_keep_their_votes_rather_than_crowd_one_machine() {
+        let fill = |peer: &mut PeerInfo| {
+            peer.condition = if peer.id.0 < 20 { Condition::Full } else { Condition::Sound };
+            peer.draining = (1..4).contains(&peer.id.0);
+        };
+        let machines = settle_where(|peer| peer.min(20), &[5], fill);
+        assert!(most_on_one(&machines) == 1 && machines.contains(&20), "{machines:?}");
+        assert!([1, 2, 3, 5].iter().all(|gone| !machines.contains(gone)), "{machines:?}");
+    }
+
+    #[test]
+    fn a_dead_voter_is_replaced_even_from_a_machine_that_has_one() {
+        let machines = settle(|peer| peer % 13, &[4, 17, 30, 43, 56, 69]);
+        assert!(machines.len() == 13 && !machines.contains(&4));
+    }
+}

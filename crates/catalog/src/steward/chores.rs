@@ -1,0 +1,153 @@
+//! A voter's chores: checkpoints and, on the leader, placing new peers and keeping 13 good voters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::{Checkpoint, MemberChange, Owner, Progress, Seating};
+use net::PeerId;
+use records::WIDTH;
+use records::panel::Panel;
+use tokio::time::{Instant, sleep};
+
+use super::Steward;
+use super::choice::{Member, PRESENT, Situation, Step};
+use crate::machine::Voter;
+
+const TICK: Duration = Duration::from_millis(200);
+/// Newcomers are placed once no more have come for this long, or after the longest wait.
+const JOINS_QUIET: Duration = Duration::from_secs(1);
+const JOINS_LONGEST: Duration = Duration::from_secs(20);
+/// The first cells are formed without the peers still expected once none has come for this long.
+const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
+/// A full or slow peer may get a vote for the sake of its domain. If it could not take it, others are tried for this long.
+const PASSED_OVER: Duration = Duration::from_secs(600);
+const CHANGE_LIMIT: Duration = Duration::from_secs(5);
+
+/// What a leader remembers between ticks.
+#[derive(Default)]
+struct Term {
+    begun: bool,
+    /// Since when each member has been expected to answer.
+    expected: BTreeMap<PeerId, Instant>,
+    /// When each was last dismissed as a learner.
+    dismissed: BTreeMap<PeerId, Instant>,
+    /// How many peers wait for a cell, since when any have, and since when that many.
+    waiting: Option<(usize, Instant, Instant)>,
+}
+
+/// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
+/// In one cell only the producers can be many. It cannot make way, and must not take the room of the peer's other work.
+fn bytes_of(voter: &Voter) -> usize {
+    voter.replica.read_with_history(|Checkpoint { state, .. }, history| match state.common.cells.len() {
+        0 | 1 => 3 * state.producer_bytes(),
+        _ => state.bytes() + history.bytes() + 2 * voter.replica.saved_bytes() as usize,
+    })
+}
+
+impl Steward {
+    pub(super) async fn tend(self: Arc<Self>, voter: Arc<Voter>) {
+        let mut term = Term::default();
+        loop {
+            let tick = Instant::now();
+            sleep(TICK).await;
+            self.link.host.memory().exempt(bytes_of(&voter));
+            voter.compact().await;
+            // A leader that was frozen itself has no grounds to call others silent.
+            if !voter.leads() || !voter.is_in_touch() || tick.elapsed() > TICK + PRESENT {
+                term = Term::default();
+                continue;
+            }
+            if !std::mem::replace(&mut term.begun, true) {
+                tracing::info!("leading the catalog");
+            }
+            self.place_newcomers(&voter, &mut term).await;
+            let _ = self.link.within(CHANGE_LIMIT, self.mend_voters(&voter, &mut term)).await;
+        }
+    }
+
+    async fn place_newcomers(&self, voter: &Voter, term: &mut Term) {
+        let (waiting, placed, expected) = voter
+            .replica
+            .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
+        let now = Instant::now();
+        let (counted, first, last) = term.waiting.take().unwrap_or((waiting, now, now));
+        let last = if counted == waiting { last } else { now };
+        let due = match placed {
+            0 => waiting >= expected || (waiting >= WIDTH && now - last >= EXPECTED_LONGEST),
+            _ => now - last >= JOINS_QUIET || now - first >= JOINS_LONGEST,
+        };
+        if waiting == 0 {
+            return;
+        }
+        if due && self.may_decide(voter).await {
+            if placed == 0 {
+                // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
+                let founders = voter.replica.read(|state| state.waiting.clone());
+                let panel =
+                    Panel::of_founders(founders.iter().map(|(&id, it)| (id, &*it.address, &*it.domain)));
+                self.arbiters.mend_panels(voter, &panel).await;
+            }
+            voter.write(&voter.replica.read(|state| state.0.clone()).welcome()).await;
+        } else {
+            term.waiting = Some((waiting, first, last));
+        }
+    }
+
+    async fn mend_voters(&self, voter: &Voter, term: &mut Term) -> Option<()> {
+        let seated = match voter.seating()? {
+            Seating::Settled(seated) => seated,
+            Seating::ChangingTo(voters) => {
+                self.may_decide(voter).await.then_some(())?;
+                return voter.change_members(MemberChange::SetVoters(voters)).await;
+            }
+        };
+        term.expected.retain(|peer, _| seated.contains_key(peer));
+        let members = seated.iter().map(|(&peer, &Progress { votes, heard, caught_up, .. })| {
+            let expected = term.expected.entry(peer).or_insert_with(Instant::now).elapsed();
+            let silent_for =
+                if peer == self.link.me() { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
+            (peer, Member { votes, silent_for, caught_up })
+        });
+        let (common, settings) = voter.replica.read(|state| (state.common.clone(), state.settings));
+        if common.peers.is_empty() {
+            return None;
+        }
+        let moved = seated.iter().find_map(|(id, member)| {
+            let peer = common.peers.get(id).filter(|peer| peer.address != member.address)?;
+            Some(MemberChange::SetAddress(peer.id, peer.address.clone()))
+        });
+        if let Some(change) = moved {
+            self.may_decide(voter).await.then_some(())?;
+            return voter.change_members(change).await;
+        }
+        let grace = self.link.net.stretched(Duration::from_millis(settings.voter_grace_ms));
+        let situation = Situation {
+            leader: self.link.me(),
+            members: members.collect(),
+            common: &common,
+            grace,
+            lot: self.link.host.random(),
+        };
+        term.dismissed.retain(|_, when| when.elapsed() < PASSED_OVER);
+        let step = situation.next_step(|peer| {
+            !self.link.net.health(peer.id).is_silent()
+                && (peer.is_willing() || !term.dismissed.contains_key(&peer.id))
+        })?;
+        self.may_decide(voter).await.then_some(())?;
+        tracing::info!(?step, "changing the catalog's voters");
+        let change = match step {
+            Step::HandOver(heir) => MemberChange::HandOver(heir),
+            Step::Enlist(peer) => MemberChange::AddLearner(peer, common.peers[&peer].address.clone()),
+            Step::Dismiss(learner) => {
+                term.dismissed.insert(learner, Instant::now());
+                MemberChange::RemoveLearner(learner)
+            }
+            Step::Promote { learner, instead_of } => {
+                let staying = seated.iter().filter(|&(&peer, it)| it.votes && Some(peer) != instead_of);
+                MemberChange::SetVoters(staying.map(|(&peer, _)| peer).chain([learner]).collect())
+            }
+        };
+        voter.change_members(change).await
+    }
+}

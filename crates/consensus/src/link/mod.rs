@@ -1,0 +1,210 @@
+//! Calls between the peers of one cluster. Each call carries the caller's roster, so news of the voters spreads with all traffic,
+//! and no peer serves another cluster's.
+
+mod roster;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use host::Host;
+use layout::log::{ClusterId, Process};
+use net::{Health, Net, PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub use self::roster::{GAP, Roster};
+use self::roster::{Unchecked, forget_if_outlived};
+pub(crate) use self::roster::{is_later_in_one_catalog, note_outlived};
+
+/// One process's end of the calls. It knows who the voters are, and nothing of what they keep.
+pub struct Link {
+    pub host: Host,
+    pub net: Net,
+    pub process: Process,
+    /// Ends every task that was spawned here.
+    pub stop: CancellationToken,
+    roster: watch::Sender<Option<Arc<Roster>>>,
+    /// The index of the roster that this process last saved. Locked while it saves one.
+    saved_roster: Arc<tokio::sync::Mutex<Option<u64>>>,
+    pub(crate) unchecked: Unchecked,
+    /// The last peer that showed a newer roster than ours.
+    pub(crate) informant: watch::Sender<Option<PeerId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedOut;
+
+/// A request within one cluster.
+#[derive(Serialize, Deserialize)]
+struct Envelope<R> {
+    cluster: ClusterId,
+    roster: u64,
+    request: R,
+}
+
+impl<R: Request> Request for Envelope<R> {
+    /// The roster if the caller's is older, and the reply if there is one to give.
+    type Reply = (Option<Arc<Roster>>, Option<R::Reply>);
+    const NAME: &'static str = R::NAME;
+}
+
+impl Link {
+    /// Reads the saved roster. Call it before any other of the catalog's files is read, since they may have to be deleted.
+    pub async fn open(host: Host, net: Net) -> io::Result<Arc<Link>> {
+        let (disk, process) = (host.disk().clone(), Process(host.random()));
+        let load = move || forget_if_outlived(&*disk).and_then(|()| Roster::load(&*disk));
+        let saved = host.blocking(load).await?;
+        let (stop, roster, saved_roster, unchecked, informant) = Default::default();
+        let link = Link { host, net, process, stop, roster, saved_roster, unchecked, informant };
+        saved.into_iter().for_each(|roster| link.hear(Arc::new(roster)));
+        Ok(Arc::new(link))
+    }
+
+    /// Has `peer` asked for its roster.
+    pub fn note_informant(&self, peer: PeerId) {
+        self.informant.send_replace(Some(peer));
+    }
+
+    pub fn me(&self) -> PeerId {
+        self.net.me()
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(host::vital(self.stop.clone().run_until_cancelled_owned(task)));
+    }
+
+    /// `None` if the peer cannot be reached, or cannot serve the request now.
+    pub async fn call<R: Request>(&self, peer: PeerId, request: R) -> Option<R::Reply> {
+        let known = self.roster()?;
+        let envelope = Envelope { cluster: known.cluster, roster: known.index, request };
+        let (newer, reply) = self.net.call(peer, envelope).await.ok()?;
+        newer.into_iter().for_each(|roster| self.hear(roster));
+        reply
+    }
+
+    /// Each call of `handler` gets a clone of `context`.
+    pub fn serve<C, R: Request, F>(self: &Arc<Self>, context: &C, handler: fn(C, PeerId, R) -> F)
+    where
+        C: Clone + Send + Sync + 'static,
+        F: Future<Output = Option<R::Reply>> + Send + 'static,
+    {
+        let (link, context) = (self.clone(), context.clone());
+        self.net.serve(move |from, Envelope { cluster, roster, request }| {
+            let (link, context) = (link.clone(), context.clone());
+            async move {
+                let known = link.roster();
+                if known.as_ref().is_none_or(|known| known.cluster == cluster && known.index < roster) {
+                    link.note_informant(from);
+                }
+                if known.is_none_or(|known| known.cluster != cluster) || link.stop.is_cancelled() {
+                    return (None, None);
+                }
+                link.hold_back_news(from, roster).await;
+                let reply = handler(context, from, request).await;
+                (link.roster().filter(|known| known.index > roster), reply)
+            }
+        });
+    }
+
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, TimedOut> {
+        self.net.within(limit, work).await.ok_or(TimedOut)
+    }
+
+    /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
+    pub async fn stays_stalled(&self, peer: PeerId) {
+        self.net.stays_silent(peer, STALL_GRACE.max(self.net.timeout() * 4)).await;
+    }
+
+    /// How long to wait for one peer before asking another too. When all are slow, asking more only makes it worse.
+    pub fn hedge_after(&self, least: Duration) -> Duration {
+        least.max(self.net.timeout() / 2)
+    }
+
+    /// `peers` from a random one on, so that load spreads, with the healthy first.
+    pub fn by_health(&self, peers: impl IntoIterator<Item = PeerId>) -> Vec<PeerId> {
+        let mut peers: Vec<_> = peers.into_iter().collect();
+        let first = self.host.random() as usize % peers.len().max(1);
+        peers.rotate_left(first);
+        peers.sort_by_cached_key(|&peer| self.net.health(peer));
+        peers
+    }
+
+    pub fn voters_by_health(&self) -> Vec<PeerId> {
+        self.by_health(self.roster().iter().flat_map(|roster| roster.voters.clone()))
+    }
+
+    pub fn is_healthy(&self, peer: PeerId) -> bool {
+        self.net.health(peer) == Health::Up
+    }
+
+    /// Asks until somebody answers. The next peer is asked as soon as the last has failed, has stalled or
+    /// has taken `delay`, and those before it may still answer. `peers` is asked anew when it is used up.
+    pub async fn hedged<R: Request + Clone>(
+        &self,
+        peers: impl Fn() -> Vec<PeerId>,
+        delay: Duration,
+        request: R,
+    ) -> R::Reply {
+        let (mut calls, mut asked) = (FuturesUnordered::new(), Vec::new());
+        let (mut queue, mut backoff) = (peers().into_iter(), Backoff::up_to(10 * RETRY));
+        loop {
+            let next = queue.find(|peer| !asked.contains(peer));
+            if let Some(peer) = next {
+                let call = self.call(peer, request.clone());
+                calls.push(async move { (peer, call.await) });
+                asked.push(peer);
+            }
+            let mut pause = std::pin::pin!(async {
+                match next {
+                    Some(peer) => drop(tokio::time::timeout(delay, self.net.stalled(peer)).await),
+                    None => sleep(backoff.next_pause()).await,
+                }
+            });
+            loop {
+                tokio::select! {
+                    biased;
+                    Some((peer, reply)) = calls.next() => match reply {
+                        Some(reply) => return reply,
+                        None => {
+                            asked.retain(|&other| other != peer);
+                            if next == Some(peer) {
+                                break;
+                            }
+                        }
+                    },
+                    () = &mut pause => break,
+                }
+            }
+            if next.is_none() {
+                queue = peers().into_iter();
+            }
+        }
+    }
+}
+
+/// The pause before asking again when everyone has refused.
+pub const RETRY: Duration = Duration::from_millis(50);
+/// Longer than a busy machine keeps a peer waiting, as a rule.
+const STALL_GRACE: Duration = Duration::from_millis(250);
+
+/// Pauses that grow, so that thousands of waiting peers do not swamp the few that they wait for.
+pub struct Backoff {
+    pause: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    pub fn up_to(longest: Duration) -> Backoff {
+        Backoff { pause: RETRY / 2, longest }
+    }
+
+    pub fn next_pause(&mut self) -> Duration {
+        self.pause = (self.pause * 4 / 3).min(self.longest);
+        self.pause
+    }
+}

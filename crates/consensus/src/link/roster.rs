@@ -1,0 +1,167 @@
+//! Who the voters are, as every peer knows it and keeps it on disk.
+//!
+//! A roster is a committed membership, so the one with the higher index is always the newer. It rides on
+//! every call that a [`Link`] makes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use format::files;
+use host::Disk;
+use layout::log::ClusterId;
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::Link;
+use crate::VOTERS;
+
+const FILE: &str = "roster";
+/// While it is there, the catalog's other files are to be deleted.
+const OUTLIVED: &str = "outlived";
+/// How far a recovery leaps ahead. More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
+pub const GAP: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub cluster: ClusterId,
+    /// Where in the log this membership was made.
+    pub index: u64,
+    pub voters: Vec<PeerId>,
+    /// The addresses of the voters, and of the learners who are about to become voters.
+    pub members: BTreeMap<PeerId, String>,
+    /// The members before a recovery, until the new catalog has all its voters. Should it be lost, the next needs their logs.
+    pub former: BTreeMap<PeerId, String>,
+}
+
+impl Roster {
+    pub(super) fn load(disk: &dyn Disk) -> io::Result<Option<Roster>> {
+        Ok(files::read(disk, FILE)?.pop())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Unchecked {
+    /// The index of the roster that the disk had, until it may be told.
+    pub roster: watch::Sender<Option<u64>>,
+    /// A peer that has called with an older one.
+    pub caller: watch::Sender<Option<PeerId>>,
+}
+
+/// A recovery's roster begins a new span of indexes.
+pub(crate) fn is_later_in_one_catalog(index: u64, than: u64) -> bool {
+    index > than && index / GAP == than / GAP
+}
+
+/// Has the catalog's files deleted at the next start.
+pub(crate) fn note_outlived(disk: &dyn Disk, roster: u64) -> io::Result<()> {
+    files::replace(disk, OUTLIVED, [roster]).map(drop)
+}
+
+/// Comes before any of the catalog's files is read.
+pub(super) fn forget_if_outlived(disk: &dyn Disk) -> io::Result<()> {
+    if !files::read::<u64>(disk, OUTLIVED)?.is_empty()
+        && let Err(error) = files::remove_all(disk, OUTLIVED)
+    {
+        tracing::warn!(%error, "cannot delete the files of the catalog that was lost");
+    }
+    Ok(())
+}
+
+impl Link {
+    pub fn rosters(&self) -> watch::Receiver<Option<Arc<Roster>>> {
+        self.roster.subscribe()
+    }
+
+    pub fn roster(&self) -> Option<Arc<Roster>> {
+        self.roster.borrow().clone()
+    }
+
+    /// Whether `roster` has this process's address. Of two with one id, only one can be the member that it means.
+    pub fn is_at_home_in(&self, roster: &Roster) -> bool {
+        roster.members.get(&self.me()).is_some_and(|address| address == self.net.address())
+    }
+
+    pub async fn known_roster(&self) -> Arc<Roster> {
+        let mut roster = self.roster.subscribe();
+        let known = roster.wait_for(Option::is_some).await.ok().and_then(|known| known.clone());
+        known.expect("the link owns the sender")
+    }
+
+    /// Takes `roster` if it is news.
+    pub fn hear(&self, roster: Arc<Roster>) {
+        self.hear_if(roster, |_| true);
+    }
+
+    /// Takes `roster` if it is news and the one that it would replace passes the test, in one step.
+    pub fn hear_if(&self, mut roster: Arc<Roster>, may_replace: impl Fn(&Roster) -> bool) {
+        self.roster.send_if_modified(|known| {
+            if known.as_ref().is_some_and(|known| {
+                known.cluster != roster.cluster || known.index >= roster.index || !may_replace(known)
+            }) {
+                return false;
+            }
+            roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));
+            if let Some(known) =
+                known.as_ref().filter(|_| roster.former.is_empty() && roster.voters.len() < VOTERS)
+            {
+                Arc::make_mut(&mut roster).former = known.former.clone();
+            }
+            roster.former.iter().for_each(|(&peer, address)| self.net.suggest(peer, address.clone()));
+            *known = Some(roster);
+            true
+        });
+    }
+
+    /// Returns once a caller whose roster has this index may be told of this peer's (see `seat::outlived`).
+    pub(crate) async fn hold_back_news(&self, from: PeerId, theirs: u64) {
+        let Unchecked { roster, caller } = &self.unchecked;
+        let saved = (*roster.borrow()).filter(|&saved| is_later_in_one_catalog(saved, theirs));
+        if saved.is_some() && saved == self.roster().map(|known| known.index) {
+            caller.send_replace(Some(from));
+            let _ = roster.subscribe().wait_for(Option::is_none).await;
+        }
+    }
+
+    /// The roster on disk is what tells a wiped founder, and voters with old disks, that they are behind.
+    pub(crate) async fn keep_roster(self: Arc<Self>) {
+        let mut roster = self.roster.subscribe();
+        loop {
+            roster.mark_unchanged();
+            if let Err(error) = self.save_roster().await {
+                tracing::warn!(%error, "cannot save the list of voters");
+            }
+            let _ = roster.changed().await;
+        }
+    }
+
+    pub(crate) async fn mend_roster(&self) -> io::Result<()> {
+        let saved = self.saved_roster.clone().lock_owned().await;
+        let Some(roster) = self.roster().filter(|it| Some(it.index) == *saved) else { return Ok(()) };
+        let disk = self.host.disk().clone();
+        self.host.blocking(move || files::mend(&*disk, FILE, &roster).inspect(|()| drop(saved))).await
+    }
+
+    /// Returns once the disk has the roster that is known now, or a later one.
+    pub async fn save_roster(&self) -> io::Result<()> {
+        let mut saved = self.saved_roster.clone().lock_owned().await;
+        let Some(latest) = self.roster().filter(|it| Some(it.index) != *saved) else { return Ok(()) };
+        let disk = self.host.disk().clone();
+        // The lock goes with the work, which runs to its end even if the caller hangs up.
+        let save = move || files::replace(&*disk, FILE, [&latest]).map(|_| *saved = Some(latest.index));
+        self.host.blocking(save).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn news_of_a_recovery_is_never_held_back() {
+        assert!(is_later_in_one_catalog(9, 0) && is_later_in_one_catalog(GAP + 9, GAP));
+        assert!(!is_later_in_one_catalog(9, 9) && !is_later_in_one_catalog(0, 9));
+        assert!(!is_later_in_one_catalog(GAP, GAP - 1) && !is_later_in_one_catalog(2 * GAP + 9, 9));
+    }
+}

@@ -1,0 +1,77 @@
+//! What a log needs to know of the state that it replicates.
+
+use std::fmt::Debug;
+use std::ops::Range;
+use std::time::Duration;
+
+use layout::Snapshot;
+use layout::log::ClusterId;
+use net::PeerId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The same calls must give the same state on every voter. A clone must be cheap, since it is made while nothing can be applied.
+pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Proposal: Serialize + DeserializeOwned + Send + Sync;
+    type Receipt: Serialize + DeserializeOwned + Send;
+    /// What a voter keeps of the latest changes, for peers that follow it. It is neither stored nor copied to other voters.
+    type History: Send;
+
+    /// Called for every entry, in order. Raft's own entries have no proposals. Returns a receipt for each proposal.
+    fn apply(&mut self, at: Snapshot, proposals: Vec<Self::Proposal>) -> Vec<Self::Receipt>;
+
+    /// The voters and learners, from the next entry that is applied on.
+    fn set_members(&mut self, members: Vec<PeerId>);
+
+    /// One that begins at this state.
+    fn new_history(&self) -> Self::History;
+
+    /// Moves the changes since the last call into `history`, or drops them.
+    fn take_changes(&mut self, history: Option<&mut Self::History>);
+
+    fn cluster(&self) -> ClusterId;
+
+    /// The snapshots that each recovery passed over, oldest first.
+    fn given_up(&self) -> &[Range<Snapshot>];
+
+    /// How often a voter writes its files anew, so that rot in them does not last.
+    fn rewrite_period(&self) -> Duration;
+}
+
+/// Joins its proposals end to end.
+#[cfg(test)]
+#[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
+pub(crate) struct Tape {
+    pub snapshot: Snapshot,
+    pub text: String,
+}
+
+#[cfg(test)]
+impl StateMachine for Tape {
+    type Proposal = String;
+    type Receipt = ();
+    type History = ();
+
+    fn apply(&mut self, at: Snapshot, proposals: Vec<String>) -> Vec<()> {
+        self.snapshot = at;
+        proposals.iter().map(|proposal| self.text.push_str(proposal)).collect()
+    }
+
+    fn set_members(&mut self, _: Vec<PeerId>) {}
+
+    fn new_history(&self) {}
+
+    fn take_changes(&mut self, _: Option<&mut ()>) {}
+
+    fn cluster(&self) -> ClusterId {
+        ClusterId(0)
+    }
+
+    fn given_up(&self) -> &[Range<Snapshot>] {
+        &[]
+    }
+
+    fn rewrite_period(&self) -> Duration {
+        Duration::MAX
+    }
+}

@@ -1,0 +1,56 @@
+//! A peer's part in Raft, which is openraft's. Ours are the storage, the transport and the size of a quorum.
+//!
+//! Nothing here decides when a peer may run Raft, or from which log: that is for `seat`.
+
+pub(crate) mod ids;
+pub(crate) mod image;
+pub(crate) mod ledger;
+pub(crate) mod log;
+pub(crate) mod members;
+mod oust;
+pub(crate) mod quorum;
+pub(crate) mod replica;
+pub(crate) mod room;
+pub(crate) mod transport;
+pub(crate) mod upkeep;
+mod voter;
+pub(crate) mod votes;
+
+use std::fmt;
+
+use bytes::Bytes;
+use format::files;
+use layout::log::Process;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use self::quorum::Members;
+pub use self::voter::Voter;
+
+// Proposals and receipts pass through Raft encoded, so these types are the same for every state machine.
+openraft::declare_raft_types!(pub Types: D = Batch, R = Vec<u8>, NodeId = u32, Membership = Members);
+
+pub type LogId = alias::LogIdOf<Types>;
+pub(crate) type LeaderId = alias::CommittedLeaderIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type Membership = alias::StoredMembershipOf<Types>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The leader's.
+    process: Process,
+    /// Those of one entry, encoded once for the log and all followers.
+    proposals: Bytes,
+}
+
+impl Batch {
+    pub(crate) fn of(process: Process, proposals: &[impl Serialize]) -> Batch {
+        Batch { process, proposals: files::encode(&proposals).into() }
+    }
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes of proposals", self.proposals.len())
+    }
+}

@@ -1,0 +1,206 @@
+//! A voter's copy of the state, as Raft applies the log to it and as the log's owner reads it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use format::files;
+use futures::{Stream, TryStreamExt};
+use layout::Snapshot;
+use layout::log::EntryId;
+use openraft::RaftSnapshotBuilder;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::ids::log_id;
+use super::image::{self, Checkpoint, Storage};
+use super::{LogId, Membership, Types};
+use crate::{Link, StateMachine};
+
+pub struct Replica<S: StateMachine> {
+    applied: Mutex<(Checkpoint<S>, S::History)>,
+    snapshot: watch::Sender<Snapshot>,
+    saved_bytes: AtomicU64,
+}
+
+impl<S: StateMachine> Replica<S> {
+    pub(crate) fn new(checkpoint: Checkpoint<S>) -> Arc<Replica<S>> {
+        let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
+        Arc::new(Replica {
+            applied: Mutex::new((checkpoint, history)),
+            snapshot: watch::Sender::new(snapshot),
+            saved_bytes: AtomicU64::new(0),
+        })
+    }
+
+    pub async fn reaches(&self, snapshot: Snapshot) {
+        let _ = self.snapshot.subscribe().wait_for(|&applied| applied >= snapshot).await;
+    }
+
+    /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
+    pub(crate) fn has_lost(&self, entry: EntryId) -> bool {
+        let (checkpoint, _) = &*self.applied.lock();
+        entry.writer() != checkpoint.id().writer()
+            && checkpoint.state.given_up().last().is_none_or(|lost| lost.end.0 <= entry.index)
+            && (checkpoint.contradicts(entry) || checkpoint.lacks(log_id(entry)) == Some(true))
+    }
+
+    /// The size of the last checkpoint saved.
+    pub fn saved_bytes(&self) -> u64 {
+        self.saved_bytes.load(Relaxed)
+    }
+
+    /// The state with the entries and the changes that led to it. Nothing is applied meanwhile.
+    pub fn read_with_history<T>(&self, read: impl FnOnce(&Checkpoint<S>, &S::History) -> T) -> T {
+        let (checkpoint, history) = &*self.applied.lock();
+        read(checkpoint, history)
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        read(&self.applied.lock().0.state)
+    }
+
+    pub(crate) fn checkpoint(&self) -> Checkpoint<S> {
+        self.applied.lock().0.clone()
+    }
+
+    /// The last entry applied, and the index of the membership unless that is half-way through a change.
+    pub(crate) fn progress(&self) -> (EntryId, Option<u64>) {
+        let (checkpoint @ Checkpoint { membership, .. }, _) = &*self.applied.lock();
+        (
+            checkpoint.id(),
+            membership
+                .log_id()
+                .filter(|_| membership.membership().get_joint_config().len() == 1)
+                .map(|id| id.index),
+        )
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Machine<S: StateMachine> {
+    link: Arc<Link>,
+    storage: Storage,
+    replica: Arc<Replica<S>>,
+    /// What the disk holds. Locked while it is replaced.
+    saved: Arc<tokio::sync::Mutex<Checkpoint<S>>>,
+}
+
+impl<S: StateMachine> Machine<S> {
+    pub(crate) fn new(link: Arc<Link>, storage: Storage, replica: Arc<Replica<S>>) -> Machine<S> {
+        let checkpoint = replica.checkpoint();
+        link.hear(checkpoint.roster());
+        Machine { link, storage, replica, saved: Arc::new(checkpoint.into()) }
+    }
+
+    async fn save(&self, checkpoint: Checkpoint<S>) -> io::Result<()> {
+        let mut saved = self.saved.clone().lock_owned().await;
+        let (disk, replica) = (self.link.host.disk().clone(), self.replica.clone());
+        let left = self.storage.checkpoint.clone();
+        // The lock goes with the work, which runs to its end even if the voter is stopped meanwhile.
+        let save = move || {
+            if checkpoint.last >= saved.last {
+                let written = checkpoint.save(&*disk)?;
+                replica.saved_bytes.store(written.len, Relaxed);
+                *left.lock() = written;
+                *saved = checkpoint;
+            }
+            Ok(())
+        };
+        self.link.host.blocking(save).await
+    }
+
+    /// Writes the checkpoint's file anew from memory.
+    pub(crate) async fn rewrite(&self) -> io::Result<()> {
+        let saved = self.saved.lock().await.clone();
+        self.save(saved).await
+    }
+
+    /// Does that if the file is not as it was left.
+    pub(crate) async fn mend(&self) -> io::Result<()> {
+        let saved = self.saved.lock().await;
+        let (disk, left) = (self.link.host.disk().clone(), self.storage.checkpoint.lock().clone());
+        if !self.link.host.blocking(move || left.is_lost(&*disk, image::FILE)).await {
+            return Ok(());
+        }
+        drop(saved);
+        files::warn_of_change(image::FILE);
+        self.rewrite().await
+    }
+
+    /// Waits until no checkpoint is being written.
+    pub(crate) async fn quiet(&self) {
+        drop(self.saved.lock().await);
+    }
+}
+
+pub(crate) fn for_raft<S: StateMachine>(checkpoint: Checkpoint<S>) -> SnapshotOf<Types, Checkpoint<S>> {
+    let (last_log_id, last_membership) = (Some(checkpoint.last), checkpoint.membership.clone());
+    openraft::storage::Snapshot {
+        meta: SnapshotMetaOf::<Types> { last_log_id, last_membership },
+        snapshot: checkpoint,
+    }
+}
+
+impl<S: StateMachine> RaftSnapshotBuilder<Types> for Machine<S> {
+    type SnapshotData = Checkpoint<S>;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Checkpoint<S>>> {
+        let checkpoint = self.replica.checkpoint();
+        self.save(checkpoint.clone()).await?;
+        Ok(for_raft(checkpoint))
+    }
+}
+
+impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
+    type SnapshotData = Checkpoint<S>;
+    type SnapshotBuilder = Machine<S>;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let Checkpoint { last, membership, .. } = self.replica.checkpoint();
+        Ok((Some(last), membership))
+    }
+
+    async fn apply<E>(&mut self, mut entries: E) -> io::Result<()>
+    where
+        E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (checkpoint, history) = &mut *self.replica.applied.lock();
+            let receipts = checkpoint.apply(entry)?;
+            let snapshot = Snapshot(checkpoint.last.index);
+            checkpoint.state.take_changes(Some(history));
+            if *checkpoint.membership.log_id() == Some(checkpoint.last) {
+                self.link.hear(checkpoint.roster());
+            }
+            self.replica.snapshot.send_replace(snapshot);
+            if let Some(responder) = responder {
+                responder.send(files::encode(&receipts));
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine<S> {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        checkpoint: Checkpoint<S>,
+    ) -> io::Result<()> {
+        self.save(checkpoint.clone()).await?;
+        self.link.hear(checkpoint.roster());
+        let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
+        *self.replica.applied.lock() = (checkpoint, history);
+        self.replica.snapshot.send_replace(snapshot);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Checkpoint<S>>>> {
+        Ok(Some(for_raft(self.saved.lock().await.clone())))
+    }
+}

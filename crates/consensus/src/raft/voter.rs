@@ -1,0 +1,201 @@
+//! A running member of the Raft group.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use layout::Snapshot;
+use layout::log::EntryId;
+use net::PeerId;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::AppendEntriesRequest;
+use openraft::{Instant, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::ids::{entry_id, log_id};
+use super::image::{Image, Storage};
+use super::log::Log;
+use super::replica::{Machine, Replica};
+use super::transport::Transport;
+use super::{Batch, Types, Vote};
+use crate::{Link, StateMachine};
+
+type Raft<S> = openraft::Raft<Types, Machine<S>>;
+
+const HEARTBEAT_MS: u64 = 200;
+/// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
+const ELECTION_MS: std::ops::Range<u64> = 550..850;
+/// A leader that cannot commit falls silent for this long, by turns. Its followers may be too few for it and still so
+/// many that, while they hear it, the others cannot elect another.
+const SILENCE_MS: u64 = 2000;
+const WRITE_LIMIT: Duration = Duration::from_secs(2);
+
+/// A running member of the Raft group: a voter, or a learner about to become one.
+pub struct Voter<S: StateMachine> {
+    pub replica: Arc<Replica<S>>,
+    /// Somebody has asked who leads, and so may be waiting for a leader that has stalled.
+    pub doubted: Notify,
+    pub(super) link: Arc<Link>,
+    /// How much had been written to the log when the last checkpoint was begun.
+    pub(super) checkpointed: AtomicU64,
+    pub(crate) me: PeerId,
+    /// How long after its last word with the others it is out of touch.
+    touch: Duration,
+    pub(crate) raft: Raft<S>,
+    pub(crate) log: Log,
+    pub(crate) machine: Machine<S>,
+    /// The highest mark that it has been told (see `marks`). `None` until it knows that it has missed none.
+    pub(crate) told: Mutex<Option<EntryId>>,
+    /// Held while it answers a request for its vote.
+    pub(crate) voting: tokio::sync::Mutex<()>,
+    pub(crate) stop: CancellationToken,
+}
+
+impl<S: StateMachine> Voter<S> {
+    /// `image` must be one that `rejoin` allows.
+    pub(crate) async fn start(
+        link: &Arc<Link>,
+        storage: &Storage,
+        image: Image<S>,
+    ) -> io::Result<Arc<Voter<S>>> {
+        let stop = link.stop.child_token();
+        let (log, writer) = Log::create(&link.host, storage, &image).await?;
+        let replica = Replica::new(image.checkpoint);
+        let machine = Machine::new(link.clone(), storage.clone(), replica.clone());
+        link.spawn(writer.write_all(machine.clone()));
+        // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
+        let timeout = ELECTION_MS.start + link.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
+        let config = openraft::Config {
+            heartbeat_interval: HEARTBEAT_MS,
+            heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
+            election_timeout_min: timeout,
+            election_timeout_max: timeout + 1,
+            // A voter that wakes from a pause must not depose a leader that the rest are content with. And
+            // `fence` relies on it to bound the terms of silent candidates.
+            enable_pre_vote: Some(true),
+            quorum_loss_probe_interval: Some(SILENCE_MS),
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: 512,
+            max_payload_entries: 64,
+            install_snapshot_timeout: 60_000,
+            backoff: Some("20ms 40ms ...200ms".into()),
+            ..Default::default()
+        };
+        let config = Arc::new(config.validate().map_err(io::Error::other)?);
+        let raft =
+            Raft::new(link.me().0, config, Transport::new(link.clone()), log.clone(), machine.clone()).await;
+        let raft = raft.map_err(io::Error::other)?;
+        let voter = Arc::new(Voter {
+            replica,
+            doubted: Notify::new(),
+            link: link.clone(),
+            checkpointed: AtomicU64::new(0),
+            me: link.me(),
+            touch: Duration::from_millis(2 * ELECTION_MS.end),
+            raft,
+            log,
+            machine,
+            told: Mutex::default(),
+            voting: tokio::sync::Mutex::default(),
+            stop,
+        });
+        voter.spawn(voter.clone().oust_stalled_leaders());
+        voter.spawn(voter.clone().keep_files_fresh());
+        voter.spawn(voter.clone().watch_files());
+        let ending = voter.clone();
+        tokio::spawn(async move {
+            ending.stop.cancelled().await;
+            ending.end().await;
+        });
+        Ok(voter)
+    }
+
+    /// Returns once it has left its files alone.
+    pub(crate) async fn end(&self) {
+        self.stop.cancel();
+        let _ = self.raft.shutdown().await;
+        self.machine.quiet().await;
+        self.log.close();
+    }
+
+    /// The task ends when the voter does.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(host::vital(self.stop.clone().run_until_cancelled_owned(task)));
+    }
+
+    pub(crate) fn image(&self) -> Image<S> {
+        // In this order: a purge in between leaves the checkpoint newer, not a gap.
+        let (vote, entries) = self.log.contents();
+        Image::new(Some(vote), self.replica.checkpoint(), entries)
+    }
+
+    pub fn leader(&self) -> Option<PeerId> {
+        self.raft.server_metrics().borrow_watched().current_leader.map(PeerId)
+    }
+
+    pub fn log_end(&self) -> u64 {
+        self.log.position().1.index
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.is_leader()
+    }
+
+    /// Whether it has lately heard from a leader, or as one from a quorum.
+    pub fn is_in_touch(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let heard = metrics.last_quorum_acked.into_iter().chain(metrics.last_leader_contact);
+        // The voter that a recovery leaves is a quorum by itself, and hears from nobody.
+        let is_alone = metrics.membership_config.membership().voter_ids().eq([metrics.id]);
+        is_alone || heard.into_iter().any(|when| when.elapsed() < self.touch)
+    }
+
+    /// `None` if this voter's word does not count for that roster.
+    pub(crate) fn raise_mark(&self, roster: u64, at_least: Option<EntryId>) -> Option<EntryId> {
+        // A leader that was given up may follow the news here, with an entry that it would then acknowledge.
+        let is_lost = |mark: EntryId| {
+            self.replica.read(|state| state.given_up().iter().any(|it| it.contains(&Snapshot(mark.index))))
+        };
+        if at_least.is_some_and(is_lost) {
+            return None;
+        }
+        let mut told = self.told.lock();
+        let (applied, settled) = self.replica.progress();
+        let mark = told.as_mut()?;
+        *mark = (*mark).max(applied).max(at_least.unwrap_or(applied));
+        (settled == Some(roster) && self.log.last_membership_index() <= Some(roster)).then_some(*mark)
+    }
+
+    /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.
+    pub async fn learn_of_commit(&self, mark: EntryId) {
+        let mark = log_id(mark);
+        let leader = mark.leader_id;
+        if leader.node_id != self.me.0 && log_id(self.replica.progress().0) < mark && self.log.has(mark) {
+            let vote = Vote::new_committed(leader.term, leader.node_id);
+            let (prev_log_id, leader_commit) = (Some(mark), Some(mark));
+            let notice = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit };
+            let _ = self.raft.append_entries(notice).await;
+        }
+    }
+
+    /// Commits a new entry, if this is the leader of a quorum.
+    pub async fn write(&self, proposals: &[S::Proposal]) -> Option<(EntryId, Vec<S::Receipt>)> {
+        let process = self.link.process;
+        let written = self
+            .link
+            .within(WRITE_LIMIT, self.raft.client_write(Batch::of(process, proposals)))
+            .await
+            .ok()?
+            .ok()?;
+        Some((
+            entry_id(written.log_id, process),
+            postcard::from_bytes(&written.data).expect("this process encoded the receipts"),
+        ))
+    }
+}

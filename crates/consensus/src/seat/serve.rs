@@ -1,0 +1,77 @@
+//! The calls that a seat answers.
+
+use std::sync::Arc;
+
+use super::alarm::CheckCommit;
+use super::outlived::HasOutlived;
+use super::rejoin::Barrier;
+use super::survey::{Seated, Survey, SurveyWith};
+use super::{Owner, Seat};
+use crate::StateMachine;
+use crate::marks::Exchange;
+use crate::raft::replica::for_raft;
+use crate::raft::transport::{Append, Canvass, Elect, HandOver, Install};
+
+pub(super) fn all<S: StateMachine>(seat: &Arc<Seat<S>>, owner: &Arc<impl Owner<S>>) {
+    surveys(seat);
+    raft(seat);
+    let (link, both) = (&seat.link, (seat.clone(), owner.clone()));
+    link.serve(seat, Seat::answer_fetch);
+    link.serve(seat, Seat::answer_fence);
+    link.serve(seat, |seat, _, Seated| async move { seat.voter().map(drop) });
+    link.serve(seat, |seat, _, Exchange { roster, at_least }| async move {
+        seat.link.roster().filter(|own| own.index == roster && seat.link.is_at_home_in(own))?;
+        seat.voter()?.raise_mark(roster, at_least)
+    });
+    link.serve(&both, |(seat, owner), _, Barrier| async move { seat.commit_barrier(&*owner).await });
+    link.serve(&both, |(seat, owner), _, check: CheckCommit| async move {
+        seat.answer_check(&*owner, check).await
+    });
+    link.serve(&both, |(seat, owner), from, HasOutlived(index)| async move {
+        seat.answer_has_outlived(&*owner, from, index).await
+    });
+}
+
+/// These are answered outside any cluster.
+fn surveys<S: StateMachine>(seat: &Arc<Seat<S>>) {
+    let own = seat.clone();
+    seat.link.net.serve(move |_, Survey| std::future::ready(own.standing()));
+    let own = seat.clone();
+    seat.link.net.serve(move |from, SurveyWith { roster }| {
+        let seat = own.clone();
+        async move {
+            seat.link.hold_back_news(from, roster).await;
+            seat.standing()
+        }
+    });
+}
+
+fn raft<S: StateMachine>(seat: &Arc<Seat<S>>) {
+    seat.link.serve(seat, |seat, _, Append(it)| async move {
+        let voter = seat.voter()?;
+        if voter.is_contradicted_by(&it) {
+            tracing::error!(
+                "the leader lacks entries that were committed here; leaving Raft to copy its log"
+            );
+            voter.stop.cancel();
+            return None;
+        }
+        Some(voter.raft.append_entries(it).await.ok()?.map_err(Into::into))
+    });
+    seat.link.serve(seat, |seat, _, Canvass(it)| async move {
+        let voter = seat.voter()?;
+        voter.release().await;
+        voter.pre_vote(it).await
+    });
+    seat.link.serve(seat, |seat, _, Elect(it)| async move { seat.voter()?.vote_once(it).await });
+    seat.link.serve(seat, |seat, _, HandOver(it)| async move {
+        seat.voter()?.raft.handle_transfer_leader(it).await.ok()
+    });
+    // The follower fetches the checkpoint, in pieces, as a returning voter does.
+    seat.link.serve(seat, |seat, leader, Install(vote)| async move {
+        let voter = seat.voter()?;
+        let image = seat.fetch_image(leader).await.filter(|image| image.vote == vote)?;
+        seat.check_commit(&voter.image(), voter.log.committed());
+        voter.raft.install_full_snapshot(vote, for_raft(image.checkpoint)).await.ok()
+    });
+}
