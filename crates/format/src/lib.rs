@@ -5,13 +5,15 @@
 //! Taking such a record for damage would delete it on every peer at once, and no code repairs that.
 //!
 //! - [`record`] is the framing: a length, a checksum and a payload.
+//! - [`files`] reads and replaces the catalog's files, which are lists of records.
 //! - A [`Kind`] gives one kind of payload its version, and names the conversion from earlier versions.
 //! - [`v22`] holds the frozen types of a released version. They name no live or third-party type, and never change.
 //! - [`carry`] moves a frozen value into the live types by the names of its fields.
 //! - [`shape`] lets tests notice any change of a stored type.
 //!
-//! This crate knows no live type, and a peer does no I/O through it.
+//! This crate knows no live type. Its README says how to change one.
 
+pub mod files;
 pub mod record;
 pub mod shape;
 pub mod v22;

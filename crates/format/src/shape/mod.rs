@@ -10,13 +10,22 @@ mod trace;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Kind;
 
-/// Values of `T` that between them have every variant of every enum within it.
-pub fn samples<T: DeserializeOwned>() -> Vec<T> {
-    trace::explore().1
+/// Panics unless `kind` converts every variant of every enum within `Old`, which is its type at `version`.
+pub fn check_upgrade<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(version: u32, kind: Kind<T>) {
+    for sample in trace::explore::<Old>().1 {
+        if let Err(why) = kind.decode(version, &crate::encode(&sample)) {
+            panic!(
+                "Version {version} of `{}` no longer converts: {why}.\nA new field needs #[serde(default)]. A field or variant that \
+                 is renamed, retyped or removed needs a conversion by hand. See crates/format/README.md.",
+                kind.name
+            );
+        }
+    }
 }
 
 fn path(folder: &str, name: &str, version: u32) -> PathBuf {
