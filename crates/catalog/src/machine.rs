@@ -66,9 +66,13 @@ impl StateMachine for Replicated {
         Duration::from_millis(self.settings.rewrite_ms)
     }
 
-    fn from_22(state: v22::State) -> Result<Replicated, Undecodable> { State::from_22(state).map(Replicated) }
+    fn from_22(state: v22::State) -> Result<Replicated, Undecodable> {
+        State::from_22(state).map(Replicated)
+    }
 
-    fn proposal_from_22(proposal: v22::Proposal) -> Result<Proposal, Undecodable> { Proposal::from_22(proposal) }
+    fn proposal_from_22(proposal: v22::Proposal) -> Result<Proposal, Undecodable> {
+        Proposal::from_22(proposal)
+    }
 }
 
 #[cfg(test)]

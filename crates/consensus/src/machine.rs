@@ -82,7 +82,11 @@ impl StateMachine for Tape {
         Duration::MAX
     }
 
-    fn from_22(_: v22::State) -> Result<Tape, Undecodable> { Err(Undecodable::Version(v22::VERSION)) }
+    fn from_22(_: v22::State) -> Result<Tape, Undecodable> {
+        Err(Undecodable::Version(v22::VERSION))
+    }
 
-    fn proposal_from_22(_: v22::Proposal) -> Result<String, Undecodable> { Err(Undecodable::Version(v22::VERSION)) }
+    fn proposal_from_22(_: v22::Proposal) -> Result<String, Undecodable> {
+        Err(Undecodable::Version(v22::VERSION))
+    }
 }

@@ -76,7 +76,9 @@ pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Par
         (name.is_empty() || name == encode(&kind.name)).then_some((version, rest))
     });
     let mut records = Vec::new();
-    let Some((version, mut rest)) = header else { return Ok(Parsed { records, end: 0, version: kind.version }) };
+    let Some((version, mut rest)) = header else {
+        return Ok(Parsed { records, end: 0, version: kind.version });
+    };
     if !(v22::VERSION..=kind.version).contains(&version) {
         return Err(refusal(kind.name, Undecodable::Version(version)));
     }
@@ -163,14 +165,16 @@ fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow
 /// Replaces a file, atomically and durably, and leaves it open.
 pub fn replace<T: Serialize>(
     disk: &dyn Disk,
-kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
 ) -> io::Result<(Arc<dyn File>, Written)> {
     replace_in_chunks(disk, kind, records, &|| {})
 }
 
 pub fn replace_in_chunks<T: Serialize>(
     disk: &dyn Disk,
-kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
     before_chunk: &dyn Fn(),
 ) -> io::Result<(Arc<dyn File>, Written)> {
     let (name, bytes) = (kind.name, contents(kind, records));
@@ -193,9 +197,11 @@ mod tests {
 
     use super::*;
 
-const VERSION: u32 = v22::VERSION;
+    const VERSION: u32 = v22::VERSION;
 
-fn kind<T: DeserializeOwned>(name: &'static str) -> Kind<T> { Kind::first(name, VERSION) }
+    fn kind<T: DeserializeOwned>(name: &'static str) -> Kind<T> {
+        Kind::first(name, VERSION)
+    }
 
     #[test]
     fn a_file_under_another_name_counts_as_lost() {

@@ -7,7 +7,8 @@
 //! - [`record`] is the framing: a length, a checksum and a payload.
 //! - [`files`] reads and replaces the catalog's files, which are lists of records.
 //! - A [`Kind`] gives one kind of payload its version, and names the conversion from earlier versions.
-//! - [`v22`] holds the frozen types of a released version. They name no live or third-party type, and never change.
+//! - [`v22`], [`store2`] and [`rollup1`] hold the frozen types of released versions. They name no live or third-party
+//!   type, and never change.
 //! - [`carry`] moves a frozen value into the live types by the names of its fields.
 //! - [`shape`] lets tests notice any change of a stored type.
 //!
@@ -15,8 +16,12 @@
 
 pub mod files;
 pub mod record;
+pub mod rollup1;
 pub mod shape;
+pub mod store2;
 pub mod v22;
+
+use std::any::type_name;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -94,14 +99,25 @@ pub fn decode<'a, T: Deserialize<'a>>(payload: &'a [u8]) -> Result<T, Undecodabl
 ///
 /// `New` may have more variants, and more fields if they are options or have `#[serde(default)]`. It may have no fewer:
 /// a field that would be dropped is an error. For any other change, build the new value by hand and carry its parts.
-pub fn carry<New: DeserializeOwned>(old: impl Serialize) -> Result<New, Undecodable> {
-    let named = rmp_serde::to_vec_named(&old).map_err(Undecodable::shape)?;
-    drop(old);
-    let mut dropped = None;
-    let new = serde_ignored::deserialize(&mut rmp_serde::Deserializer::from_read_ref(&named), |field| {
-        dropped.get_or_insert_with(|| format!("the field {field} would be lost"));
-    });
-    dropped.map_or(new.map_err(Undecodable::shape), |why| Err(Undecodable::Shape(why)))
+pub fn carry<Old: Serialize + DeserializeOwned, New: Serialize + DeserializeOwned>(
+    old: Old,
+) -> Result<New, Undecodable> {
+    fn by_name<T: DeserializeOwned>(value: impl Serialize) -> Result<T, Undecodable> {
+        let named = rmp_serde::to_vec_named(&value).map_err(Undecodable::shape)?;
+        drop(value);
+        rmp_serde::from_slice(&named).map_err(Undecodable::shape)
+    }
+    let (before, new) = (encode(&old), by_name(old)?);
+    // Serde passes over the fields that it does not know, so only the way back shows that nothing was lost.
+    match by_name::<Old>(&new) {
+        Ok(back) if encode(&back) == before => Ok(new),
+        _ => Err(Undecodable::Shape(format!("a part of {} would be lost", type_name::<Old>()))),
+    }
+}
+
+/// Converts a value into another type that is encoded as the same bytes, whatever its fields are called.
+pub fn recast<New: DeserializeOwned>(old: impl Serialize) -> Result<New, Undecodable> {
+    decode(&encode(&old))
 }
 
 #[cfg(test)]
@@ -126,10 +142,11 @@ mod tests {
 
     #[test]
     fn a_value_is_carried_by_its_names_and_loses_no_field() {
-        let new = || New::Drop { keeps: false, at: i128::MIN, table: u64::MAX };
-        assert_eq!(carry(Old::Drop { table: u64::MAX, at: i128::MIN }), Ok(new()));
-        assert_eq!(carry::<Old>(new()), Err(Undecodable::shape("the field keeps would be lost")));
-        assert!(carry::<Old>(New::Purge).is_err());
+        let new = New::Drop { keeps: false, at: i128::MIN, table: u64::MAX };
+        assert_eq!(carry(Old::Drop { table: u64::MAX, at: i128::MIN }), Ok(new));
+        let kept = New::Drop { keeps: true, at: 0, table: 0 };
+        assert!(carry::<_, Old>(kept).is_err_and(|why| why.to_string().contains("would be lost")));
+        assert!(carry::<_, Old>(New::Purge).is_err());
     }
 
     #[test]

@@ -1,11 +1,13 @@
 //! What a rollup keeps, and how that falls into sheets.
 
 use aggregate::{Expr, Job, Kind, Measure, Node, Op, ValueType};
+use format::{Undecodable, rollup1};
 use layout::{ColumnId, FamilySet, HOUR, MINUTE, Table};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const DAY: i64 = 24 * HOUR;
-const VERSION: u8 = 1;
+const STORED: format::Kind<Definition> =
+    format::Kind { name: "rollup", version: 2, upgrade: Definition::upgrade };
 const MAX_MEASURES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,12 +158,22 @@ impl Definition {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a definition is plain data")
+        format::encode_after(vec![STORED.version as u8], self)
     }
 
-    /// `None` for another version's. A peer that cannot read a rollup does without it.
+    /// `None` for a later version's. A peer that cannot read a rollup does without it.
     pub fn from_bytes(bytes: &[u8]) -> Option<Definition> {
-        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+        let (&version, payload) = bytes.split_first()?;
+        STORED.decode(version.into(), payload).ok()
+    }
+
+    /// The catalog keeps a definition's bytes as they were made, so this runs each time that an old one is read. Its sheets
+    /// were built by the old definition, and are added to new ones: the converted definition must compute the same.
+    fn upgrade(version: u32, payload: &[u8]) -> Result<Definition, Undecodable> {
+        match version {
+            rollup1::VERSION => format::carry(format::decode::<rollup1::Definition>(payload)?),
+            other => Err(Undecodable::Version(other)),
+        }
     }
 }
 
@@ -177,4 +189,15 @@ fn families_in_part_hidden(table: &Table, shown: Vec<ColumnId>) -> FamilySet {
 pub fn bucket(table: &Table, width: i64) -> Option<Expr> {
     let time = Expr::column(table, table.schema.time()?);
     Some(Expr { ty: time.ty, node: Node::Apply(Op::Floor { width, origin: 0 }, vec![time]) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(STORED);
+        format::shape::check_upgrade::<rollup1::Definition, _>(rollup1::VERSION, STORED);
+    }
 }

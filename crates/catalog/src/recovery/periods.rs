@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::{Kind, files, v22};
+use format::{Kind, Undecodable, carry, files, recast, v22};
 use futures::future::join_all;
 use layout::log::{EntryId, TermEnds};
 use layout::{Snapshot, TableId};
@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::Recovery;
 
-const FILE: Kind<Periods> = Kind { name: "periods", version: 23, upgrade: v22::carried::<v22::Periods, _> };
+const FILE: Kind<Periods> = Kind { name: "periods", version: 23, upgrade: Periods::upgrade };
 const ASK_LIMIT: Duration = Duration::from_secs(3);
 
 /// As of one snapshot. A table in which nothing expires has `Duration::MAX`, unless it never had a retention.
@@ -36,6 +36,12 @@ pub(crate) struct Periods {
 }
 
 impl Periods {
+    fn upgrade(version: u32, payload: &[u8]) -> Result<Periods, Undecodable> {
+        let v22::Periods { snapshot, history, floors, by_table } = v22::read(version, payload)?;
+        let (snapshot, floors, by_table) = carry((snapshot, floors, by_table))?;
+        Ok(Periods { snapshot, history: recast(history)?, floors, by_table })
+    }
+
     fn of(view: &View) -> Periods {
         let periods = view.retentions().map(|(table, it)| (table, it.in_force().unwrap_or(Duration::MAX)));
         let deleted = view.retentions().filter(|(_, it)| it.floor > i64::MIN);

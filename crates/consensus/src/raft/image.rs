@@ -105,7 +105,9 @@ impl<S: StateMachine> Checkpoint<S> {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
-        room::lend(disk, |make_room| Ok(files::replace_in_chunks(disk, Checkpoint::<S>::FILE, [self], make_room)?.1))
+        room::lend(disk, |make_room| {
+            Ok(files::replace_in_chunks(disk, Checkpoint::<S>::FILE, [self], make_room)?.1)
+        })
     }
 }
 

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::ids::log_id;
-use super::stored::CHECKPOINT;
 use super::image::{Checkpoint, Storage};
+use super::stored::CHECKPOINT;
 use super::{LogId, Membership, Types};
 use crate::{Link, StateMachine};
 

@@ -4,7 +4,7 @@
 //! crash between the two leaves one of each version, which reads just as well. Memory and the wire have only the present
 //! version. An entry keeps its id, so the logs of all voters still match, whoever has converted which.
 
-use format::{Kind, Undecodable, carry, v22};
+use format::{Kind, Undecodable, carry, recast, v22};
 
 use super::image::Checkpoint;
 use super::log::Record;
@@ -12,7 +12,8 @@ use crate::StateMachine;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 /// Its version is that of the proposals in its entries too.
-pub(super) const LOG: Kind<Record> = Kind { name: "log", version: 23, upgrade: v22::carried::<v22::LogRecord, _> };
+pub(super) const LOG: Kind<Record> =
+    Kind { name: "log", version: 23, upgrade: v22::carried::<v22::LogRecord, _> };
 
 impl<S: StateMachine> Checkpoint<S> {
     pub const FILE: Kind<Self> = Kind { name: CHECKPOINT, version: 23, upgrade: Self::upgrade };
@@ -21,13 +22,15 @@ impl<S: StateMachine> Checkpoint<S> {
     pub const PROPOSALS: Kind<Vec<S::Proposal>> = Kind {
         name: "proposals",
         version: LOG.version,
-        upgrade: |version, payload| v22::read::<Vec<_>>(version, payload)?.into_iter().map(S::proposal_from_22).collect(),
+        upgrade: |version, payload| {
+            v22::read::<Vec<_>>(version, payload)?.into_iter().map(S::proposal_from_22).collect()
+        },
     };
 
     fn upgrade(version: u32, payload: &[u8]) -> Result<Self, Undecodable> {
         let v22::Checkpoint { last, process, membership, state, term_ends } = v22::read(version, payload)?;
-        let (last, process, membership, term_ends) = carry((last, process, membership, term_ends))?;
-        Ok(Checkpoint { last, process, membership, state: S::from_22(state)?, term_ends })
+        let (last, process, membership) = carry((last, process, membership))?;
+        Ok(Checkpoint { last, process, membership, state: S::from_22(state)?, term_ends: recast(term_ends)? })
     }
 }
 

@@ -3,7 +3,6 @@
 //!
 //! A shape is traced from the type's own `Deserialize`, so it follows private and third-party types too.
 //! It says nothing of what is inside a string of bytes, or of what a value means: the golden files hold those.
-#![expect(clippy::disallowed_methods, reason = "only tests call this, and they read the repository's files")]
 
 mod trace;
 
@@ -71,7 +70,7 @@ mod tests {
     use serde::Deserialize;
 
     use super::*;
-    use crate::v22;
+    use crate::{rollup1, store2, v22};
 
     #[test]
     fn the_frozen_types_have_the_shapes_that_were_released() {
@@ -82,6 +81,9 @@ mod tests {
         check(Kind::<v22::Tokens>::first("tokens", v22::VERSION));
         check(Kind::<v22::Periods>::first("periods", v22::VERSION));
         check(Kind::<v22::Panels>::first("panels", v22::VERSION));
+        check(Kind::<store2::Staged>::first("piece", store2::VERSION));
+        check(Kind::<store2::Header>::first("fragment", store2::VERSION));
+        check(Kind::<rollup1::Definition>::first("rollup", rollup1::VERSION));
     }
 
     #[test]

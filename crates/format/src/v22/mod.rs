@@ -23,7 +23,7 @@ pub fn read<Old: DeserializeOwned>(version: u32, payload: &[u8]) -> Result<Old, 
 }
 
 /// The [`crate::Kind::upgrade`] of a record that [`carry`] converts without help.
-pub fn carried<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
+pub fn carried<Old: Serialize + DeserializeOwned, New: Serialize + DeserializeOwned>(
     version: u32,
     payload: &[u8],
 ) -> Result<New, Undecodable> {

@@ -46,7 +46,8 @@ mod tests {
     fn first_difference(replayed: &State, converted: &State) -> String {
         let [replayed, converted] = [replayed, converted].map(|state| format!("{state:#?}"));
         let same = replayed.lines().zip(converted.lines()).take_while(|(a, b)| a == b).count();
-        let around = |text: &str| Vec::from_iter(text.lines().skip(same.saturating_sub(8)).take(16)).join("\n");
+        let around =
+            |text: &str| Vec::from_iter(text.lines().skip(same.saturating_sub(8)).take(16)).join("\n");
         format!("replayed:\n{}\nconverted:\n{}", around(&replayed), around(&converted))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use layout::{ColumnId, Lane};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use shardcount_store::StoreError;
+use shardcount_store::{Store, StoreError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::MemoryDisk;
