@@ -1,0 +1,229 @@
+//! The operator's way out when the voters cannot know that they have every commit, and so refuse.
+//!
+//! The best log among those who answer becomes the catalog, with this peer as its only voter until the leader
+//! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again. Of two
+//! peers that try this at once, `claim` lets one go on.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, without_those_left_behind};
+use layout::Snapshot;
+use layout::log::EntryId;
+use net::PeerId;
+use records::{Access, Command, State};
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::Recovery;
+use crate::arbiters::Claim;
+use crate::latest::Witnesses;
+use crate::machine::Replicated;
+
+/// Long enough for an election.
+const LAST_CHANCE: Duration = Duration::from_secs(5);
+/// Long enough for voters that can come back by themselves to have done so.
+const LAST_CHANCE_TO_REJOIN: Duration = Duration::from_secs(30);
+const TOKENS_FRESH: Duration = Duration::from_secs(2);
+const START_LIMIT: Duration = Duration::from_secs(20);
+/// A voter that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail and then succeed.
+const MOST_COPIES: usize = 3;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Recovered {
+    /// The peer whose log was taken.
+    pub source: PeerId,
+    /// Appends acknowledged after this snapshot, if there were any, are lost.
+    pub kept: Snapshot,
+    /// The first snapshot after those that were given up.
+    pub resumed: Snapshot,
+    /// The voters that were given up.
+    pub silent: Vec<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecoverError {
+    #[error("the voters can commit, so there is nothing to recover")]
+    NotNeeded,
+    #[error("no peer that answers has a copy of the catalog; start more of the voters")]
+    NoLog,
+    #[error(
+        "{0} has the latest of the catalog, but it could not be copied; run this again, or stop that peer first to give up what only it has"
+    )]
+    CopyFailed(PeerId),
+    #[error(
+        "another recovery came first; check the status, and run this again only if the catalog stays down"
+    )]
+    Overtaken,
+    #[error(
+        "over half of the peers that were last up must answer, at least nine, and up to four more if some have restarted, or the others could go on too; start more, on empty disks only where the old process is surely off"
+    )]
+    TooFewPeers,
+    #[error("the catalog did not start on this peer; see its log, and run this again at another")]
+    DidNotStart,
+}
+
+/// The entries that some peer knows to be committed.
+fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
+    heard.values().flat_map(|it| &it.ledger).flat_map(|it| it.mark.into_iter().chain([it.committed]))
+}
+
+impl Recovery {
+    pub async fn recover(&self) -> Result<Recovered, RecoverError> {
+        let _alone = self.recovering.try_lock().map_err(|_| RecoverError::Overtaken)?;
+        let heard = self.survey_for_logs().await?;
+        // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
+        let replaces = self.link.known_roster().await.index;
+        let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
+        if self.link.within(chance, self.commit_something()).await.is_ok() {
+            return Err(RecoverError::NotNeeded);
+        }
+        let (mut heard, found) = self.search_for_logs(heard).await?;
+        let panels = self.find_arbiters(self.arbiters.panels_in(&found), &heard).await?;
+        drop(found);
+        // The claim of an earlier recovery may have come to be known only through the arbiters.
+        let former = self.link.known_roster().await.former.clone().into_keys();
+        heard = self
+            .seat
+            .survey_members(self.routes.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
+            .await;
+        let (mut source, mut state, mut last_kept) = self.best_state(&heard).await?;
+        // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
+        // rivals the same index, so that the loser's roster does not outrank the winner's either.
+        let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
+        let alone = BTreeMap::from([(self.link.me(), self.link.net.address().to_owned())]);
+        let Roster { members, mut former, .. } = Roster::clone(&*self.link.known_roster().await);
+        former.extend(members);
+        let roster = Roster {
+            cluster: state.cluster,
+            index,
+            voters: vec![self.link.me()],
+            members: alone.clone(),
+            former,
+        };
+        let claim = Claim { replaces, roster: Arc::new(roster) };
+        let panels = self.claim(claim.clone(), panels, &heard).await?;
+        // Until now the old voters could have come back and acknowledged more.
+        let mut copies = 1..=MOST_COPIES;
+        let later = loop {
+            let later = self.survey_after(&claim, &panels, &heard).await;
+            match self.best_state(&later).await {
+                Ok(newer) if newer.1.snapshot > state.snapshot => {
+                    ((source, state, last_kept), heard) = (newer, later.clone());
+                }
+                Err(error) if marks(&later).any(|mark| mark.index > state.snapshot.0) => {
+                    if copies.next() == Some(MOST_COPIES) {
+                        return Err(error);
+                    }
+                    continue;
+                }
+                _ => {}
+            }
+            break later;
+        };
+        let (kept, noted) = (state.snapshot, self.noted_since(last_kept, later.keys().copied()).await);
+        if kept.0 >= index || self.link.known_roster().await.index != index {
+            return Err(RecoverError::Overtaken);
+        }
+        let (_, ledger, vote) = best(&heard).ok_or(RecoverError::NoLog)?;
+        let silent = ledger.silent(&later).into_iter().collect();
+        tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
+        state.skip(index - kept.0);
+        noted.lengthened(&state).into_iter().for_each(|table| state.hold_retention(table));
+        noted.floors(&state).into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
+        state.panels = Arc::new(panels.recovered_at(index));
+        // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
+        let term = (vote.leader_id.term + GAP).max(index);
+        self.start_from(term, index, alone, state).await?;
+        Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
+    }
+
+    /// A read would not do, since it needs no leader.
+    async fn commit_something(&self) {
+        let directly = async {
+            while self.seat.barrier(self.outbox.who_leads().await).await.is_none() {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = directly => {}
+            // A proposal finds a way round, if only this peer's link to the leader is broken. This one changes nothing.
+            _ = self.outbox.until_decided(Command::Admit(Vec::new())) => {}
+        }
+    }
+
+    pub async fn tokens_after_recovery(&self) -> Result<Access, RecoverError> {
+        // Anybody can cause this before showing a valid token, so one copy serves all who ask for a while.
+        let mut recent = self.recent_tokens.lock().await;
+        if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
+            return Ok(access.clone());
+        }
+        let access = self.search_for_logs(self.survey_for_logs().await?).await?.1.common.access;
+        *recent = Some((Instant::now(), access.clone()));
+        Ok(access)
+    }
+
+    async fn survey_for_logs(&self) -> Result<Heard, RecoverError> {
+        self.seat.survey(self.routes.seeds()).await;
+        let roster = self.link.roster().ok_or(RecoverError::NoLog)?;
+        Ok(self.seat.survey_members(self.routes.seeds().chain(roster.former.keys().copied())).await)
+    }
+
+    /// The best log that can be copied, as far as any peer knows it to be committed, whose it is, and its last entry.
+    /// A token stays revoked if this peer knows more than that log.
+    pub(crate) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State, EntryId), RecoverError> {
+        let (mut source, mut image) = self.best_image(heard).await?;
+        // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
+        let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
+        let against =
+            heard.values().flat_map(|it| &it.ledger).filter(|it| image.contradicts(it.reached)).count();
+        let rest = without_those_left_behind(heard, &image).filter(|rest| against > logs(heard) - logs(rest));
+        if let Some(rest) = &rest {
+            (source, image) = self.best_image(rest).await?;
+        }
+        let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
+        let replayed = self.link.host.blocking(move || image.committed_state(&marks));
+        let (Replicated(mut state), last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
+        if let Some(newer) = self.tokens.latest().filter(|tokens| tokens.snapshot > state.snapshot) {
+            state.common.access.take_tokens_of(&newer.access);
+        }
+        Ok((source, state, last))
+    }
+
+    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image<Replicated>), RecoverError> {
+        let (holder, longest, _) = best(heard).ok_or(RecoverError::NoLog)?;
+        // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
+        let needed = marks(heard).fold(longest.committed, LogId::max).min(longest.last);
+        let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
+        let mut sources =
+            self.link.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
+        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.link.me()));
+        for source in sources {
+            if let Some(image) = self.seat.fetch_any([source], needed).await {
+                return Ok((source, image));
+            }
+        }
+        Err(RecoverError::CopyFailed(holder))
+    }
+
+    /// Returns once the new catalog answers.
+    async fn start_from(
+        &self,
+        term: u64,
+        first: u64,
+        voters: BTreeMap<PeerId, String>,
+        state: State,
+    ) -> Result<(), RecoverError> {
+        let started = async {
+            self.seat.begin_log(term, first, voters, Replicated(state)).await?;
+            Some(self.reader.read_mark(Witnesses::Quorum).await)
+        };
+        let mark =
+            self.link.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;
+        // If this peer stalled for long, the answer may come from the catalog of a later recovery.
+        if mark.index < first + GAP { Ok(()) } else { Err(RecoverError::Overtaken) }
+    }
+}

@@ -1,0 +1,135 @@
+//! The record of rollups and their builds. The catalog knows which stripes a build covers, and nothing of
+//! what it computes.
+//!
+//! A cell's builds of one rollup form a *chain*, which one home keeps and its successor inherits. No stripe is in two
+//! builds of a chain, and every stripe in it is closed. Where a stripe is, or moves to, makes no difference.
+//! A build goes on listing a stripe that has expired, until it is *trimmed* of that stripe's cells.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use layout::{Digest, GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, Stripe, View, WIDTH};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RollupId(pub u64);
+
+/// Random, so that two attempts at a build never share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BuildId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollup {
+    pub id: RollupId,
+    pub table: TableId,
+    pub name: String,
+    pub definition: Vec<u8>,
+    /// Why it is no longer built. The builds that it has are still good.
+    pub abandoned: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub id: BuildId,
+    /// The peer that made it, and so has the first turn at the next.
+    pub builder: PeerId,
+    pub stripes: Vec<StripeId>,
+    /// Of all its stripes together.
+    pub summary: Summary,
+    /// The first snapshot that sees all its rows.
+    pub last: Snapshot,
+    pub sheets: Vec<SheetSize>,
+    /// Whether expired cells have been cut from it. It still has their keys.
+    pub trimmed: bool,
+}
+
+/// What it costs to read a build.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SheetSize {
+    /// The keys that earlier builds lack.
+    pub names: u32,
+    pub lines: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chain {
+    pub home: GroupId,
+    /// Oldest first, and never empty.
+    pub builds: Vec<Arc<Build>>,
+}
+
+/// Puts one build or none in the place of some of a chain's: a new build, a merge, a trim, or a fresh start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rechain {
+    /// The home that has the new build. Only a fresh start may name another than the chain's.
+    pub group: GroupId,
+    pub rollup: RollupId,
+    /// The snapshot of the view in which this was worked out.
+    pub seen: Snapshot,
+    /// Of the chain's builds in that view. If they have changed, nothing is done.
+    pub digest: Digest,
+    pub replace: Range<usize>,
+    pub build: Option<Arc<Build>>,
+}
+
+impl View {
+    pub fn rollups(&self) -> impl Iterator<Item = &Rollup> {
+        self.common.rollups.values().map(Arc::as_ref)
+    }
+
+    pub fn home_of(&self, stripe: &Stripe) -> GroupId {
+        self.holdings.groups[&stripe.group].home()
+    }
+
+    /// Oldest first.
+    pub fn chain(&self, rollup: RollupId) -> &[Arc<Build>] {
+        self.holdings.chains.get(&rollup).map_or(&[], |chain| &chain.builds)
+    }
+
+    pub(crate) fn chain_digest(&self, rollup: RollupId) -> Digest {
+        self.chain(rollup).iter().fold(Digest::EMPTY, |digest, build| digest.mix(build.id.0))
+    }
+
+    /// The change that puts `build`, which `group` has, in the place of some builds of the chain as it is in this view.
+    pub fn rechain(
+        &self,
+        group: GroupId,
+        rollup: RollupId,
+        replace: Range<usize>,
+        build: Option<Build>,
+    ) -> Rechain {
+        let (seen, digest) = (self.snapshot, self.chain_digest(rollup));
+        Rechain { group, rollup, seen, digest, replace, build: build.map(Arc::new) }
+    }
+
+    /// The home that keeps the rollup's chain, or should begin it. New chains are dealt round the homes that can be read.
+    pub fn keeper(&self, rollup: RollupId) -> Option<&Group> {
+        if let Some(chain) = self.holdings.chains.get(&rollup) {
+            return self.group(chain.home);
+        }
+        let homes: Vec<&Group> = self.homes().filter(|home| self.has_ten_up(home)).collect();
+        homes.get((rollup.0 as usize).checked_rem(homes.len())?).copied()
+    }
+
+    pub fn has_ten_up(&self, group: &Group) -> bool {
+        group.members.iter().filter(|&&peer| self.is_up(peer)).count() >= WIDTH - PARITY
+    }
+
+    /// This cell's stripes that are ready to be rolled up, and have not been.
+    pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = &'a Stripe> + use<'a> {
+        let done: BTreeSet<_> = self.chain(rollup.id).iter().flat_map(|build| &build.stripes).collect();
+        let wanted = rollup.abandoned.is_none();
+        let horizon = self.retention(rollup.table).map_or(i64::MIN, crate::Retention::horizon);
+        let is_ready = move |stripe: &&Stripe| wanted && stripe.closed && !stripe.lies_before(horizon);
+        self.stripes(rollup.table).filter(is_ready).filter(move |stripe| !done.contains(&stripe.id))
+    }
+
+    /// How many of this cell's stripes wait for a rollup, counted once for each.
+    pub fn pending_rollups(&self) -> usize {
+        self.rollups().map(|rollup| self.unrolled(rollup).count()).sum()
+    }
+}

@@ -1,0 +1,306 @@
+//! The state machine: commands in, changes and outcomes out.
+//!
+//! It knows nothing of placement policy, Raft, the network or the time, and every map in it is ordered and persistent. So all
+//! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
+
+mod appends;
+mod arrivals;
+mod cells;
+mod groups;
+mod order;
+mod producers;
+mod recent;
+mod recovery;
+mod retention;
+mod rollups;
+mod sql_views;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use layout::log::ClusterId;
+use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId, Type};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use self::arrivals::Arrivals;
+use self::cells::Applicant;
+use self::order::Touched;
+use self::producers::Producers;
+use self::recent::Recent;
+use crate::change::{CellChange, Change, CommonChange};
+use crate::command::{Proposal, Receipt};
+use crate::dates::{Dates, FreedNames};
+use crate::view::{Common, Holdings};
+use crate::{AccessChange, CellId, Command, Condition, Outcome, Panels, Refusal, Settings, View};
+
+/// Every peer holds all the tables' definitions, and gets them in one message. A usual one has 1 KiB.
+const MOST_TABLE_BYTES: usize = 16 << 20;
+
+type Decision = Result<Outcome, Refusal>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub cluster: ClusterId,
+    pub snapshot: Snapshot,
+    pub settings: Settings,
+    pub common: Common,
+    holdings: OrdMap<CellId, Holdings>,
+    /// Peers that have joined and have no cell yet.
+    pub waiting: OrdMap<PeerId, Applicant>,
+    /// The voters and the learners, as of this entry.
+    pub seated: Vec<PeerId>,
+    pub panels: Arc<Panels>,
+    /// The open stripes, by group, table and [`crate::Commit::outlasts`].
+    filling: OrdMap<(GroupId, TableId, bool), StripeId>,
+    /// Of every table, since it may be given a retention later.
+    arrivals: OrdMap<TableId, Arc<Arrivals>>,
+    producers: Producers,
+    recent: Recent,
+    touched: Touched,
+    freed_names: FreedNames,
+    /// The snapshot of the newest append that has expired and been forgotten.
+    newest_deleted: Snapshot,
+    /// The last serial number given to a table, group or stripe.
+    serial: u64,
+    /// The changes that [`State::take_changes`] has yet to hand out.
+    #[serde(skip)]
+    changes: Vec<Change>,
+}
+
+impl State {
+    pub fn new(cluster: ClusterId, settings: Settings) -> State {
+        State { cluster, settings, ..State::default() }
+    }
+
+    pub fn view(&self, cell: CellId) -> View {
+        let holdings = self.holdings.get(&cell).cloned().unwrap_or_default();
+        View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings, ..View::default() }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        // With its place in the builds of a few rollups.
+        const STRIPE: usize = 320;
+        const ENTRY: usize = 32;
+        const RECORD: usize = 128;
+        let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
+        let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
+        let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
+        let records = self.common.peers.len() + self.recent.len();
+        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
+    }
+
+    pub fn producer_bytes(&self) -> usize {
+        self.producers.bytes() as usize
+    }
+
+    /// Applies the proposals of one log entry, which all take effect at `snapshot`.
+    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
+        assert!(snapshot >= self.snapshot, "snapshots never go backward");
+        self.snapshot = snapshot;
+        proposals.into_iter().map(|proposal| self.apply_once(proposal)).collect()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Receipt {
+        let remembered = matches!(
+            command,
+            Command::Commit(_)
+                | Command::CreateTable { .. }
+                | Command::CreateRollup { .. }
+                | Command::DropRollup { .. }
+                | Command::DropTable { .. }
+                | Command::AddColumn { .. }
+                | Command::NoSuchRelation { .. }
+                | Command::NoSuchRollup { .. }
+                | Command::SetRetention { .. }
+                | Command::CreateView { .. }
+                | Command::DropView { .. }
+                | Command::ForgetProducers { .. }
+                | Command::SetDraining { .. }
+                | Command::Remove { .. }
+                | Command::Access(_)
+                | Command::Redeem { .. }
+        );
+        // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
+        let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
+        if remembered && let Some(receipt) = self.recent.recall(id, born) {
+            return receipt;
+        }
+        if sequenced
+            && let Command::Commit(commit) = &command
+            && (self.producers.may_have_forgotten(commit.table, born)
+                || again && !self.common.tables.contains_key(&commit.table))
+        {
+            return (self.snapshot, None);
+        }
+        if again
+            && let Command::Commit(commit) = &command
+            && let Some(verdict) = self.recall_overtaken(commit)
+        {
+            return (self.snapshot, verdict);
+        }
+        let outcome = self.decide_in_order(command, born).unwrap_or_else(Outcome::Refused);
+        // These leave no record, and their reasons can pass before another delivery comes.
+        let may_pass = matches!(
+            outcome,
+            Outcome::Refused(
+                Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes | Refusal::VoterFull
+            )
+        );
+        if remembered && (!sequenced || may_pass) {
+            self.recent.remember(id, self.snapshot, outcome);
+        }
+        (self.snapshot, Some(outcome))
+    }
+
+    fn decide(&mut self, command: Command, born: Snapshot) -> Decision {
+        match command {
+            Command::CreateTable { name, schema } => self.create_table(name, *schema),
+            Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
+            Command::DropTable { table, cascade } => self.drop_table(table, cascade),
+            Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
+            Command::DropView { view, cascade } => self.drop_view(view, cascade),
+            Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
+            Command::CreateRollup { table, name, definition, .. } => {
+                self.create_rollup(table, name, definition)
+            }
+            Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
+            Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
+            Command::Rechain(change) => self.rechain(change),
+            Command::SetRetention { table, period } => self.set_retention(table, period),
+            Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
+            Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
+            Command::Join { peer, address, domain, cell } => {
+                self.join(peer, Applicant { address, domain, cell })
+            }
+            Command::Access(change) => self.change_access(change),
+            Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
+            Command::NoSuchRelation { name } => self.no_such_relation(&name),
+            Command::NoSuchRollup { name } => self.no_such_rollup(&name),
+            Command::Admit(peers) => self.admit(peers),
+            Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
+            Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
+            Command::EndDrain { peer, silent } => self.end_drain(peer, &silent),
+            Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
+            Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
+            Command::SetPanels(panels) => self.set_panels(panels),
+            Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
+            Command::Commit(commit) => self.commit(commit),
+            Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
+            Command::CloseStripe { stripe } => self.close_stripe(stripe),
+            Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
+            Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
+            Command::HasHeld { stripe, peer, slot } => self.has_held(stripe, peer, slot),
+            Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
+            Command::CloseGroup { group } => self.close_detour(group),
+            Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+        }
+    }
+
+    fn change_common(&mut self, change: CommonChange) {
+        self.common.apply(&change);
+        self.changes.push(Change::Common(change));
+    }
+
+    fn change_cell(&mut self, cell: CellId, change: CellChange) {
+        self.holdings.entry(cell).or_default().apply(&change);
+        self.changes.push(Change::Cell(cell, change));
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn change_access(&mut self, change: AccessChange) -> Decision {
+        self.common.access.check(&change)?;
+        if let AccessChange::RevokePeer(peer) = change {
+            self.waiting.remove(&peer);
+            // It may be revoked before it has ever joined.
+            let _ = self.update_peer(peer, |peer| (peer.up, peer.draining) = (false, true));
+        }
+        self.change_common(CommonChange::Access(change));
+        Ok(Outcome::Done)
+    }
+
+    fn create_table(&mut self, name: String, schema: Schema) -> Decision {
+        let is_view = self.common.sql_views.values().any(|view| view.name == name);
+        if is_view || self.common.tables.values().any(|table| table.name == name) {
+            return Err(Refusal::TableExists);
+        }
+        let id = TableId(self.next_serial());
+        self.put_table(Table { id, name, schema, labels: Labels::default() })?;
+        self.define_since(id, self.snapshot);
+        Ok(Outcome::Table(id))
+    }
+
+    fn put_table(&mut self, table: Table) -> Result<(), Refusal> {
+        let others = self.common.tables.values().filter(|other| other.id != table.id);
+        let others: usize = others.map(|other| other.definition_bytes()).sum();
+        if others + table.definition_bytes() > MOST_TABLE_BYTES {
+            return Err(Refusal::TooMany);
+        }
+        self.change_common(CommonChange::Table(Arc::new(table)));
+        Ok(())
+    }
+
+    fn define_since(&mut self, id: TableId, since: Snapshot) {
+        self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
+    }
+
+    fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
+        let name = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name.clone();
+        self.drop_dependents(table, cascade)?;
+        self.freed_names.note(name, self.snapshot);
+        self.drop_rollups(|rollup| rollup.table == table)?;
+        self.change_common(CommonChange::TableDropped(table, self.snapshot));
+        self.producers.drop_table(table);
+        self.arrivals.remove(&table);
+        self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
+        for (cell, holdings) in self.holdings.clone() {
+            self.change_cell(cell, CellChange::TableDropped(table));
+            holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family) -> Decision {
+        let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let schema =
+            known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
+        let (altered, contents) =
+            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty)?);
+        self.put_table(altered)?;
+        if let Some(contents) = contents {
+            self.change_common(CommonChange::Lookup(table, contents));
+        }
+        // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
+        // rebuild those lanes, and the next column would get their number.
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
+        let mut dates = self.common.dates[&table].clone();
+        dates.added.push(self.snapshot);
+        self.change_common(CommonChange::Dates(table, dates));
+        Ok(Outcome::Done)
+    }
+
+    fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {
+        let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        known.schema.columns().get(usize::from(column.0)).ok_or(Refusal::Outdated)?;
+        let mut room = self.common.room_for_labels(table);
+        labels.retain(|label| known.labels.id(column, label).is_none() && Labels::charge(label, &mut room));
+        if !labels.is_empty() {
+            self.change_common(CommonChange::Labels { table, column, labels });
+        }
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,201 @@
+//! The catalog as one cell sees it at one snapshot: the tables and peers of all cells, and its own groups
+//! and stripes. A view is immutable, and shares its memory with the views before it.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use imbl::{OrdMap, OrdSet};
+use layout::log::{Leader, Process, TermEnds};
+use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::dates::{Dates, Past};
+use crate::lookups::Contents;
+use crate::rollups::Chain;
+use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
+
+/// The part that every peer follows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Common {
+    pub tables: OrdMap<TableId, Arc<Table>>,
+    /// The look-up tables that have rows.
+    pub lookups: OrdMap<TableId, Contents>,
+    pub sql_views: OrdMap<TableId, Arc<SqlView>>,
+    pub past: Past,
+    /// Of each table and view.
+    pub dates: OrdMap<TableId, Dates>,
+    pub rollups: OrdMap<RollupId, Arc<Rollup>>,
+    pub retentions: OrdMap<TableId, crate::Retention>,
+    pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
+    pub cells: OrdMap<CellId, OrdSet<PeerId>>,
+    pub access: crate::Access,
+    /// The snapshots that each `recover` passed over, oldest first.
+    pub lost: Vec<Range<Snapshot>>,
+    /// Worked out from `cells` and the peers' domains, and forgotten when those change.
+    #[serde(skip)]
+    pub lines: Arc<OnceLock<crate::feeders::Lines>>,
+}
+
+/// The part that only one cell follows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    pub groups: OrdMap<GroupId, Group>,
+    pub stripes: OrdMap<StripeId, Arc<Stripe>>,
+    pub chains: OrdMap<RollupId, Chain>,
+}
+
+/// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub(crate) snapshot: Snapshot,
+    /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
+    pub(crate) leader: Option<Leader>,
+    /// See [`layout::log::EntryId::process`].
+    pub(crate) process: Process,
+    /// And who wrote the entries before it.
+    pub(crate) term_ends: TermEnds,
+    pub(crate) cell: CellId,
+    pub(crate) common: Common,
+    pub(crate) holdings: Holdings,
+}
+
+impl View {
+    pub fn snapshot(&self) -> Snapshot {
+        self.snapshot
+    }
+
+    pub fn common(&self) -> &Common {
+        &self.common
+    }
+
+    /// Whether `recover` has given up this snapshot, if it was ever given out.
+    pub fn has_lost(&self, snapshot: Snapshot) -> bool {
+        self.common.lost.iter().any(|lost| lost.contains(&snapshot))
+    }
+
+    /// The first snapshot after the last `recover`.
+    pub fn recovered_at(&self) -> Option<Snapshot> {
+        self.common.lost.last().map(|lost| lost.end)
+    }
+
+    pub fn access(&self) -> &crate::Access {
+        &self.common.access
+    }
+
+    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.tables().find(|table| table.name == name)
+    }
+
+    pub fn table_by_id(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.common.tables.get(&id)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.common.tables.values()
+    }
+
+    pub fn sql_view(&self, name: &str) -> Option<&Arc<SqlView>> {
+        self.sql_views().find(|view| view.name == name)
+    }
+
+    pub fn sql_views(&self) -> impl Iterator<Item = &Arc<SqlView>> {
+        self.common.sql_views.values()
+    }
+
+    pub fn peer(&self, id: PeerId) -> Option<&PeerInfo> {
+        self.common.peers.get(&id).map(Arc::as_ref)
+    }
+
+    /// The peers of all cells, by id.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = &PeerInfo> {
+        self.common.peers.values().map(Arc::as_ref)
+    }
+
+    pub fn is_up(&self, id: PeerId) -> bool {
+        self.peer(id).is_some_and(|peer| peer.up)
+    }
+
+    /// The cell whose groups and stripes this view has. It says nothing of any other's, and for a moment it need not be
+    /// the cell that the view lists this peer in.
+    pub fn cell(&self) -> CellId {
+        self.cell
+    }
+
+    /// Whether it lists the peer in another cell than its own, and so cannot tell what that peer should hold.
+    pub fn lists_elsewhere(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.cell != self.cell)
+    }
+
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = CellId> + '_ {
+        self.common.cells.keys().copied()
+    }
+
+    /// By id.
+    pub fn peers_of(&self, cell: CellId) -> impl Iterator<Item = &PeerInfo> {
+        self.common.cells.get(&cell).into_iter().flatten().filter_map(|&id| self.peer(id))
+    }
+
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = &Group> {
+        self.holdings.groups.values()
+    }
+
+    pub fn homes(&self) -> impl Iterator<Item = &Group> {
+        self.groups().filter(|group| group.parent.is_none())
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.holdings.groups.get(&id)
+    }
+
+    /// This cell's stripes of one table, by id.
+    pub fn stripes(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
+        self.all_stripes().filter(move |stripe| stripe.table == table)
+    }
+
+    /// This cell's stripes of all tables, by id.
+    pub fn all_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        self.holdings.stripes.values().map(Arc::as_ref)
+    }
+
+    pub fn stripe(&self, id: StripeId) -> Option<&Stripe> {
+        self.holdings.stripes.get(&id).map(Arc::as_ref)
+    }
+
+    /// All who have been given a slot of the stripe.
+    pub(crate) fn holders(&self, stripe: &Stripe) -> Vec<(PeerId, Slot)> {
+        seats(&self.holdings.groups[&stripe.group].members).chain(stripe.past.iter().copied()).collect()
+    }
+
+    /// The slots that `earlier` had given `peer`, of stripes that `recover` has kept, and that it has made this view forget.
+    pub fn forgotten_since(&self, earlier: &View, peer: PeerId) -> Vec<(StripeId, Slot)> {
+        let forgotten = |stripe: &Stripe| {
+            let (_, slot) = earlier.holders(stripe).into_iter().find(|&(holder, _)| holder == peer)?;
+            self.has_forgotten(self.stripe(stripe.id)?, peer, slot).then_some((stripe.id, slot))
+        };
+        earlier.all_stripes().filter_map(forgotten).collect()
+    }
+
+    /// Whether a peer that has this slot of the stripe, and is not in its group, is not known to have had it.
+    pub fn has_forgotten(&self, stripe: &Stripe, peer: PeerId, slot: Slot) -> bool {
+        self.holdings.groups[&stripe.group].slot_of(peer).is_none() && !stripe.past.contains(&(peer, slot))
+    }
+
+    /// Whether its move waits for nobody. It does not wait for a member that keeps its slot and is down, or whose disk is
+    /// full or failing, since that one owes the stripe the same fragment in either group.
+    pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
+        stripe.moving_to.is_some_and(|target| {
+            let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
+            let works = |peer| self.peer(peer).is_some_and(|peer| peer.up && !peer.is_full());
+            let excused = |old, new| old == new && !works(old);
+            seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
+        })
+    }
+
+    /// The stripes that are new, different or gone since an earlier view. The cost follows the changes.
+    pub fn stripes_changed_since(&self, earlier: &View) -> Vec<StripeId> {
+        use imbl::ordmap::DiffItem::{Add, Remove, Update};
+        let changes = earlier.holdings.stripes.diff(&self.holdings.stripes);
+        changes.map(|(Add(&id, _) | Remove(&id, _) | Update { new: (&id, _), .. })| id).collect()
+    }
+}
