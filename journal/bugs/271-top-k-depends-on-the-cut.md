@@ -15,6 +15,6 @@ Otherwise the root counts that group's distinct values in a second job, a page a
 **The bound.** It was the loosest of all the groups that the root had looked at. Under `ORDER BY` another aggregate with a `LIMIT`, which groups those are depends on the cut.
 Now each group carries its own error, and the bound is the loosest of those that are kept (`aggregate/src/run.rs`). That takes 8 bytes for each group at the root.
 
-**Tests.** `test_heaviest_values.py`, and `approx_top_k_lists_the_truly_heaviest_however_the_rows_are_cut` in `aggregate/tests/kernels/rounds.rs`.
+**Tests.** `test_heaviest_values.py`, and `approx_top_k_lists_the_truly_heaviest_however_the_rows_are_cut` in `sql/tests/kernels/rounds.rs`.
 
 **Attacked.** Sixteen statements with joins, weights and subtotals kept their rows on 28 peers, through rollups and four peers out. 1.4 million nearly distinct values were answered too.

@@ -4,11 +4,12 @@ use std::fmt;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
+use expr::words::canonical;
+use expr::{Expr, ValueType};
 use layout::TableId;
 
 use crate::state::frequent::MOST_WANTED;
-use crate::words::canonical;
-use crate::{Error, Expr, Result, Statistic, ValueType};
+use crate::{Error, Result, Statistic};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Aggregation {

@@ -1,10 +1,8 @@
 //! What peers are asked to compute: which rows, in which groups, measured how.
 
+use expr::{Comparison, DAY, Expr, Node, Op, ValueType};
 use layout::{ColumnId, TableId};
 use serde::{Deserialize, Serialize};
-
-use crate::expr::DAY;
-use crate::{Comparison, Expr, Node, Op, ValueType};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Job {

@@ -2,18 +2,16 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
+use expr::{Expr, check_expressions};
 use futures::channel::oneshot;
 use futures::future::try_join_all;
 use host::Priority;
 
-use crate::expr::check_expressions;
-use crate::finish::{Page, Recipe};
-use crate::kept::Kept;
+use crate::finish::{Kept, Page, Recipe};
+use crate::kernel::group::ANSWER_BYTES;
 use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, BoundKind, Error, Expr, Finished, Job, Partial, Result, Scatter};
+use crate::{Aggregation, Ask, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
 
-/// The most that the finished groups may take. Joining their pages doubles it for one column.
-pub(crate) const ANSWER_BYTES: usize = 64 << 20;
 /// Fewer groups than this wait for no scan.
 const FEW_GROUPS: usize = 10_000;
 
@@ -36,7 +34,8 @@ impl Aggregation {
         self.run_within(ANSWER_BYTES, scatter).await
     }
 
-    pub(crate) async fn run_within(&self, most_bytes: usize, scatter: &dyn Scatter) -> Result<Finished> {
+    /// Like [`Self::run`], with another limit on what the finished groups may take.
+    pub async fn run_within(&self, most_bytes: usize, scatter: &dyn Scatter) -> Result<Finished> {
         let (job, recipes) = self.plan()?;
         let mut bounds: Vec<_> =
             job.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect();

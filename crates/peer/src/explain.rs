@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use aggregate::{Aggregation, Expr, Function, Job};
+use aggregate::{Aggregation, Function, Job};
 use catalog::{Rollup, View};
+use expr::Expr;
 use host::Priority;
 use layout::{HOUR, MINUTE, Table};
 use rollup::{Definition, Fit, Refusal};

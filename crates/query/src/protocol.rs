@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use aggregate::{Ask, Expr, Job, Keys, Measure, States};
+use aggregate::{Ask, Job, Keys, Measure, States};
 use catalog::CellId;
+use expr::Expr;
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::{Ledger, PeerId, Request};

@@ -258,7 +258,7 @@ mod tests {
             let replies: Vec<_> = positions.iter().copied().zip(&folded).collect();
             let cells = Cells::decode(&replies[..12]).unwrap();
 
-            let keys = cells.names.arrays(&[aggregate::ValueType::Int]).unwrap();
+            let keys = cells.names.arrays(&[expr::ValueType::Int]).unwrap();
             let key = |cell: usize| keys[0].as_primitive::<arrow::datatypes::Int32Type>().value(cells.numbers[cell] as usize);
             let got: Plain = (0..cells.count()).map(|cell| ((cells.buckets[cell], key(cell)), cells.counters[0][cell])).collect();
             prop_assert_eq!(got, expected);

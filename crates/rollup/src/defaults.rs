@@ -7,7 +7,8 @@
 //! to be built. So they leave out a column of every family: whatever they show, a peer that is
 //! blind to any family still lacks part of the record.
 
-use aggregate::{Expr, Job, Kind, Measure};
+use aggregate::{Job, Kind, Measure};
+use expr::Expr;
 use layout::{Column, ColumnId, Family, Table, Type};
 
 use crate::Definition;

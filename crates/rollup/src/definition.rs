@@ -1,6 +1,7 @@
 //! What a rollup keeps, and how that falls into sheets.
 
-use aggregate::{Expr, Job, Kind, Measure, Node, Op, ValueType};
+use aggregate::{Job, Kind, Measure};
+use expr::{Expr, Node, Op, ValueType};
 use layout::{ColumnId, FamilySet, HOUR, MINUTE, Table};
 use serde::{Deserialize, Serialize};
 

@@ -8,13 +8,11 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use aggregate::{
-    Between, Clock, Counter, Expr, Job, Keys, Kind, Measure, Node, Op, Partial, States, ValueType,
-    aligned_since,
-};
+use aggregate::{Between, Counter, Job, Keys, Kind, Measure, Partial, States};
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Int32Type};
+use expr::{Clock, Expr, Node, Op, ValueType, aligned_since};
 use layout::{ColumnId, HOUR, Table};
 
 use crate::definition::{DAY, Home, bucket};

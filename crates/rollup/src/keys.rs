@@ -1,6 +1,7 @@
 //! The keys that a rollup needs in order to serve a query. [`crate::Fit`] has the last word on whether it does.
 
-use aggregate::{Aggregation, Comparison, Expr, Node, Op};
+use aggregate::Aggregation;
+use expr::{Comparison, Expr, Node, Op};
 use layout::{ColumnId, Table};
 
 /// Those besides the bucket: the query's own, and what decides its filter.

@@ -5,9 +5,9 @@
 
 use std::cell::RefCell;
 
-use aggregate::ValueType;
 use arrow::array::ArrayRef;
 use arrow::row::{RowConverter, SortField};
+use expr::ValueType;
 use hashbrown::HashMap;
 use zstd::bulk::Decompressor;
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use aggregate::ValueType;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{DFSchema, Result, TableReference};
@@ -14,6 +13,7 @@ use datafusion::logical_expr::{
     AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
+use expr::ValueType;
 use layout::Table;
 
 use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, hint_all, is_address, read_literal, result_type};
@@ -185,10 +185,7 @@ impl ExprPlanner for Operators {
     fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         // Where the two are alike they have one name, so that a key or a rollup of one serves the other.
         let field = arguments[0].as_literal().and_then(|field| field.try_as_str()?);
-        planned(
-            if field.is_some_and(aggregate::field_has_fraction) { "extract" } else { "date_part" },
-            arguments,
-        )
+        planned(if field.is_some_and(expr::field_has_fraction) { "extract" } else { "date_part" }, arguments)
     }
 
     fn plan_overlay(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {

@@ -3,12 +3,11 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use aggregate::{
-    Aggregate, Aggregation, Arithmetic, Comparison, Expr, Function, Literal, Node, Op, ValueType,
-};
+use aggregate::{Aggregate, Aggregation, Function};
 use arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
+use expr::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType};
 use itertools::Itertools;
 use layout::{HOUR, MINUTE, Table};
 

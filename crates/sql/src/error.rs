@@ -107,20 +107,37 @@ impl From<ParserError> for SqlError {
     }
 }
 
-impl From<aggregate::Error> for SqlError {
-    fn from(error: aggregate::Error) -> Self {
+impl From<expr::Error> for SqlError {
+    fn from(error: expr::Error) -> Self {
         match error {
-            aggregate::Error::Aborted | aggregate::Error::NoRoom => Self::Aborted,
-            aggregate::Error::TooLarge | aggregate::Error::JoinTooLarge => Self::TooLarge(error.to_string()),
-            aggregate::Error::ManyRows => Self::Mistaken(Mistake::ManyRows, error.to_string()),
-            aggregate::Error::Unsupported(_) | aggregate::Error::TooManyDigits => {
+            expr::Error::Aborted | expr::Error::NoRoom => Self::Aborted,
+            expr::Error::TooLarge | expr::Error::JoinTooLarge => Self::TooLarge(error.to_string()),
+            expr::Error::ManyRows => Self::Mistaken(Mistake::ManyRows, error.to_string()),
+            expr::Error::Unsupported(_) | expr::Error::TooManyDigits => {
                 Self::Unsupported(brief(&error.to_string()))
             }
-            aggregate::Error::DivisionByZero => Self::Mistaken(Mistake::DivisionByZero, error.to_string()),
-            aggregate::Error::Overflow => Self::Mistaken(Mistake::Overflow, error.to_string()),
-            aggregate::Error::Invalid(why) => Self::Mistaken(Mistake::BadValue, brief(&why)),
+            expr::Error::DivisionByZero => Self::Mistaken(Mistake::DivisionByZero, error.to_string()),
+            expr::Error::Overflow => Self::Mistaken(Mistake::Overflow, error.to_string()),
+            expr::Error::Invalid(why) => Self::Mistaken(Mistake::BadValue, brief(&why)),
             _ => Self::BadSql(brief(&error.to_string())),
         }
+    }
+}
+
+/// Carries an error of ours through DataFusion. [`from_datafusion`] and [`SqlError::from`] find it again.
+pub(crate) fn to_datafusion(error: expr::Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+pub(crate) fn from_datafusion(error: DataFusionError) -> expr::Error {
+    match error {
+        DataFusionError::ArrowError(error, _) => (*error).into(),
+        DataFusionError::Context(_, error) => from_datafusion(*error),
+        DataFusionError::External(error) => match error.downcast::<expr::Error>() {
+            Ok(ours) => *ours,
+            Err(other) => expr::Error::Invalid(other.to_string()),
+        },
+        other => expr::Error::Invalid(other.message().into_owned()),
     }
 }
 
@@ -140,7 +157,7 @@ impl From<DataFusionError> for SqlError {
     fn from(error: DataFusionError) -> Self {
         let root = error.find_root();
         match root {
-            DataFusionError::External(cause) if let Some(ours) = cause.downcast_ref::<aggregate::Error>() => {
+            DataFusionError::External(cause) if let Some(ours) = cause.downcast_ref::<expr::Error>() => {
                 ours.clone().into()
             }
             DataFusionError::External(cause) => cause

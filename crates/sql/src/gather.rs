@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, Job, JoinKind, Wanted};
+use aggregate::{Aggregate, Aggregation, Function, Job, Wanted};
 use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
@@ -14,7 +14,9 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, UserDefinedLogi
 use layout::{ColumnId, Table};
 
 use crate::SqlError;
+use crate::convert::from_logical;
 use crate::functions::function_of;
+use crate::join::{self, JoinKind};
 use crate::top::Needed;
 
 /// Its output is the keys, then the aggregates. That of a look-up table has neither, and gives all its rows.
@@ -39,7 +41,7 @@ pub(crate) struct Parts {
     pub aggregates: Vec<Expr>,
 }
 
-/// See [`aggregate::Join`].
+/// See [`join::Join`].
 #[derive(Clone, Debug)]
 pub(crate) struct Join {
     /// What `filter` and `columns` read.
@@ -54,25 +56,19 @@ pub(crate) struct Join {
 }
 
 impl Join {
-    pub fn lower(&self, other: Vec<ArrayRef>) -> Result<aggregate::Join, SqlError> {
+    pub fn lower(&self, other: Vec<ArrayRef>) -> Result<join::Join, SqlError> {
         let (filter, columns) =
             (convert_all(&self.filter, &self.input)?, convert_all(&self.columns, &self.input)?);
-        Ok(aggregate::Join {
-            filter,
-            columns,
-            kind: self.kind,
-            other,
-            on: convert_all(&self.on, &self.output)?,
-        })
+        Ok(join::Join { filter, columns, kind: self.kind, other, on: convert_all(&self.on, &self.output)? })
     }
 }
 
-fn convert(expr: &Expr, input: &DFSchema) -> Result<aggregate::Expr, SqlError> {
+fn convert(expr: &Expr, input: &DFSchema) -> Result<expr::Expr, SqlError> {
     let place = |column: &_| Some(ColumnId(input.maybe_index_of_column(column)?.try_into().ok()?));
-    Ok(aggregate::Expr::from_logical(expr, input, &place)?)
+    Ok(from_logical(expr, input, &place)?)
 }
 
-fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<aggregate::Expr>, SqlError> {
+fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<expr::Expr>, SqlError> {
     exprs.iter().map(|expr| convert(expr, input)).collect()
 }
 
@@ -181,11 +177,11 @@ impl Gather {
         };
         match &self.parts.joins.iter().map(with_nulls).collect::<Option<Vec<_>>>()?[..] {
             [] => Some(aggregation),
-            joins => aggregation.outline_on_join(&self.table, joins),
+            joins => join::outline_on_join(&aggregation, &self.table, joins),
         }
     }
 
-    fn convert(&self, expr: &Expr) -> Result<aggregate::Expr, SqlError> {
+    fn convert(&self, expr: &Expr) -> Result<expr::Expr, SqlError> {
         convert(expr, &self.input)
     }
 

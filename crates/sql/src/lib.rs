@@ -5,17 +5,21 @@
 //! knows nothing of peers, stripes or snapshots either: those are behind [`aggregate::Scatter`].
 //!
 //! A query passes through `syntax` (with `system`), `bind` (with `context` and `typing`), `cut`, `above` and `run`.
+//! `convert` turns what runs on the peers into [`expr::Expr`]s, and `join` writes subqueries and look-up tables into those.
 
 mod above;
 mod algebra;
 mod bind;
 mod bounds;
 mod context;
+mod convert;
 mod cut;
 mod describe;
 mod error;
 mod functions;
 mod gather;
+mod join;
+mod lookup;
 mod output;
 mod planner;
 mod run;
@@ -26,8 +30,10 @@ mod top;
 mod typing;
 
 pub use aggregate::{Bound, BoundKind};
+pub use convert::from_logical;
 pub use describe::write_rollup;
 pub use error::{Mistake, SqlError, place_of_error};
+pub use functions::{scalar_functions, signatures};
 pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
 pub use run::Query;

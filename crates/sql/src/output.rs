@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use aggregate::{Bound, Expr, Node, ValueType, show_addresses};
+use aggregate::Bound;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
+use expr::{Expr, Node, ValueType, show_addresses};
 use layout::ColumnId;
 
 use crate::SqlError;

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Bound, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
+use aggregate::{Aggregation, Bound, Finished, Job, Scatter};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use expr::{check_expressions, checkpoint};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
@@ -17,8 +18,11 @@ use itertools::Itertools;
 use layout::Table;
 
 use crate::above::{ANSWER_ROWS, FAILED, Gathered, INNER_ROWS, compute, defer, true_cause, used_bytes};
+use crate::error::to_datafusion;
 use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
+use crate::join;
+use crate::lookup::read_lookup;
 use crate::typing::fold_all;
 use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
 
@@ -98,7 +102,7 @@ impl Query {
     }
 }
 
-type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
+type Pending = Shared<BoxFuture<'static, Result<Finished, expr::Error>>>;
 
 /// One run of one query.
 struct Run {
@@ -112,16 +116,16 @@ struct Run {
 #[derive(PartialEq)]
 enum Request {
     Aggregation(Aggregation),
-    Joined(Aggregation, Arc<Table>, Vec<aggregate::Join>),
+    Joined(Aggregation, Arc<Table>, Vec<join::Join>),
     Lookup(Arc<Table>),
 }
 
 impl Request {
-    async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, aggregate::Error> {
+    async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, expr::Error> {
         match self {
             Self::Aggregation(aggregation) => aggregation.run(scatter).await,
             Self::Joined(aggregation, table, joins) => {
-                aggregation.run_on_join(table, joins.clone(), scatter).await
+                join::run_on_join(aggregation, table, joins.clone(), scatter).await
             }
             Self::Lookup(table) => read_lookup(table, scatter).await,
         }
@@ -231,7 +235,7 @@ fn bounds_of_gathers(gathered: &Gathered) -> bounds::OfGathers {
 /// The rows of one of a gather's [subqueries](crate::gather::Parts::subqueries), or the error that its data caused.
 type Answer = (Arc<LogicalPlan>, Result<Vec<RecordBatch>, SqlError>);
 
-fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<aggregate::Join>), SqlError> {
+fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<join::Join>), SqlError> {
     if answers.is_empty() {
         return Ok((gather.lower(&gather.parts)?, Vec::new()));
     }
@@ -268,7 +272,8 @@ fn inline(expr: Expr, answers: &[Answer]) -> Result<Expr> {
         // A subquery may be written in many places.
         written += if matches!(node, Expr::Exists(_)) { 0 } else { bytes };
         check_expressions(written)
-            .and_then(|()| checkpoint(bytes + rows.min(MAX_INLINED_VALUES) * size_of::<Expr>()))?;
+            .and_then(|()| checkpoint(bytes + rows.min(MAX_INLINED_VALUES) * size_of::<Expr>()))
+            .map_err(to_datafusion)?;
         let mut values = batches.iter().flat_map(|batch| {
             (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
         });

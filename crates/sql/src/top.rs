@@ -3,15 +3,17 @@
 //! The filter, the sort and the limit stay in the plan. So all that must hold is that some right answer is among the
 //! groups that are kept, and whatever cannot be carried down is simply left out.
 
-use aggregate::{Op, Sort, Top, ValueType, Wanted};
+use aggregate::{Sort, Top, Wanted};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, Operator, Projection, SkipType, SortExpr,
 };
+use expr::{Op, ValueType};
 use layout::ColumnId;
 
+use crate::convert::from_logical;
 use crate::typing::{Budget, check_depth};
 
 /// Which of an operator's rows are needed: of those that pass all the tests, the first so many.
@@ -76,7 +78,7 @@ impl Needed {
             place.try_into().ok().filter(|_| is_alike).map(ColumnId)
         };
         // Subqueries and `random()` have no such form.
-        let convert = |expr: &Expr| aggregate::Expr::from_logical(expr, groups, &column).ok();
+        let convert = |expr: &Expr| from_logical(expr, groups, &column).ok();
         let as_test = |test| convert(test).filter(|test| test.ty == ValueType::Boolean);
         let mut tests: Vec<_> = self.tests.iter().filter_map(as_test).collect();
         let has_all_tests = tests.len() == self.tests.len();
@@ -84,7 +86,7 @@ impl Needed {
         tests.retain(|test| has_all_tests || !test.can_fail());
         let having = match tests.len() {
             0 | 1 => tests.pop(),
-            _ => Some(aggregate::Expr::apply(ValueType::Boolean, Op::And, tests)),
+            _ => Some(expr::Expr::apply(ValueType::Boolean, Op::And, tests)),
         };
 
         let (mut order, mut formulas) = (Vec::new(), Vec::new());

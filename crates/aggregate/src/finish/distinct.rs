@@ -6,12 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray, UInt32Array};
 use arrow::datatypes::Decimal128Type;
 use arrow::row::{RowConverter, SortField};
+use expr::{Expr, comparable};
 
 use super::{Page, Recipe, integers, quantile_entries};
-use crate::expr::comparable;
 use crate::rounds::{Locator, Pager};
 use crate::state::{Ordered, State, Tally};
-use crate::{Error, Expr, Fraction, Result};
+use crate::{Error, Fraction, Result};
 
 /// The most that the root holds of them.
 const FREQUENCY_BYTES: usize = 32 << 20;

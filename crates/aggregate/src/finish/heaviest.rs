@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use expr::{ValueType, show_addresses};
 
 use super::distinct::check_held;
 use super::{Page, Recipe};
 use crate::rounds::{Groups, Locator, Pager};
 use crate::state::Tally;
 use crate::state::frequent::{Frequent, Ranked, heaviest};
-use crate::{Job, Kind, Measure, Result, ValueType, show_addresses};
+use crate::{Job, Kind, Measure, Result};
 
 impl Recipe {
     pub(super) async fn heaviest(&self, page: Page<'_>, sketch: &Frequent, k: usize) -> Result<ArrayRef> {

@@ -1,6 +1,8 @@
 //! Which measures each aggregate function needs.
 
-use crate::{Aggregate, Error, Expr, Function, Kind, Literal, Measure, Node, Op, Pick, Result, ValueType};
+use expr::{Expr, Literal, Node, Op, ValueType};
+
+use crate::{Aggregate, Error, Function, Kind, Measure, Pick, Result};
 
 const RANKED: &[Kind] = &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max];
 

@@ -2,21 +2,24 @@
 
 mod distinct;
 mod heaviest;
+mod kept;
 mod measures;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
+use expr::words::{double, flip};
+use expr::{Expr, ValueType, quotient};
 use num_bigint::BigInt;
 
+pub(crate) use self::kept::Kept;
 use self::measures::measures_of;
-use crate::group::Column;
+use crate::kernel::group::Column;
 use crate::rounds::{Groups, Ranking, Search, refine};
 use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buckets};
-use crate::words::{double, flip};
 use crate::{
-    Aggregate, Bound, BoundKind, Error, Expr, Fraction, Function, Job, Measure, PairSums, Partial,
-    Percentile, Result, Scatter, Sort, Statistic, ValueType, quotient,
+    Aggregate, Bound, BoundKind, Error, Fraction, Function, Job, Measure, PairSums, Partial, Percentile,
+    Result, Scatter, Sort, Statistic,
 };
 
 /// One aggregate, and where its measures are in the job.

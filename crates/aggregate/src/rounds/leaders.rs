@@ -14,14 +14,15 @@
 //! more with a threshold, as TPUT does, and after that gives up. Bounds are rounded upward, so all
 //! groups that tie with the last winner are fetched too, and later sort keys can decide.
 
+use expr::words::Words;
 use serde::{Deserialize, Serialize};
 
 use super::pages::light_bytes;
 use super::reach::Reach;
 use super::{Groups, Pager, Question, Reply, Scatter};
-use crate::group::Numberer;
+use crate::kernel::group::Numberer;
+use crate::kernel::words::indices;
 use crate::state::{State, Total};
-use crate::words::{Words, indices};
 use crate::{Error, Job, Partial, Result};
 
 /// How many groups a task names: at first, for each one wanted, and in the second attempt.

@@ -20,7 +20,7 @@ use self::pages::{Axis, Hashes, Source};
 pub(crate) use self::pages::{Groups, Pager};
 use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
-use crate::group::Union;
+use crate::kernel::group::Union;
 use crate::state::{State, Tally};
 use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
 

@@ -17,9 +17,9 @@ use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Ask, Part, Question, Reply, Scatter};
-use crate::group::Fingerprints;
+use crate::kernel::group::Fingerprints;
+use crate::kernel::words::indices;
 use crate::state::{State, Tally};
-use crate::words::indices;
 use crate::{Error, Job, Keys, Measure, Partial, Result};
 
 /// Roughly the most that a task puts in a page, and that a merged page holds.

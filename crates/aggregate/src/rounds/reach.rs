@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::leaders::round_up;
 use crate::Keys;
-use crate::group::{Column, Fingerprints};
+use crate::kernel::group::{Column, Fingerprints};
 
 /// A task with more values than this in a column says nothing, nor does any reply that it is merged into.
 const MOST_VALUES: usize = 1024;

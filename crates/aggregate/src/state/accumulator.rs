@@ -7,16 +7,17 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::NullBuffer;
+use expr::words::{Words, double, flip, sortable, span};
+use expr::{Expr, Source, ValueType};
 use layout::Table;
 
 use super::exact::Exact;
 use super::total::Total;
 use super::{Cell, Extreme, Frequent, Ordered, Running, State, States, Tallier, log_buckets};
-use crate::batch::Program;
-use crate::expr::Source;
-use crate::group::Hasher;
-use crate::words::{Words, double, flip, mix, sortable, span, wides};
-use crate::{Batch, Error, Expr, Kind, Measure, Result, ValueType};
+use crate::kernel::batch::Program;
+use crate::kernel::group::Hasher;
+use crate::kernel::words::{mix, wides};
+use crate::{Batch, Error, Kind, Measure, Result};
 
 pub struct Accumulator {
     kind: Kind,

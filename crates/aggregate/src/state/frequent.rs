@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Cell, Counter, Tallier, Tally, merge_cells, places};
-use crate::group::Column;
+use crate::kernel::group::Column;
 use crate::{Error, Result};
 
 const DEPTH: u32 = 5;

@@ -161,7 +161,7 @@ fn read_marks<'de, D: Deserializer<'de>>(from: D) -> Result<HashTable<u32>, D::E
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::words::mix;
+    use crate::kernel::words::mix;
 
     #[test]
     fn registers_of_every_rank_survive_the_wire() {

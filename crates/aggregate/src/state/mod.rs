@@ -11,12 +11,15 @@ pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
 mod ordered;
+mod partial;
 mod ranks;
+mod regression;
 mod running;
 mod tally;
 mod total;
 
 use arrow::array::ArrayRef;
+use expr::{ValueType, conform};
 use serde::{Deserialize, Serialize};
 
 pub use self::accumulator::Accumulator;
@@ -26,13 +29,14 @@ use self::frequent::Frequent;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 pub(crate) use self::ordered::Ordered;
+pub use self::partial::Partial;
 use self::ranks::Ranks;
+pub use self::regression::{PairSums, Statistic};
 use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};
 pub(crate) use self::total::Total;
-use crate::expr::conform;
-use crate::words::Words;
-use crate::{Error, Kind, Measure, Result, ValueType};
+use crate::kernel::words::named_words;
+use crate::{Error, Kind, Measure, Result};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct States(pub(crate) State);
@@ -66,7 +70,7 @@ impl States {
         rows: impl Iterator<Item = (u32, u64)>,
     ) -> Result<Self> {
         let (ty, mut tallier) = (measure.argument.as_ref().ok_or(Error::Mismatch)?.ty, Tallier::default());
-        let named = Words::naming(&conform(values, ty)?, ty, &mut tallier.interner)?;
+        let named = named_words(&conform(values, ty)?, ty, &mut tallier.interner)?;
         let present = rows
             .enumerate()
             .filter_map(|(row, (group, count))| Some((i64::from(group), named.get(row)?, count)));

@@ -4,11 +4,11 @@
 //! Each of the two is a byte that says whether it is NULL, and its [key](KeyColumns). The length of the first comes last.
 
 use arrow::array::ArrayRef;
+use expr::{KeyColumns, ValueType, conform, distinguishable};
 
-use crate::expr::{KeyColumns, conform, distinguishable};
-use crate::group::Column;
-use crate::words::wide;
-use crate::{Error, Result, ValueType};
+use crate::kernel::group::Column;
+use crate::kernel::words::wide;
+use crate::{Error, Result};
 
 pub(crate) struct Ordered {
     parts: [KeyColumns; 2],

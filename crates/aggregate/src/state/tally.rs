@@ -3,11 +3,11 @@
 //! The same list serves as a set. An entry is then a block of 64 neighbouring words, and in place of a
 //! count it has a bit for each. Identifiers are usually dense, so that is up to 64 times smaller.
 
+use expr::words::Words;
 use serde::{Deserialize, Serialize};
 
 use super::places;
-use crate::group::{Column, Fingerprints, Interner, Keys, Numberer, Union};
-use crate::words::Words;
+use crate::kernel::group::{Column, Fingerprints, Interner, Keys, Numberer, Union};
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

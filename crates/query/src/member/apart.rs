@@ -10,7 +10,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use aggregate::{Expr, Job, Keys, Partial, States};
+use aggregate::{Job, Keys, Partial, States};
+use expr::Expr;
 use futures::future::try_join_all;
 use host::{Memory, Priority};
 use layout::Digest;

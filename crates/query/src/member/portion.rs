@@ -3,7 +3,8 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use aggregate::{Between, Expr, Job};
+use aggregate::{Between, Job};
+use expr::Expr;
 use host::Priority;
 use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table};
 use net::PeerId;

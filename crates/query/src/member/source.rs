@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use aggregate::{Batch, Expr, Input, Predicate, Sieve};
+use aggregate::{Batch, Input, Predicate, Sieve};
+use expr::Expr;
 use layout::{ColumnId, Directory, Table};
 use pack::Selection;
 use rebuild::{Opened, SliceData};

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Batch, Expr, Grouper, Measure};
+use aggregate::{Accumulator, Batch, Grouper, Measure};
+use expr::Expr;
 use host::Priority;
 use layout::Table;
 use net::{PeerId, Request};

@@ -7,7 +7,8 @@
 //! that may see the families of both keys and measures. Nobody may see them all, so a job that reads them all is done in
 //! *parts*, each with a lead of its own, which group the same rows but take different measures.
 
-use aggregate::{Between, Expr, Job, Measure};
+use aggregate::{Between, Job, Measure};
+use expr::Expr;
 use layout::{ColumnId, FamilySet, Schema, Table};
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use aggregate::{Between, Expr, Job, Op, ValueType};
+use aggregate::{Between, Job};
 use catalog::View;
+use expr::{Expr, Op, ValueType};
 use layout::{Snapshot, Table};
 
 use crate::error::Failure;

@@ -22,6 +22,7 @@ use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
 use super::keys::{Zeros, settle_keys};
 use super::stable::ARRIVAL;
 use crate::SqlError;
+use crate::convert::from_logical;
 use crate::gather::subquery;
 use crate::typing::text_bytes;
 
@@ -119,9 +120,8 @@ fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize, zeros: Zeros) -> Re
         Ok(Transformed::new(Expr::Column(Column::new_unqualified(name)), true, TreeNodeRecursion::Jump))
     })?;
     let arguments = DFSchema::try_from(Schema::new(fields))?;
-    let expr =
-        aggregate::Expr::from_logical(&body.data, &arguments, &|leaf| leaf.name.parse().ok().map(ColumnId))
-            .map_err(SqlError::from)?;
+    let expr = from_logical(&body.data, &arguments, &|leaf| leaf.name.parse().ok().map(ColumnId))
+        .map_err(SqlError::from)?;
     let signature = match leaves.len() {
         0 => Signature::nullary(Volatility::Immutable),
         count => Signature::any(count, Volatility::Immutable),
@@ -131,7 +131,7 @@ fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize, zeros: Zeros) -> Re
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Checked {
-    expr: aggregate::Expr,
+    expr: expr::Expr,
     /// The type that DataFusion has worked out for the expression.
     ty: DataType,
     signature: Signature,

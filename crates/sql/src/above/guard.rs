@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, ready};
 
-use aggregate::checkpoint;
 use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::DataType;
@@ -24,6 +23,7 @@ use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
     ReplaceChildrenOptions,
 };
+use expr::checkpoint;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use super::window::Window;
@@ -42,7 +42,7 @@ type Operator = Arc<dyn ExecutionPlan>;
 
 /// The error that shorter batches may cure. Expressions give it too.
 pub(super) fn oversized() -> SqlError {
-    aggregate::Error::TooLarge.into()
+    expr::Error::TooLarge.into()
 }
 
 /// What the guards of one run of a plan share.

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan
 use layout::ColumnId;
 
 use crate::algebra::{self, Names, conjunction};
+use crate::convert::from_logical;
 
 pub(super) fn plan_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     if is_inner_join(&plan) {
@@ -142,8 +143,7 @@ fn guards(tests: &[Expr], sides: [&LogicalPlan; 2]) -> [Vec<Expr>; 2] {
 }
 
 fn can_fail(expr: &Expr, input: &LogicalPlan) -> bool {
-    aggregate::Expr::from_logical(expr, input.schema(), &|_| Some(ColumnId(0)))
-        .map_or(true, |expr| expr.can_fail())
+    from_logical(expr, input.schema(), &|_| Some(ColumnId(0))).map_or(true, |expr| expr.can_fail())
 }
 
 /// If the test equates something of the left with something of the right: how, and the two.

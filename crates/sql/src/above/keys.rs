@@ -4,7 +4,6 @@
 //! `1 day` and `24 hours` are equal but have different fields. So it is measured or checked where it is a key.
 //! Nor can the doubles of a look-up table, which are stored exactly. They are given their one form where they are keys.
 
-use aggregate::{ValueType, comparable, distinguishable};
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -15,8 +14,10 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility, lit,
 };
+use expr::{ValueType, comparable, distinguishable};
 use layout::{Schema, Type};
 
+use crate::error::to_datafusion;
 use crate::gather::Leaf;
 
 /// Whether -0 is kept apart from 0.
@@ -58,7 +59,11 @@ fn passes_on(call: &Expr) -> bool {
 }
 
 fn canonical(array: ArrayRef) -> Result<ArrayRef> {
-    Ok(if *array.data_type() == DataType::Float64 { comparable(&array)? } else { array })
+    Ok(if *array.data_type() == DataType::Float64 {
+        comparable(&array).map_err(to_datafusion)?
+    } else {
+        array
+    })
 }
 
 /// Runs after `checked`, which leaves only the literals that stand alone.
@@ -183,8 +188,8 @@ impl ScalarUDFImpl for KeyFunction {
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let values = call.args.swap_remove(0).into_array(call.number_rows)?;
         Ok(ColumnarValue::Array(match self.0 {
-            Key::Length | Key::Double => comparable(&values)?,
-            Key::Itself => distinguishable(&values).map(|()| values)?,
+            Key::Length | Key::Double => comparable(&values).map_err(to_datafusion)?,
+            Key::Itself => distinguishable(&values).map(|()| values).map_err(to_datafusion)?,
         }))
     }
 }

@@ -93,7 +93,9 @@ impl Above {
             .with_expr_planners(
                 [vec![Arc::new(Operators) as _], SessionStateDefaults::default_expr_planners()].concat(),
             )
-            .with_scalar_functions([aggregate::functions(), &crate::functions::row_functions()].concat())
+            .with_scalar_functions(
+                [crate::functions::scalar_functions(), &crate::functions::row_functions()].concat(),
+            )
             .with_aggregate_functions(crate::functions::aggregate_functions())
             .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_physical_optimizer_rules(Vec::new())

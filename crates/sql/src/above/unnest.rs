@@ -29,6 +29,7 @@ use super::reach::{Reach, has_subquery, replace_subqueries};
 use super::stage::{Reading, Stage};
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
+use crate::error::to_datafusion;
 use crate::functions::{any_value, count_rows, gives_rows, in_rows, named, only_value};
 use crate::gather::subquery;
 use crate::typing::Budget;
@@ -74,7 +75,7 @@ impl Unnester<'_> {
     }
 
     fn operator(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        aggregate::checkpoint(0)?;
+        expr::checkpoint(0).map_err(to_datafusion)?;
         let kept = columns(&plan);
         let rewritten = match plan {
             LogicalPlan::Distinct(Distinct::All(input)) => {

@@ -21,6 +21,7 @@ use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
 use crate::algebra::columns_read;
 use crate::cut::reads_rows;
+use crate::error::to_datafusion;
 use crate::functions::{ignores_order, row};
 use crate::syntax::folded;
 use crate::typing::{hint_all, local_time};
@@ -170,7 +171,7 @@ impl Leaves<'_> {
 
     fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
         use ast::Expr as Sql;
-        aggregate::checkpoint(size_of::<Expr>())?;
+        expr::checkpoint(size_of::<Expr>()).map_err(to_datafusion)?;
         let is_query = |operand: &Sql| matches!(operand, Sql::Subquery(_));
         let test = match written {
             Sql::Identifier(name) => return self.column(&[name]),

@@ -5,14 +5,15 @@
 
 use std::mem::take;
 
-use aggregate::Interval;
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
 use datafusion::sql::sqlparser::ast::{self, Value};
+use expr::Interval;
 
 use super::{Binder, unsupported, wrong};
+use crate::error::to_datafusion;
 use crate::syntax::{interval_literal, parameter_place};
 use crate::typing::TIMESTAMP;
 
@@ -113,7 +114,7 @@ fn wide_decimal(scale: i8, distances: &[String]) -> Result<DataType> {
 fn settle_intervals(frame: &mut WindowFrame) -> Result<()> {
     let mut spans = Vec::new();
     for distance in distances(frame) {
-        let Interval { months, days, micros } = distance.to_string().parse()?;
+        let Interval { months, days, micros } = distance.to_string().parse().map_err(to_datafusion)?;
         let rest = i128::from(days) * DAY_MICROS + i128::from(micros);
         if months < 0 || rest < 0 {
             return unsupported("a RANGE by an interval that is negative, even in part,");

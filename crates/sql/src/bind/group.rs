@@ -25,6 +25,7 @@ use crate::SqlError;
 use crate::above::is_scalar_operation;
 use crate::algebra::{self, Names};
 use crate::cut::reads_rows;
+use crate::error::to_datafusion;
 use crate::functions::count_rows;
 use crate::syntax::folded;
 use crate::typing::check_width;
@@ -250,7 +251,7 @@ impl Grouping<'_> {
             .filter_map(|(place, (key, _))| Some((key.try_as_col()?.clone(), self.keys.column(place))))
             .collect();
         let restated = expr.transform_down(|node| {
-            aggregate::checkpoint(0)?;
+            expr::checkpoint(0).map_err(to_datafusion)?;
             let column = match (self.keys.find(&node), &node) {
                 // A constant that is also a key stays a constant, as some functions require.
                 (Some(_), _) if is_constant(&node) => return Ok(Transformed::no(node)),

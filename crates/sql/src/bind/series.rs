@@ -2,7 +2,6 @@
 
 use std::mem::take;
 
-use aggregate::ValueType;
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
@@ -10,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, SelectItem, TableAlias,
     TableFactor, TableWithJoins,
 };
+use expr::ValueType;
 
 use super::from::Relation;
 use super::scope::Scope;

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use aggregate::JoinKind;
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
@@ -15,6 +14,7 @@ use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
 use crate::algebra::{self, columns_read, conjunction, outer_columns};
 use crate::gather::{Join, Parts, subquery};
+use crate::join::JoinKind;
 use crate::typing::is_address;
 
 /// Whether all that the test reads, also in its subqueries, is in these schemas.

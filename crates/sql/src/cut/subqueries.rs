@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use aggregate::JoinKind;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -18,6 +17,7 @@ use super::{Cutter, Rows, correlated, reads_rows};
 use crate::algebra::{self, conjunction, outer_columns};
 use crate::functions::only_value;
 use crate::gather::subquery;
+use crate::join::JoinKind;
 use crate::typing::check_depth;
 
 /// `SELECT columns FROM table WHERE tests ORDER BY order [LIMIT 1]`, where `table` is not correlated.

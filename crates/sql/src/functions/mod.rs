@@ -3,6 +3,7 @@
 //! Over a table they are only names and types: `gather` turns them into measures. Over the results of other
 //! aggregates, and as window functions, they run here, and give the same types and the same exact answers.
 
+mod binder;
 mod copied;
 mod moments;
 mod only;
@@ -15,10 +16,11 @@ mod string_agg;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
-use aggregate::{Fraction, Function, Percentile, Pick, Statistic, ValueType};
+use aggregate::{Fraction, Function, Percentile, Pick, Statistic};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::{all_default_aggregate_functions, count, min_max};
+use expr::ValueType;
 
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -27,6 +29,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::expressions::Literal;
 
+pub use self::binder::{scalar_functions, signatures};
 use crate::SqlError;
 use crate::typing::{decimal, is_address};
 pub(crate) use only::{any_value, only_value};

@@ -2,12 +2,13 @@
 //!
 //! Nothing rounds before the end, so values may cancel, and a sliding window may take them out again.
 
-use aggregate::{Function, ratio};
+use aggregate::Function;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
+use expr::quotient::ratio;
 use num_bigint::BigInt;
 use num_traits::{Float, ToPrimitive, Zero};
 
@@ -72,7 +73,7 @@ impl Moments {
         self.totals[SUM] += value * sign;
     }
 
-    fn double(&self) -> Result<Option<f64>, aggregate::Error> {
+    fn double(&self) -> Result<Option<f64>, expr::Error> {
         let [count, sum, squares, above, below] = &self.totals;
         let is_sample = matches!(self.function, Function::VarSamp | Function::StddevSamp);
         let freedom = count - u8::from(is_sample);
@@ -97,7 +98,7 @@ impl Moments {
             Function::VarPop | Function::VarSamp => ratio(&variance().0, &variance().1),
             _ => ratio(&((variance().0 * variance().1) << 128u8).sqrt(), &(variance().1 << 64u8)),
         };
-        if value.is_finite() { Ok(Some(value)) } else { Err(aggregate::Error::Overflow) }
+        if value.is_finite() { Ok(Some(value)) } else { Err(expr::Error::Overflow) }
     }
 }
 
@@ -135,7 +136,7 @@ impl Accumulator for Moments {
             return Ok(ScalarValue::Float64(self.double().map_err(SqlError::from)?));
         };
         let sum = self.totals[SUM].to_i128().filter(|sum| sum.unsigned_abs() < 10u128.pow(precision.into()));
-        let sum = sum.ok_or_else(|| SqlError::from(aggregate::Error::TooManyDigits))?;
+        let sum = sum.ok_or_else(|| SqlError::from(expr::Error::TooManyDigits))?;
         Ok(ScalarValue::Decimal128((!self.totals[COUNT].is_zero()).then_some(sum), precision, scale))
     }
 

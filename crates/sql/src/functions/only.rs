@@ -11,7 +11,7 @@ use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, Expr, Volatility, create_udaf, create_udf};
 
-/// `value`, which is of this type, unless `rows` is more than one. It runs as [`aggregate::Op::Only`].
+/// `value`, which is of this type, unless `rows` is more than one. It runs as [`expr::Op::Only`].
 pub(crate) fn only_value(value: Expr, ty: &DataType, rows: Expr) -> Expr {
     let run = Arc::new(|_: &[_]| internal_err!("DataFusion evaluates no scalar function of ours"));
     let parameters = vec![ty.clone(), DataType::Int64];

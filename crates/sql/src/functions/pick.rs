@@ -6,6 +6,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
+use crate::error::to_datafusion;
+
 #[derive(Debug)]
 pub(super) struct Picked {
     pick: Pick,
@@ -38,7 +40,7 @@ impl Accumulator for Picked {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         // A window takes a copy for each row.
-        aggregate::checkpoint(self.value.size())?;
+        expr::checkpoint(self.value.size()).map_err(to_datafusion)?;
         Ok(self.value.clone())
     }
 

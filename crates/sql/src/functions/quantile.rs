@@ -11,6 +11,8 @@ use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
+use crate::error::to_datafusion;
+
 #[derive(Debug)]
 pub(super) struct Quantile {
     function: Function,
@@ -52,7 +54,7 @@ impl Accumulator for Quantile {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         // A window does this for each row.
-        aggregate::checkpoint(0)?;
+        expr::checkpoint(0).map_err(to_datafusion)?;
         let values = self.values()?;
         let count = values.len() as u64;
         match self.function {

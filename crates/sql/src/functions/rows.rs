@@ -1,4 +1,4 @@
-//! Row values such as `(a, b)`, where they are counted or sought with `IN`. Each runs as one string: see [`aggregate::Op::Row`].
+//! Row values such as `(a, b)`, where they are counted or sought with `IN`. Each runs as one string: see [`expr::Op::Row`].
 
 use std::sync::Arc;
 

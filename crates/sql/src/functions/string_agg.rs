@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use aggregate::checkpoint;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef};
@@ -11,9 +10,11 @@ use datafusion::functions_aggregate::string_agg::StringAgg;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::expressions::Literal;
+use expr::checkpoint;
 use itertools::Itertools;
 
 use crate::SqlError;
+use crate::error::to_datafusion;
 
 const MOST_BYTES: usize = 8 << 20;
 
@@ -44,7 +45,7 @@ impl AggregateUDFImpl for Bounded {
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let separator = args.exprs.get(1).and_then(|second| second.downcast_ref::<Literal>());
         let separator = separator.and_then(|text| text.value().try_as_str()?).unwrap_or_default();
-        checkpoint(2 * separator.len())?;
+        checkpoint(2 * separator.len()).map_err(to_datafusion)?;
         let sorts_with = (args.is_distinct && args.order_bys.is_empty()).then(|| separator.to_owned());
         Ok(Box::new(Counted {
             separator: separator.len(),

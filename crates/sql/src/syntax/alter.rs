@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use aggregate::Interval;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use expr::Interval;
 
 use super::ddl::{column, expect_table, name, refuse_constraint};
 use crate::{Alteration, NewColumn, SqlError, Statement};

@@ -142,6 +142,6 @@ fn window_arguments(name: &str) -> Option<RangeInclusive<usize>> {
 }
 
 fn is_scalar(name: &str) -> bool {
-    let mut functions = aggregate::functions().iter();
+    let mut functions = crate::functions::scalar_functions().iter();
     functions.any(|function| function.name() == name || function.aliases().iter().any(|alias| alias == name))
 }

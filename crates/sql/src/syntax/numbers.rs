@@ -42,7 +42,7 @@ pub(super) fn literal(written: &str) -> Result<Expr, SqlError> {
     match scale.and_then(|scale| plain(&digits, scale)) {
         Some(_) if whole == written => Ok(number(&written)),
         Some(plain) => Ok(number(&plain)),
-        None if is_precise => Err(aggregate::Error::TooManyDigits.into()),
+        None if is_precise => Err(expr::Error::TooManyDigits.into()),
         None => Ok(cast(text(written), DataType::DoublePrecision)),
     }
 }

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use aggregate::without_offset;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use expr::without_offset;
 
 use super::{MAX_TEXT_BYTES, is_keyword};
 use crate::{Parameter, SqlError, Value};

@@ -1,10 +1,10 @@
 //! Rewrites the literals, operators, calls and casts that DataFusion would read differently from PostgreSQL.
 
-use aggregate::Interval;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, CharacterLength, DataType, DateTimeField, ExactNumberInfo, Expr,
     FunctionArg, FunctionArgExpr, FunctionArguments, TimezoneInfo, UnaryOperator, Value,
 };
+use expr::Interval;
 
 use super::numbers;
 use super::respell::{call, number, take, text};

@@ -94,7 +94,7 @@ impl Rewriter<'_> {
     }
 
     fn spend(&mut self, bytes: usize) -> Result<(), SqlError> {
-        aggregate::checkpoint(bytes * size_of::<Token>())?;
+        expr::checkpoint(bytes * size_of::<Token>())?;
         self.written += bytes;
         if self.written > MAX_WRITTEN_BYTES { Err(SqlError::too_complex()) } else { Ok(()) }
     }

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use aggregate::ValueType;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, lit};
+use expr::ValueType;
 
 use super::HUGEINT;
 

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use aggregate::without_offset;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use expr::without_offset;
 
 use super::text_bytes;
 use crate::SqlError;
 use crate::above::is_scalar_operation;
+use crate::convert::from_logical;
 
 const LOCAL_TIME: &str = "local time";
 
@@ -63,7 +64,7 @@ pub(super) fn fold(mut expr: Expr) -> Result<Expr> {
 
 fn value(expr: &Expr) -> Result<ScalarValue, SqlError> {
     let schema = DFSchema::empty_ref();
-    let array = aggregate::Expr::from_logical(expr, schema, &|_| None)?.evaluate(&[], 1)?;
+    let array = from_logical(expr, schema, &|_| None)?.evaluate(&[], 1)?;
     let value = ScalarValue::try_from_array(&array, 0)?;
     Ok(match expr.get_type(schema)? {
         // Whatever unit a function asked for, time stays in microseconds: nanoseconds end in 2262.

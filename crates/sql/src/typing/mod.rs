@@ -23,6 +23,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
+use crate::error::to_datafusion;
 pub(crate) use case::{all_terms, hint, hint_all, result_type};
 pub(crate) use fold::{fold_all, local_time};
 pub(crate) use numeric::{Kind, Numerics, Tracer};
@@ -33,7 +34,7 @@ pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 pub(crate) fn is_address(ty: &DataType) -> bool {
-    aggregate::ValueType::from_arrow(ty).is_ok_and(aggregate::ValueType::is_address)
+    expr::ValueType::from_arrow(ty).is_ok_and(expr::ValueType::is_address)
 }
 
 /// Each `CASE` inside a function inside a `CASE` doubles the time that DataFusion takes to find a type.
@@ -72,7 +73,10 @@ pub(crate) fn check_name(name: &str) -> Result<(), SqlError> {
 }
 
 pub(crate) fn built_in(name: &str) -> &'static ScalarUDF {
-    aggregate::functions().iter().find(|function| function.name() == name).expect("it is built in")
+    crate::functions::scalar_functions()
+        .iter()
+        .find(|function| function.name() == name)
+        .expect("it is built in")
 }
 
 /// A decimal type that cannot be taken for [`HUGEINT`].
@@ -106,7 +110,7 @@ impl Budget {
     }
 
     fn spend(&self, nodes: usize) -> Result<()> {
-        aggregate::checkpoint(nodes * size_of::<Expr>())?;
+        expr::checkpoint(nodes * size_of::<Expr>()).map_err(to_datafusion)?;
         self.0.set(self.0.get().checked_sub(nodes).ok_or_else(SqlError::too_complex)?);
         Ok(())
     }

@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use aggregate::ValueType;
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -13,6 +12,7 @@ use datafusion::logical_expr::{
     binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use expr::ValueType;
 
 use super::case::drop_hint;
 use super::fold::{fold, is_local_time};
@@ -367,7 +367,7 @@ impl Typer<'_> {
         let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(has_zone));
         for (place, argument) in call.args.iter_mut().enumerate() {
             let is_time = matches!(name, "-" | "nullif" | "time_bucket")
-                || aggregate::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
+                || expr::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
             if is_local && is_time && is_local_time(argument) {
                 *argument = self.cast(take(argument), &TIMESTAMP)?;
             }

@@ -52,7 +52,7 @@ fn batch(table: &Table, rows: &RecordBatch) -> Batch {
     Batch { rows: rows.num_rows(), columns: columns.collect() }
 }
 
-fn passing(test: &aggregate::Expr, rows: &RecordBatch) -> Result<BooleanArray> {
+fn passing(test: &expr::Expr, rows: &RecordBatch) -> Result<BooleanArray> {
     Ok(test.evaluate(rows.columns(), rows.num_rows())?.as_boolean().clone())
 }
 

@@ -1,0 +1,234 @@
+//! Evaluates an expression over a batch of stored values, doing as little for each row as it can.
+//!
+//! A column is read in place. An expression of labels, of a narrow range of integers, or of runs is
+//! evaluated once for each value, not for each row.
+
+use std::borrow::Cow;
+use std::iter::repeat_n;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::buffer::NullBuffer;
+use expr::words::{Words, span};
+use expr::{Arithmetic, Expr, Frame, Node, Op, Source, ValueType, holds};
+use layout::{ColumnId, MAX_LABELS, Table, Texts, Values};
+
+use crate::kernel::group::Namer;
+use crate::kernel::probe::{Probe, Sieve};
+use crate::kernel::text::Speller;
+use crate::kernel::words::{indices, named_words};
+use crate::{Error, Result};
+
+/// The selected rows of one stripe's slice.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    pub rows: usize,
+    pub columns: Vec<(ColumnId, Input)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Values(Values),
+    /// Each value holds up to the row at its end.
+    Runs {
+        values: Vec<Option<i64>>,
+        ends: Vec<u32>,
+    },
+}
+
+impl Batch {
+    pub(crate) fn input(&self, id: ColumnId) -> Result<&Input> {
+        let (_, input) = self.columns.iter().find(|(each, _)| *each == id).ok_or(Error::Mismatch)?;
+        let fits = match input {
+            Input::Values(values) => values.len() == self.rows,
+            Input::Runs { values, ends } => {
+                values.len() == ends.len()
+                    && ends.is_sorted()
+                    && ends.last().map_or(0, |&end| end as usize) == self.rows
+            }
+        };
+        if fits { Ok(input) } else { Err(Error::Mismatch) }
+    }
+}
+
+/// Each run's value, once for each of its rows.
+pub(crate) fn repeat_runs<T: Clone>(values: impl IntoIterator<Item = T>, ends: &[u32], out: &mut Vec<T>) {
+    let mut start = 0;
+    for (value, &end) in values.into_iter().zip(ends) {
+        out.extend(repeat_n(value, (end - start) as usize));
+        start = end;
+    }
+}
+
+/// A test of rows.
+pub struct Predicate(Program);
+
+impl Predicate {
+    pub fn new(test: &Expr, table: &Arc<Table>) -> Result<Self> {
+        if test.ty == ValueType::Boolean { Program::new(test, table).map(Self) } else { Err(Error::Mismatch) }
+    }
+
+    /// If the whole test is one of a string against constants.
+    pub fn sieve(&self) -> Option<Sieve> {
+        let Program { expr, table, probes, .. } = &self.0;
+        probes.iter().find(|probe| expr.as_column() == Some(probe.output))?.sieve(table)
+    }
+
+    /// One bit for each row, set where the test is true.
+    pub fn test(&self, batch: &Batch) -> Result<Vec<u64>> {
+        let truths = self.0.evaluate(batch)?.decode()?;
+        let truths = holds(truths.as_boolean_opt().ok_or(Error::Mismatch)?);
+        Ok(truths.bit_chunks().iter_padded().take(batch.rows.div_ceil(64)).collect())
+    }
+}
+
+pub(crate) struct Program {
+    expr: Expr,
+    table: Arc<Table>,
+    probes: Vec<Probe>,
+    /// The columns that are read other than by probes, with their labels once those are needed.
+    columns: Vec<(ColumnId, OnceLock<ArrayRef>)>,
+    speller: Speller,
+}
+
+impl Program {
+    pub fn new(expr: &Expr, table: &Arc<Table>) -> Result<Self> {
+        let is_stored = |id: &ColumnId| usize::from(id.0) < table.schema.columns().len();
+        if !expr.columns().iter().all(is_stored) {
+            return Err(Error::Mismatch);
+        }
+        let mut expr = expr.clone();
+        let probes = Probe::extract(&mut expr);
+        let columns = expr.columns().into_iter().filter(is_stored).map(|id| (id, OnceLock::new())).collect();
+        Ok(Self { expr, table: table.clone(), probes, columns, speller: Speller::default() })
+    }
+
+    pub fn ty(&self) -> ValueType {
+        self.expr.ty
+    }
+
+    pub fn evaluate(&self, batch: &Batch) -> Result<Source> {
+        let mut columns = Vec::new();
+        for (id, labels) in &self.columns {
+            let ty = self.table.schema.column(*id).ty.into();
+            let source = match batch.input(*id)? {
+                Input::Values(Values::Texts(texts)) => self.texts(*id, texts, labels)?,
+                Input::Values(Values::Words { values, nulls }) => self.numbers(ty, values, nulls)?,
+                Input::Runs { values, ends } => {
+                    let mut codes = Vec::with_capacity(batch.rows);
+                    repeat_runs(0.., ends, &mut codes);
+                    Source::Coded {
+                        codes: codes.into(),
+                        dictionary: Words::of_options(values).into_array(ty)?,
+                    }
+                }
+            };
+            columns.push((*id, source));
+        }
+        for probe in &self.probes {
+            columns.push((probe.output, Source::Plain(Arc::new(probe.test(batch, &self.table)?))));
+        }
+        Frame::new(batch.rows, columns).evaluate(&self.expr)
+    }
+
+    fn numbers(&self, ty: ValueType, values: &[i64], nulls: &Option<NullBuffer>) -> Result<Source> {
+        if self.columns.len() == 1
+            && is_costly(&self.expr)
+            && let Some((lo, hi)) = span(values)
+            && hi.abs_diff(lo) < values.len() as u64 / 4
+        {
+            let mut codes: Vec<u32> = values.iter().map(|value| (value - lo) as u32).collect();
+            let mut dictionary: Vec<_> = (lo..=hi).map(Some).collect();
+            if let Some(nulls) = nulls {
+                (!nulls.inner()).set_indices().for_each(|row| codes[row] = dictionary.len() as u32);
+                dictionary.push(None);
+            }
+            let dictionary = Words::of_options(&dictionary).into_array(ty)?;
+            return Ok(Source::Coded { codes: codes.into(), dictionary });
+        }
+        Ok(Source::Plain(Words { values: values.into(), nulls: nulls.clone() }.into_array(ty)?))
+    }
+
+    /// The dictionary is the empty string and the labels, as tags count them; then NULL; then one
+    /// entry for each row that is none of these.
+    fn texts(&self, id: ColumnId, texts: &Texts, cache: &OnceLock<ArrayRef>) -> Result<Source> {
+        let labels = self.table.labels.of(id);
+        if texts.len() < labels.len() {
+            return Ok(Source::Plain(Arc::new(texts.to_arrow(labels)?)));
+        }
+        let mut dictionary = cache
+            .get_or_init(|| {
+                let known = (0..labels.len() as u32).map(|label| labels.text(label));
+                Arc::new([Some("")].into_iter().chain(known).chain([None]).collect::<StringArray>())
+            })
+            .clone();
+        let null = labels.len() as u32 + 1;
+        let mut codes: Vec<u32> = texts.tags().iter().map(|&tag| tag as u32).collect();
+        if span(texts.tags()).is_some_and(|(lo, hi)| lo < 0 || hi >= null.into()) {
+            let others = indices(texts.tags(), |tag| tag as u64 >= null.into());
+            (null + 1..).zip(&others).for_each(|(code, &row)| codes[row as usize] = code);
+            dictionary = Arc::new(texts.to_arrow_after(dictionary.as_string(), &others, labels)?);
+        }
+        if let Some(nulls) = texts.nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);
+        }
+        Ok(Source::Coded { codes: codes.into(), dictionary })
+    }
+
+    /// One word for each run, and the runs' ends, if the expression reads nothing but runs.
+    pub fn runs<'b>(&self, batch: &'b Batch) -> Result<Option<(Words<'static>, &'b [u32])>> {
+        let ([(id, _)], [], true) = (&self.columns[..], &self.probes[..], self.ty().is_integer_like()) else {
+            return Ok(None);
+        };
+        let Input::Runs { values, ends } = batch.input(*id)? else { return Ok(None) };
+        // The value of an empty run belongs to no row: it must neither fail nor found a group.
+        if ends.first() == Some(&0) || ends.windows(2).any(|pair| pair[0] == pair[1]) {
+            return Ok(None);
+        }
+        let runs = Words::of_options(values).into_array(self.table.schema.column(*id).ty.into())?;
+        let frame = Frame::new(values.len(), vec![(*id, Source::Plain(runs))]);
+        Ok(Some((Words::of_array(&frame.evaluate(&self.expr)?.decode()?)?, ends)))
+    }
+
+    /// The rows' tags, if the expression is a column and they all stand for labels or the empty string.
+    pub fn label_tags<'b>(&self, batch: &'b Batch) -> Result<Option<&'b [i64]>> {
+        let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty()) else { return Ok(None) };
+        let Input::Values(Values::Texts(texts)) = batch.input(id)? else { return Ok(None) };
+        let are_small =
+            || texts.tags().iter().fold(0, |bits, &tag| bits | tag as u64) < 2 * MAX_LABELS as u64;
+        Ok((texts.nulls().is_none() && texts.is_all_tags() && are_small()).then(|| texts.tags()))
+    }
+
+    /// One word for each row, equal just when the values are. A value that fits no word is given
+    /// one by `namer`.
+    pub fn words<'b>(&mut self, batch: &'b Batch, namer: &mut impl Namer) -> Result<Words<'b>> {
+        let ty = self.ty();
+        if let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty())
+            && let Input::Values(values) = batch.input(id)?
+        {
+            return Ok(match values {
+                Values::Texts(texts) => self.speller.words(texts, self.table.labels.of(id), namer)?,
+                Values::Words { values, nulls } => {
+                    Words { values: Cow::Borrowed(values), nulls: nulls.clone() }.ordered(ty)
+                }
+            });
+        }
+        match self.evaluate(batch)? {
+            Source::Plain(array) => named_words(&array, ty, namer),
+            Source::Coded { codes, dictionary } => {
+                Ok(named_words(&dictionary, ty, namer)?.take(codes.values()))
+            }
+        }
+    }
+}
+
+/// Whether looking a result up is cheaper than computing it.
+fn is_costly(expr: &Expr) -> bool {
+    let Node::Apply(op, operands) = &expr.node else { return false };
+    let costly = match op {
+        Op::Lookup(_) => true,
+        Op::Call(_) | Op::Case | Op::In | Op::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder) => true,
+        _ => !expr.ty.fits_word(),
+    };
+    costly || operands.iter().any(is_costly)
+}

@@ -1,0 +1,144 @@
+//! Turns rows into group numbers, and remembers each group's key.
+
+mod heap;
+mod index;
+mod keys;
+mod numberer;
+
+use std::sync::Arc;
+
+use expr::words::Words;
+use expr::{Expr, ValueType};
+use layout::Table;
+
+pub(crate) use self::heap::{Hasher, Heap, Interner, Namer};
+pub use self::keys::Keys;
+pub(crate) use self::keys::{ANSWER_BYTES, Column, Fingerprints, Union};
+pub(crate) use self::numberer::Numberer;
+use crate::kernel::batch::{Program, repeat_runs};
+use crate::{Batch, Result};
+
+pub struct Grouper {
+    keys: Vec<Key>,
+    numberer: Numberer,
+    /// If the only key is a column of labels: the numbers of the tags met so far, or `u32::MAX`.
+    by_tag: Vec<u32>,
+}
+
+struct Key {
+    program: Program,
+    interner: Interner,
+    /// Buckets of time are few but far apart. Beside other keys they are first numbered alone, so
+    /// that they take only a few bits of the packed word.
+    buckets: Option<Numberer>,
+}
+
+impl Grouper {
+    pub fn new(keys: &[Expr], table: &Arc<Table>) -> Result<Self> {
+        let key = |expr: &Expr| {
+            let buckets = (keys.len() > 1 && expr.ty == ValueType::Timestamp).then(|| Numberer::new(1));
+            Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
+        };
+        let (numberer, by_tag) = (Numberer::new(keys.len()), Vec::new());
+        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag })
+    }
+
+    /// See [`Ask::lets_keys_repeat`](crate::Ask::lets_keys_repeat).
+    pub fn repeating(mut self, may_repeat: bool) -> Self {
+        if may_repeat {
+            self.numberer.may_repeat = true;
+            self.keys.iter_mut().for_each(|key| key.interner = Interner::forgetful());
+        }
+        self
+    }
+
+    /// Appends each row's group number. Numbers are dense, and given in order of first sight.
+    pub fn number(&mut self, batch: &Batch, numbers: &mut Vec<u32>) -> Result<()> {
+        match &mut self.keys[..] {
+            [] => numbers.resize(numbers.len() + batch.rows, 0),
+            [Key { program, interner, .. }] => {
+                let (start, tags) = (numbers.len(), program.label_tags(batch)?.unwrap_or_default());
+                let known = |&tag: &i64| self.by_tag.get(tag as usize).copied().unwrap_or(u32::MAX);
+                numbers.extend(tags.iter().map(known));
+                if numbers[start..].iter().copied().reduce(u32::max).is_none_or(|most| most == u32::MAX) {
+                    numbers.truncate(start);
+                    number_by(program, interner, &mut self.numberer, batch, numbers)?;
+                    for (&tag, &number) in tags.iter().zip(&numbers[start..]) {
+                        if self.by_tag.len() <= tag as usize {
+                            self.by_tag.resize(tag as usize + 1, u32::MAX);
+                        }
+                        self.by_tag[tag as usize] = number;
+                    }
+                }
+            }
+            keys => {
+                let columns = keys.iter_mut().map(|key| key.words(batch)).collect::<Result<Vec<_>>>()?;
+                self.numberer.number(&columns, batch.rows, numbers);
+            }
+        }
+        Ok(())
+    }
+
+    /// With no keys there is always one group.
+    pub fn len(&self) -> usize {
+        if self.keys.is_empty() { 1 } else { self.numberer.len() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        let of_key = |key: &Key| key.interner.bytes() + key.buckets.as_ref().map_or(0, Numberer::bytes);
+        self.numberer.bytes() + self.keys.iter().map(of_key).sum::<usize>()
+    }
+
+    /// The part of [`Self::bytes`] that is strings.
+    pub fn text_bytes(&self) -> usize {
+        self.keys.iter().map(|key| key.interner.heap.bytes()).sum()
+    }
+
+    pub fn finish(self) -> Result<Keys> {
+        if self.keys.is_empty() {
+            return Ok(Keys::none());
+        }
+        let mut keys = self.numberer.finish();
+        keys.repeats |= self.keys.iter().any(|key| key.interner.has_forgotten());
+        for (column, key) in keys.columns.iter_mut().zip(self.keys) {
+            column.heap = key.interner.heap;
+            if let Some(buckets) = key.buckets {
+                let numbers: Vec<u32> = column.words.iter().map(|&number| number as u32).collect();
+                *column = buckets.finish().columns[0].take(&numbers);
+            }
+        }
+        Ok(keys)
+    }
+}
+
+impl Key {
+    fn words<'b>(&mut self, batch: &'b Batch) -> Result<Words<'b>> {
+        let Some(buckets) = &mut self.buckets else {
+            return self.program.words(batch, &mut self.interner);
+        };
+        let mut numbers = Vec::new();
+        number_by(&mut self.program, &mut self.interner, buckets, batch, &mut numbers)?;
+        Ok(Words::dense(numbers.into_iter().map(i64::from).collect::<Vec<_>>()))
+    }
+}
+
+fn number_by(
+    program: &mut Program,
+    interner: &mut Interner,
+    numberer: &mut Numberer,
+    batch: &Batch,
+    numbers: &mut Vec<u32>,
+) -> Result<()> {
+    if let Some((words, ends)) = program.runs(batch)? {
+        let mut of_runs = Vec::new();
+        numberer.number(&[words], ends.len(), &mut of_runs);
+        repeat_runs(of_runs, ends, numbers);
+    } else {
+        numberer.number(&[program.words(batch, interner)?], batch.rows, numbers);
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! Arithmetic that fails where Arrow's would wrap, pass its type's limits, or turn infinite.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array};
+use arrow::compute::kernels::{arity, numeric};
+use arrow::datatypes::{Float64Type, Int64Type, TimestampMicrosecondType};
+
+use crate::evaluate::Value;
+use crate::words::{Words, span};
+use crate::{Arithmetic, Error, Result, ValueType, cast};
+
+const FEW_BUCKETS: u64 = 32;
+
+pub(super) fn binary(
+    how: Arithmetic,
+    ty: ValueType,
+    left: &Value,
+    right: &Value,
+    rows: usize,
+) -> Result<ArrayRef> {
+    if ty == ValueType::Double {
+        return doubles(how, &left.spread(rows)?, &right.spread(rows)?);
+    }
+    let is_safe = cannot_wrap(how, left, right) == Some(true);
+    let kernel = match how {
+        Arithmetic::Add if is_safe => numeric::add_wrapping,
+        Arithmetic::Subtract if is_safe => numeric::sub_wrapping,
+        Arithmetic::Multiply if is_safe => numeric::mul_wrapping,
+        Arithmetic::Add => numeric::add,
+        Arithmetic::Subtract => numeric::sub,
+        Arithmetic::Multiply => numeric::mul,
+        Arithmetic::Divide => numeric::div,
+        Arithmetic::Remainder => numeric::rem,
+        _ => return bits(how, ty, &left.spread(rows)?, &right.spread(rows)?),
+    };
+    cast::conform(&kernel(left, right)?, ty)
+}
+
+/// Checks once for all rows, so that the loop itself can be vectorised.
+fn cannot_wrap(how: Arithmetic, left: &Value, right: &Value) -> Option<bool> {
+    let largest = |value: &Value| {
+        let (lo, hi) = span(value.array.as_primitive_opt::<Int64Type>()?.values())?;
+        lo.checked_abs().map(|lo| lo.max(hi))
+    };
+    let combine = if how == Arithmetic::Multiply { i64::checked_mul } else { i64::checked_add };
+    Some(combine(largest(left)?, largest(right)?).is_some())
+}
+
+pub(super) fn negate(ty: ValueType, array: &ArrayRef) -> Result<ArrayRef> {
+    cast::conform(&numeric::neg(array)?, ty)
+}
+
+fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
+    let [left, right] =
+        [left, right].map(|array| array.as_primitive_opt::<Float64Type>().ok_or(Error::Mismatch));
+    let (left, right) = (left?, right?);
+    let result: Float64Array = match how {
+        Arithmetic::Add => arity::binary(left, right, |a, b| a + b),
+        Arithmetic::Subtract => arity::binary(left, right, |a, b| a - b),
+        Arithmetic::Multiply => arity::binary(left, right, |a, b| a * b),
+        Arithmetic::Divide => arity::binary(left, right, |a, b| a / b),
+        Arithmetic::Remainder => arity::binary(left, right, |a, b| a % b),
+        _ => return Err(Error::Mismatch),
+    }?;
+    let divides = matches!(how, Arithmetic::Divide | Arithmetic::Remainder);
+    for row in (0..result.len()).filter(|&row| !result.value(row).is_finite() && result.is_valid(row)) {
+        let (a, b) = (left.value(row), right.value(row));
+        if divides && b == 0.0 && !a.is_nan() {
+            return Err(Error::DivisionByZero);
+        }
+        if a.is_finite() && b.is_finite() {
+            return Err(Error::Overflow);
+        }
+    }
+    Ok(Arc::new(result))
+}
+
+fn bits(how: Arithmetic, ty: ValueType, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
+    let [left, right] =
+        [left, right].map(|array| array.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch));
+    // As in PostgreSQL, a shift loses the bits that leave its type, and counts modulo 32 or 64.
+    let count = |b: i64| (b & if ty == ValueType::BigInt { 63 } else { 31 }) as u32;
+    let result: Int64Array = arity::binary(left?, right?, |a, b| match (how, ty) {
+        (Arithmetic::BitAnd, _) => a & b,
+        (Arithmetic::BitOr, _) => a | b,
+        (Arithmetic::BitXor, _) => a ^ b,
+        (Arithmetic::ShiftLeft, ValueType::SmallInt) => ((a << count(b)) as i16).into(),
+        (Arithmetic::ShiftLeft, ValueType::Int) => ((a << count(b)) as i32).into(),
+        (Arithmetic::ShiftLeft, _) => a << count(b),
+        _ => a >> count(b),
+    })?;
+    cast::conform(&(Arc::new(result) as ArrayRef), ty)
+}
+
+pub(super) fn floor(times: &ArrayRef, width: i64, origin: i64) -> Result<ArrayRef> {
+    let times =
+        times.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| width > 0).ok_or(Error::Mismatch)?;
+    let floor_of = |time: i64| time.checked_sub((time.rem_euclid(width) - origin).rem_euclid(width));
+    // Rows are in order only of their hours. Among many narrow buckets, each is best divided without a branch.
+    if let Some((lo, hi)) = span(times.values())
+        && hi.abs_diff(lo) / FEW_BUCKETS > width as u64
+        && let Some(first) = floor_of(lo)
+    {
+        let floor = |time: &i64| time.wrapping_sub_unsigned(time.abs_diff(first) % width as u64);
+        let words =
+            Words { values: times.values().iter().map(floor).collect(), nulls: times.nulls().cloned() };
+        return words.into_array(ValueType::Timestamp);
+    }
+    let (mut start, mut overflowed) = (origin, false);
+    let floored = times.values().iter().enumerate().map(|(row, &time)| {
+        if time < start || time.abs_diff(start) >= width as u64 {
+            match floor_of(time) {
+                Some(floor) => start = floor,
+                None => overflowed |= times.is_valid(row),
+            }
+        }
+        start
+    });
+    let words = Words { values: floored.collect(), nulls: times.nulls().cloned() };
+    if overflowed { Err(Error::Overflow) } else { words.into_array(ValueType::Timestamp) }
+}

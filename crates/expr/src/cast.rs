@@ -1,0 +1,140 @@
+//! Casts as PostgreSQL does them: to fewer digits they round, and out of range they fail.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit,
+    Time64MicrosecondType, TimestampMicrosecondType,
+};
+
+use crate::address::map_addresses;
+use crate::calendar::{Date, Time, Timestamp};
+use crate::numeric::Numeric;
+use crate::words::{canonical, span};
+use crate::{DAY, Error, Interval, Result, ValueType, spelling};
+
+fn by_arrow(array: &dyn Array, to: &DataType, or_null: bool) -> Result<ArrayRef> {
+    Ok(cast_with_options(array, to, &CastOptions { safe: or_null, ..CastOptions::default() })?)
+}
+
+/// Brings an array from outside, or a kernel's result, to the physical form of `ty` and its limits.
+pub fn conform(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
+    within_limits(by_arrow(array, &ty.physical(), false)?, ty, false)
+}
+
+/// From the physical form of `ty` to the one that the outside sees.
+pub fn logical(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
+    by_arrow(array, &ty.arrow(), false)
+}
+
+pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bool) -> Result<ArrayRef> {
+    use ValueType as T;
+    if *array.data_type() != from.physical() {
+        return Err(Error::Mismatch);
+    }
+    let times = || array.as_primitive::<TimestampMicrosecondType>();
+    let doubles = || array.as_primitive::<Float64Type>();
+    let decimals = || array.as_primitive::<Decimal128Type>();
+    let number = |digits| Numeric { digits, scale: from.scale().unwrap_or(0).into() };
+    let scale = to.scale().unwrap_or(0).into();
+    // What does not fit becomes NULL here, and an error below.
+    let cast: ArrayRef = match (from, to) {
+        _ if array.null_count() == array.len() => return Ok(new_null_array(&to.physical(), array.len())),
+        _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
+        (T::Inet | T::Cidr, T::Varchar) => return map_addresses(array, |address| address.to_string()),
+        (T::Inet | T::Cidr, T::Inet | T::Cidr) => return map_addresses(array, |address| address.held(to)),
+        (_, T::Varchar) => return spelling::write(array),
+        (T::Varchar, _) => {
+            return within_limits(spelling::read(array.as_string(), to, or_null)?, to, or_null);
+        }
+        (T::Double, T::Decimal { .. }) => {
+            let digits = |x| Numeric::from_double(x)?.digits_at(scale);
+            if !or_null && let Some(odd) = doubles().iter().flatten().find(|x| !x.is_finite()) {
+                digits(odd)?;
+            }
+            Arc::new(doubles().unary_opt::<_, Decimal128Type>(|x| digits(x).ok()).with_data_type(to.arrow()))
+        }
+        (T::Double, _) if to.is_integer() => {
+            by_arrow(&doubles().unary::<_, Float64Type>(f64::round_ties_even), &DataType::Int64, true)?
+        }
+        (T::Decimal { .. }, T::Double) => {
+            Arc::new(decimals().unary::<_, Float64Type>(|x| number(x).to_double()))
+        }
+        (T::Decimal { .. }, T::Decimal { .. }) => {
+            let digits = decimals().unary_opt::<_, Decimal128Type>(|x| number(x).digits_at(scale).ok());
+            Arc::new(digits.with_data_type(to.arrow()))
+        }
+        (T::Decimal { .. }, _) if to.is_integer() => {
+            Arc::new(decimals().unary_opt::<_, Int64Type>(|x| number(x).digits_at(0).ok()?.try_into().ok()))
+        }
+        (_, T::Boolean | T::Double) if from.is_integer() => by_arrow(array, &to.physical(), true)?,
+        _ if from.is_integer() && to.scale().is_some() => by_arrow(array, &to.physical(), true)?,
+        (T::Boolean, _) if to.is_integer() => by_arrow(array, &to.physical(), true)?,
+        (T::Timestamp, T::Date) => Arc::new(times().unary::<_, Date32Type>(|time| Timestamp(time).date().0)),
+        (T::Timestamp, T::Time) => {
+            Arc::new(times().unary::<_, Time64MicrosecondType>(|time| time.rem_euclid(DAY)))
+        }
+        (T::Date, T::Timestamp) => {
+            let midnight = |day| Some(Date(day).at(Time(0)).ok()?.0);
+            Arc::new(array.as_primitive::<Date32Type>().unary_opt::<_, TimestampMicrosecondType>(midnight))
+        }
+        _ => return Err(Error::Unsupported(format!("a cast from {from} to {to}"))),
+    };
+    no_new_nulls(within_limits(cast, to, true)?, array, or_null)
+}
+
+fn no_new_nulls(result: ArrayRef, input: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
+    if or_null || result.null_count() == input.null_count() { Ok(result) } else { Err(Error::Overflow) }
+}
+
+fn within_limits(array: ArrayRef, ty: ValueType, or_null: bool) -> Result<ArrayRef> {
+    let Some((least, most)) = ty.limits().filter(|_| ty != ValueType::BigInt) else { return Ok(array) };
+    let fits = |value: i128| (least..=most).contains(&value);
+    let checked: ArrayRef = if let Some(integers) = array.as_primitive_opt::<Int64Type>() {
+        if span(integers.values()).is_none_or(|(lo, hi)| fits(lo.into()) && fits(hi.into())) {
+            return Ok(array);
+        }
+        let checked: Int64Array = integers.unary_opt(|value| fits(value.into()).then_some(value));
+        Arc::new(checked)
+    } else {
+        let decimals = array.as_primitive::<Decimal128Type>();
+        if decimals.values().iter().all(|&value| fits(value)) {
+            return Ok(array);
+        }
+        let checked: Decimal128Array = decimals.unary_opt(|value| fits(value).then_some(value));
+        Arc::new(checked.with_data_type(ty.arrow()))
+    };
+    no_new_nulls(checked, &array, or_null)
+}
+
+/// A form in which Arrow's order is SQL's: one zero and one NaN, and intervals by their length.
+pub fn comparable(array: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match array.data_type() {
+        DataType::Float64 => Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(canonical)),
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            let spans = array.as_primitive::<IntervalMonthDayNanoType>();
+            let lengths = spans.unary::<_, Decimal128Type>(|span| Interval::from(span).length());
+            Arc::new(lengths.with_data_type(ValueType::HUGEINT.arrow()))
+        }
+        _ => array.clone(),
+    })
+}
+
+/// Checks that each value can be had back from its [`comparable`] form, as a key or an extreme must. An interval
+/// can if it is whole days and less than one more, as every difference of two timestamps is.
+pub fn distinguishable(array: &ArrayRef) -> Result<()> {
+    let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else { return Ok(()) };
+    match spans
+        .iter()
+        .flatten()
+        .map(Interval::from)
+        .find(|span| Interval::of_length(span.length()) != Ok(*span))
+    {
+        Some(span) => Err(Error::Unsupported(format!(
+            "grouping or ranking the interval '{span}', unless justify_hours or extract(epoch ...) is applied first,"
+        ))),
+        None => Ok(()),
+    }
+}

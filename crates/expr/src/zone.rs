@@ -1,0 +1,124 @@
+//! Time zones by name. The rules are built into the program, so every peer has the same whatever its machine has.
+
+use std::str::FromStr;
+
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+
+use crate::calendar::Timestamp;
+use crate::{DAY, Error, Result, SECOND};
+
+/// With their hours east of Greenwich. As in PostgreSQL they have no daylight saving, even where a zone of that name has.
+const ABBREVIATIONS: [(&str, i8); 10] = [
+    ("UTC UCT GMT Z ZULU WET", 0),
+    ("CET MET BST", 1),
+    ("CEST EET", 2),
+    ("EEST", 3),
+    ("EDT", -4),
+    ("EST CDT", -5),
+    ("CST MDT", -6),
+    ("MST PDT", -7),
+    ("PST", -8),
+    ("HST", -10),
+];
+
+/// After so many seconds the calendar repeats, weekdays and all.
+const FOUR_CENTURIES: i64 = 146_097 * DAY / SECOND;
+/// In seconds. From then on, each zone keeps to one yearly rule.
+const YEAR_2100: i64 = 4_102_444_800;
+
+pub(super) struct Zone(TimeZone);
+
+impl FromStr for Zone {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let is_named = |names: &str| names.split(' ').any(|known| known.eq_ignore_ascii_case(name));
+        if let Some(&(_, hours)) = ABBREVIATIONS.iter().find(|(names, _)| is_named(names)) {
+            return Ok(Self(TimeZone::fixed(Offset::constant(hours))));
+        }
+        let known = TimeZone::get(name).ok().filter(|zone| !zone.is_unknown());
+        known.map(Self).ok_or_else(|| match name.contains('/') {
+            true => Error::misspelled(name, "a time zone"),
+            // PostgreSQL knows more abbreviations, and reads '+02' as two hours *west*.
+            false => Error::Unsupported(format!("the time zone '{name:.60}', unlike 'Europe/Oslo',")),
+        })
+    }
+}
+
+/// A time under the same rules as this one, within the years that the library can hold.
+fn within_reach(time: Timestamp) -> jiff::Timestamp {
+    let seconds = match time.0.div_euclid(SECOND) {
+        late @ YEAR_2100.. => YEAR_2100 + (late - YEAR_2100) % FOUR_CENTURIES,
+        early => early.max(-FOUR_CENTURIES),
+    };
+    jiff::Timestamp::from_second(seconds).expect("it is between 1570 and 2500")
+}
+
+fn micros(offset: Offset) -> i64 {
+    i64::from(offset.seconds()) * SECOND
+}
+
+impl Zone {
+    pub fn is_utc(&self) -> bool {
+        self.0.to_fixed_offset().is_ok_and(|offset| offset == Offset::UTC)
+    }
+
+    /// How far its clocks are ahead of UTC at an instant.
+    pub fn offset(&self, instant: Timestamp) -> i64 {
+        micros(self.0.to_offset(within_reach(instant)))
+    }
+
+    /// What its clocks show at an instant.
+    pub fn local(&self, instant: Timestamp) -> Result<Timestamp> {
+        instant.shifted(self.offset(instant))
+    }
+
+    /// When its clocks show a time. Of the two readings of a time that they skip or repeat, this is the later.
+    pub fn instant(&self, local: Timestamp) -> Result<Timestamp> {
+        let shown = Offset::UTC.to_datetime(within_reach(local));
+        let (AmbiguousOffset::Unambiguous { offset }
+        | AmbiguousOffset::Gap { before: offset, .. }
+        | AmbiguousOffset::Fold { after: offset, .. }) = self.0.to_ambiguous_timestamp(shown).offset();
+        local.shifted(-micros(offset))
+    }
+}
+
+/// Whether `zone` is a name of UTC.
+pub fn is_utc(zone: &str) -> bool {
+    zone.parse().is_ok_and(|zone: Zone| zone.is_utc())
+}
+
+/// The time from which a zone's offsets, and the moments when they change, are all multiples of `width`. From then on a
+/// bucket of that width in UTC is one in the zone too. Most zones began with odd minutes, and some still have them.
+pub fn aligned_since(zone: &str, width: i64) -> Option<i64> {
+    let zone: Zone = zone.parse().ok()?;
+    let end = Timestamp(YEAR_2100 * SECOND);
+    let is_aligned = |moment: i64| moment % width == 0 && zone.offset(Timestamp(moment - 1)) % width == 0;
+    let mut changes = zone.0.preceding(within_reach(end)).map(|change| change.timestamp().as_microsecond());
+    match changes.find(|&moment| !is_aligned(moment)) {
+        _ if zone.offset(end) % width != 0 => None,
+        // What happens in the last year happens in every year after it.
+        Some(moment) if moment > end.0 - 366 * DAY => None,
+        Some(moment) => Some(moment + (-moment).rem_euclid(width)),
+        None => Some(i64::MIN),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{HOUR, MINUTE};
+
+    #[test]
+    fn buckets_of_utc_are_those_of_a_zone_only_after_its_last_odd_offset_or_change() {
+        let since = |zone, width| aligned_since(zone, width).map(|time| Timestamp(time).to_string());
+        assert_eq!(aligned_since("UTC", DAY), Some(i64::MIN));
+        assert_eq!(since("America/New_York", HOUR).unwrap(), "1883-11-18 17:00:00");
+        assert_eq!(since("Africa/Monrovia", HOUR).unwrap(), "1972-01-07 01:00:00");
+        assert_eq!(since("America/Caracas", HOUR).unwrap(), "2016-05-01 07:00:00");
+        assert_eq!(since("Asia/Kathmandu", 15 * MINUTE).unwrap(), "1919-12-31 18:30:00");
+        for (zone, width) in [("Europe/London", DAY), ("Asia/Kolkata", HOUR), ("Australia/Lord_Howe", HOUR)] {
+            assert_eq!(since(zone, width), None, "{zone}");
+        }
+    }
+}

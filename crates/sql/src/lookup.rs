@@ -1,0 +1,81 @@
+//! Reads all the rows of a look-up table.
+//!
+//! They are asked for as an aggregate, grouped by every column, so they are read as any table is: at a snapshot, and
+//! rebuilt if a holder is out.
+
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use aggregate::{Aggregate, Aggregation, Finished, Function, Job, Scatter, Wanted};
+use arrow::array::{ArrayRef, AsArray, Float64Array, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use expr::{Comparison, Error, Expr, Op, Result, ValueType};
+use layout::Table;
+
+/// In an order that depends on their values alone.
+pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finished> {
+    assert!(table.schema.is_lookup(), "the rows of a log are never gathered");
+    if let Some(rows) = scatter.cached_lookup(table) {
+        // Nothing is answered from a stripe that has fewer than ten fragments, whatever is remembered of it.
+        scatter.check_reach(&Job::of_rows(table.id, &[])).await?;
+        return Ok(rows);
+    }
+    let columns: Vec<_> = table.schema.ids().map(|column| Expr::column(table, column)).collect();
+    let doubles = columns.iter().filter(|column| column.ty == ValueType::Double);
+    let signs = doubles.map(is_negative).collect::<Result<Vec<_>>>()?;
+    let aggregation = Aggregation {
+        table: table.id,
+        filter: Vec::new(),
+        keys: [signs.clone(), columns].concat(),
+        aggregates: vec![Aggregate { function: Function::Count, argument: None, filter: None }],
+        wanted: Wanted::default(),
+    };
+    // The catalog has bounded them, though by another count. Only memory may refuse them, which the operator can raise.
+    let groups = aggregation.run_within(usize::MAX, scatter).await?;
+    let rows = with_duplicates(with_signs(groups, signs.len())?, scatter)?;
+    scatter.cache_lookup(table, &rows);
+    Ok(rows)
+}
+
+/// True of -0 too, which as a key becomes 0.
+fn is_negative(double: &Expr) -> Result<Expr> {
+    let numbers: ArrayRef = Arc::new(Float64Array::from(vec![-1.0, 0.0]));
+    let [minus_one, zero] = [0, 1].map(|row| Expr::constant(&numbers, row));
+    let angle = Expr::apply(ValueType::Double, Op::Call("atan2".into()), vec![double.clone(), minus_one?]);
+    Ok(Expr::apply(ValueType::Boolean, Op::Compare(Comparison::Less), vec![angle, zero?]))
+}
+
+/// The first `count` columns say which of the doubles are negative. Gives those their signs back, and leaves them out.
+fn with_signs(mut groups: Finished, count: usize) -> Result<Finished> {
+    let signs: Vec<_> = groups.columns.drain(..count).collect();
+    let doubles = groups.columns.iter_mut().filter(|column| *column.data_type() == DataType::Float64);
+    for (column, signs) in doubles.zip(signs) {
+        let values = column.as_primitive::<Float64Type>().iter();
+        let signed =
+            values.zip(signs.as_boolean_opt().ok_or(Error::Mismatch)?).map(|(value, is_negative)| {
+                if value == Some(0.0) && is_negative == Some(true) { Some(-0.0) } else { value }
+            });
+        let signed: Float64Array = signed.collect();
+        *column = Arc::new(signed);
+    }
+    Ok(groups)
+}
+
+/// Repeats each group as often as its last column says, and leaves that column out.
+fn with_duplicates(
+    Finished { mut rows, mut columns, .. }: Finished,
+    scatter: &dyn Scatter,
+) -> Result<Finished> {
+    let counts = columns.pop().ok_or(Error::Mismatch)?;
+    let counts = counts.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?.values();
+    let total = counts.iter().sum::<i64>() as usize;
+    if total > rows {
+        scatter.make_room(total * size_of::<u32>() * (1 + columns.len()))?;
+        let groups = (0..).zip(counts).flat_map(|(group, &count)| repeat_n(group, count as usize));
+        let groups = UInt32Array::from_iter_values(groups);
+        columns = columns.iter().map(|column| take(column, &groups, None)).collect::<Result<_, _>>()?;
+        rows = total;
+    }
+    Ok(Finished { rows, bounds: vec![None; columns.len()], columns })
+}
