@@ -144,7 +144,9 @@ impl From<SqlError> for Error {
 impl From<QueryError> for Error {
     fn from(error: QueryError) -> Self {
         match error {
-            QueryError::Sql(error) => error.into(),
+            QueryError::Dropped(table) => SqlError::UnknownTable(table).into(),
+            QueryError::Aborted => SqlError::Aborted.into(),
+            QueryError::Outgrown => SqlError::TooLarge(error.to_string()).into(),
             QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
             QueryError::Expired(range) => Self::Expired(range),
             QueryError::LostSnapshot(snapshot) => Self::LostSnapshot(snapshot.0),

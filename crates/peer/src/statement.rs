@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Outcome, Ticket, View};
-use futures::FutureExt;
 use futures::future::{Either, select};
+use futures::{FutureExt, TryFutureExt};
 use layout::Snapshot;
-use query::Report;
-use sql::{Description, Output, Planner, Session, Statement, Tables};
+use query::{Halt, Report};
+use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tables};
 use tokio::time::{Instant, timeout};
 
 use crate::{Arrival, Error, Peer, Permit, Role, names};
@@ -199,14 +199,14 @@ impl Peer {
         match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
-                let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
+                let (output, report) = self.run_query(query, snapshot, routing).await?;
                 self.note_answered(arrival);
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
                 let (mut text, mut report) = (self.explain(query.clone(), view).await, Report::default());
                 if analyze {
-                    report = self.0.engine.run(query, snapshot, routing).await?.1;
+                    report = self.run_query(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());
                 }
                 Ok(Answer::rows(snapshot, Output::text("plan", &text), report))
@@ -272,8 +272,22 @@ impl Peer {
         let (Statement::Query(query) | Statement::Explain { analyze: true, query }) = statement.ok()? else {
             return None;
         };
-        let error = self.0.engine.run(query, snapshot, options.routing).await.err()?.into();
+        let error = self.run_query(query, snapshot, options.routing).await.err()?;
         matches!(error, Error::RangeUnavailable(_)).then_some(error)
+    }
+
+    /// Answers `query` over exactly the appends that `snapshot` contains.
+    async fn run_query(
+        &self,
+        query: Query,
+        snapshot: Snapshot,
+        routing: query::Options,
+    ) -> Result<(Output, Report), Error> {
+        let halt = |error| match error {
+            SqlError::Aborted => Halt::Aborted,
+            error => Halt::Failed(error.into()),
+        };
+        self.0.engine.run(snapshot, routing, |scatter| query.run(scatter).map_err(halt)).await
     }
 
     /// The view may have a table that was made after `latest` was read. The snapshot then moves on to have it too, once the

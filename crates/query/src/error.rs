@@ -6,14 +6,27 @@ use layout::{Snapshot, StripeId};
 use net::NetError;
 use rebuild::ReadError;
 use serde::{Deserialize, Serialize};
-use sql::SqlError;
 
-/// Why a query has no answer.
+/// Why the work that was given a [`Scatter`](aggregate::Scatter) ended with no answer.
+pub enum Halt<E> {
+    /// A round gave up, or this peer has no memory to spare. The work may be run again.
+    Aborted,
+    /// The statement is at fault, or its data is.
+    Failed(E),
+}
+
+/// Why the peers gave a query no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
-    /// The statement is at fault, or its data is: asking again will not help.
-    #[error(transparent)]
-    Sql(#[from] SqlError),
+    /// Holds the table's name.
+    #[error("the table {0} has been dropped")]
+    Dropped(String),
+    /// The root has no memory to spare, or nobody waits for the answer.
+    #[error("the query was aborted")]
+    Aborted,
+    /// The query has twice filled its root by itself: asking again will not help.
+    #[error("the query needs more memory than this peer has; narrow it, or raise memory_mib")]
+    Outgrown,
     /// Stripes that the query needs have fewer than ten reachable fragments.
     #[error("{} time ranges cannot be read", .0.len())]
     Unavailable(Vec<LostRange>),

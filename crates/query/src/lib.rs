@@ -31,17 +31,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use aggregate::Scatter;
 use catalog::Catalog;
 use host::{Cache, Host};
 use layout::{GroupId, Snapshot, StripeId, Table};
 use net::{Net, PeerId};
 use rebuild::{Reader, Scan};
 use serde::{Deserialize, Serialize};
-use sql::Output;
 use tokio::sync::Semaphore;
 
 use crate::error::Failure;
-pub use crate::error::{LostRange, QueryError};
+pub use crate::error::{Halt, LostRange, QueryError};
 use crate::protocol::{
     Arrange, Batch, Census, Classify, Filter, Fold, Forward, Number, Piece, Prepare, Round, Spent, Sum, Trim,
 };
@@ -154,21 +154,25 @@ impl Engine {
         self.0.lookups.shrink_to(0);
     }
 
-    /// Answers `query` over exactly the appends that `snapshot` contains.
-    pub async fn run(
+    /// Gives `work` a [`Scatter`] over exactly the appends that `snapshot` contains.
+    ///
+    /// Work that found no memory may be run again, with a new one. If a round gave up, its reason is the error.
+    pub async fn run<T, E: From<QueryError>, F: Future<Output = Result<T, Halt<E>>>>(
         &self,
-        query: sql::Query,
         snapshot: Snapshot,
         options: Options,
-    ) -> Result<(Output, Report), QueryError> {
-        let (Node { host, crowd, .. }, query) = (&*self.0, &query);
+        work: impl Fn(Arc<dyn Scatter>) -> F,
+    ) -> Result<(T, Report), E> {
+        let (Node { host, crowd, .. }, work) = (&*self.0, &work);
         let attempt = |id| async move {
             let root = Root::new(self.0.clone(), id, snapshot, options);
-            match query.run(root.clone()).await {
-                Ok(output) => Ok((output, root.take_report())),
-                Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
+            match (work(root.clone()).await, root.aborted.lock().take()) {
+                (Ok(output), _) => Ok(Ok((output, root.take_report()))),
+                (Err(_), Some(why)) => Err(why),
+                (Err(Halt::Aborted), None) => Err(QueryError::Aborted),
+                (Err(Halt::Failed(error)), None) => Ok(Err(error)),
             }
         };
-        crowd.run(host.memory(), || host.random(), attempt).await
+        crowd.run(host.memory(), || host.random(), attempt).await?
     }
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use aggregate::Measure;
 use host::{Account, Memory, Reservation};
-use sql::SqlError;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
@@ -67,12 +66,8 @@ impl Crowd {
             let (query, refusals) = (new_id(), memory.refusals());
             let outcome = Account::of_root(query).scope(attempt(query)).await;
             let end = match outcome {
-                Err(QueryError::Sql(SqlError::Aborted)) if has_outgrown(memory, query, refusals).await => {
-                    End::Outgrown
-                }
-                Err(QueryError::Overloaded | QueryError::Sql(SqlError::Aborted))
-                    if memory.refusals() > refusals =>
-                {
+                Err(QueryError::Aborted) if has_outgrown(memory, query, refusals).await => End::Outgrown,
+                Err(QueryError::Overloaded | QueryError::Aborted) if memory.refusals() > refusals => {
                     End::CrowdedOut
                 }
                 _ => End::Settled,
@@ -95,10 +90,7 @@ impl Crowd {
             (outcome, end) = try_once().await;
         }
         match end {
-            End::Outgrown => Err(SqlError::TooLarge(
-                "the query needs more memory than this peer has; narrow it, or raise memory_mib".into(),
-            )
-            .into()),
+            End::Outgrown => Err(QueryError::Outgrown),
             _ => outcome,
         }
     }
@@ -240,16 +232,16 @@ mod tests {
             }
             memory.try_room(8 << 20).unwrap_err();
             in_use.store(left[tries.replace(tries.get() + 1)] << 20, Relaxed);
-            Err::<(), _>(SqlError::Aborted.into())
+            Err::<(), _>(QueryError::Aborted)
         };
         Crowd::default().run(&memory, || 1 + tries.get() as u64, attempt).await.unwrap_err()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_query_is_too_large_only_if_it_has_twice_filled_its_root_by_itself() {
-        assert!(matches!(told(&[10, 10], false).await, QueryError::Sql(SqlError::TooLarge(_))));
+        assert!(matches!(told(&[10, 10], false).await, QueryError::Outgrown));
         for (left, is_refused_too) in [(&[30][..], false), (&[10, 30], false), (&[10], true)] {
-            assert!(matches!(told(left, is_refused_too).await, QueryError::Sql(SqlError::Aborted)));
+            assert!(matches!(told(left, is_refused_too).await, QueryError::Aborted));
         }
     }
 }

@@ -17,7 +17,6 @@ use host::Account;
 use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
-use sql::SqlError;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -53,7 +52,7 @@ pub(crate) struct Root {
     /// For each pass of a job, the cells that have answered a round of it.
     answered: Mutex<BTreeMap<(Digest, CellId), Arc<Avoided>>>,
     report: Mutex<Report>,
-    /// Why a round was aborted. The planner's errors have no room for it.
+    /// Why a round was aborted. `aggregate`'s errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
 }
 
@@ -263,10 +262,10 @@ impl Root {
     fn conclude(&self, job: &Job, round: Result<Gathered, Failure>) -> aggregate::Result<Reply> {
         let Gathered { mut replies, report, lost, .. } = round.map_err(|failure| match failure {
             Failure::Data(error) => error,
-            Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
+            Failure::Dropped => self.abort(QueryError::Dropped(self.table_name(job))),
             Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
             // Another peer's want of memory would have become one of those below.
-            Failure::NoMemory => self.abort(SqlError::Aborted.into()),
+            Failure::NoMemory => self.abort(QueryError::Aborted),
             Failure::Busy
             | Failure::Lengthy { .. }
             | Failure::NotBegun
@@ -334,6 +333,6 @@ impl Scatter for Root {
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
-        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(SqlError::Aborted.into()))
+        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(QueryError::Aborted))
     }
 }
