@@ -9,11 +9,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use client::{Client, Trust};
+use client::{Client, Description, Process};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
-use serde::Deserialize;
 use serde_json::Value;
 use tokio_util::sync::CancellationToken;
 
@@ -23,55 +22,9 @@ const START_LIMIT: Duration = Duration::from_secs(300);
 const STOP_LIMIT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(20);
 
-/// The contents of `cluster.json`.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Description {
-    pub token: String,
-    /// Absent from a cluster that speaks no TLS to clients.
-    pub authority: Option<Trust>,
-    pub peers: Vec<Process>,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct Process {
-    pub id: String,
-    pub pid: i32,
-    pub http: String,
-    pub dir: PathBuf,
-    pub argv: Vec<String>,
-    /// The file that says how slow its disk and link are, if `dev` was given `--drag`.
-    pub drag: Option<PathBuf>,
-    /// Set by `shardcount revoke`. Whoever answers at its address must not be shown a token.
-    #[serde(default)]
-    pub revoked: bool,
-}
-
-impl Description {
-    /// The `cluster.json` that a user means, who may have named its directory.
-    pub fn file(path: &Path) -> PathBuf {
-        if path.is_dir() { path.join("cluster.json") } else { path.into() }
-    }
-
-    pub fn read(path: &Path) -> Result<Description, Error> {
-        let description: Description = serde_json::from_slice(&fs::read(path).at(path)?).at(path)?;
-        if description.peers.is_empty() {
-            return Err(std::io::Error::other("it lists no peers")).at(path);
-        }
-        Ok(description)
-    }
-
-    fn check_none_revoked(&self) -> std::io::Result<()> {
-        let Some(Process { id, .. }) = self.peers.iter().find(|peer| peer.revoked) else { return Ok(()) };
-        Err(std::io::Error::other(format!("{id} is revoked; give --cluster a copy of this file without it")))
-    }
-
-    pub fn client(&self) -> Client {
-        self.client_of(self.peers.iter().map(|peer| peer.http.clone()).collect())
-    }
-
-    fn client_of(&self, addresses: Vec<String>) -> Client {
-        Client::trusting(self.authority.clone(), addresses, &self.token)
-    }
+fn check_none_revoked(description: &Description) -> std::io::Result<()> {
+    let Some(Process { id, .. }) = description.peers.iter().find(|peer| peer.revoked) else { return Ok(()) };
+    Err(std::io::Error::other(format!("{id} is revoked; give --cluster a copy of this file without it")))
 }
 
 /// Dropping it stops a cluster that it started, and leaves one that it attached to.
@@ -87,7 +40,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn attach(file: &Path) -> Result<Cluster, Error> {
         let description = Description::read(file)?;
-        description.check_none_revoked().at(file)?;
+        check_none_revoked(&description).at(file)?;
         let pids = Mutex::new(description.peers.iter().map(|peer| Pid::from_raw(peer.pid)).collect());
         Ok(Cluster {
             file: file.into(),
@@ -107,7 +60,7 @@ impl Cluster {
                 return Err(std::io::Error::other("this cluster is running; attach with --cluster"))
                     .at(&file);
             }
-            earlier.check_none_revoked().at(&file)?;
+            check_none_revoked(&earlier).at(&file)?;
             fs::remove_file(&file).at(&file)?;
         }
         let mut command = Command::new(binary);

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use client::Failure;
+use client::{Failure, Unreadable};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -29,6 +29,12 @@ pub enum Error {
     NoDrag,
     #[error("interrupted")]
     Interrupted,
+}
+
+impl From<Unreadable> for Error {
+    fn from(Unreadable { path, cause }: Unreadable) -> Self {
+        Self::File { path, cause }
+    }
 }
 
 /// Names the file that an error is about.

@@ -8,6 +8,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "a client, which no simulation replays")]
 
+mod description;
 mod race;
 mod replies;
 mod retry;
@@ -26,6 +27,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use description::{Description, Process, Unreadable};
 pub use race::Attempts;
 use race::Race;
 pub use replies::{Ack, Answer, Bound, ClosedTimes, Column, Failure, Stats, Table, TableColumn};

@@ -3,8 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use bench::cluster::Description;
-use client::{Client, Trust};
+use client::{Client, Description, Trust};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

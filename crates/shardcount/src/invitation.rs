@@ -95,7 +95,7 @@ pub struct InviteArgs {
 }
 
 pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
-    let mut cluster = bench::cluster::Description::read(&args.dir.join(DESCRIPTION))?;
+    let mut cluster = client::Description::read(&args.dir.join(DESCRIPTION))?;
     cluster.token = args.token.unwrap_or(cluster.token);
     cluster.authority = args.authority.as_deref().map(read_authority).transpose()?.or(cluster.authority);
     cluster.peers.retain(|peer| !peer.revoked);

@@ -6,8 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bench::cluster::Description;
-use client::{Client, Policy};
+use client::{Client, Description, Policy};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::watch::Pace;
 use super::{Run, Settings, Slow};
-use crate::cluster::{Cluster, Description, can_drag};
+use crate::cluster::{Cluster, can_drag};
 use crate::error::{At, Error};
 use crate::ledger::Receipts;
 use crate::load::{self, Loader};
@@ -25,7 +25,7 @@ const STUCK_SECONDS: f64 = 10.0;
 
 pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -> Result<Cluster, Error> {
     if let Some(path) = &settings.cluster {
-        return Cluster::attach(&Description::file(path));
+        return Cluster::attach(&client::Description::file(path));
     }
     let binary =
         settings.binary.clone().map_or_else(std::env::current_exe, Ok).at(Path::new("this binary"))?;
