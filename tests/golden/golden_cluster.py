@@ -16,6 +16,8 @@ from cluster import Cluster, Refused, eventually, own_address
 RELEASES = sorted(archive.parent for archive in Path(__file__).parent.glob("*/cluster.tar.xz"))
 # Where clusters are captured. No test listens there, so copies that run side by side cannot find each other.
 CAPTURE_NETWORK = "127.255.255"
+# The bytes that open each of a peer's files, and name its owner.
+STAMP = 24
 
 
 class PeersOnDisk(Cluster):
@@ -42,6 +44,14 @@ class PeersOnDisk(Cluster):
                 self.restarted[peer] = subprocess.Popen([*under, self.binary, "peer", "--config", self.peers[peer]["file"]], stdin=subprocess.DEVNULL, stderr=log)
             self.peers[peer]["pid"] = self.restarted[peer].pid
             self.dead.remove(peer)
+
+    def forget(self, peer: int) -> None:
+        """For a peer that has ended by itself."""
+        del self.restarted[peer]
+        self.dead.add(peer)
+
+    def stop(self) -> None:
+        self.kill(*(peer for peer, process in self.restarted.items() if process.poll() is None))
 
     def empty(self, *peers: int, part: str = "") -> None:
         for peer in peers:
@@ -103,6 +113,20 @@ class Golden(PeersOnDisk):
             reply = self.answer(asked["sql"], snapshot=asked["snapshot"], **keys)
             assert reply.get("error") == asked.get("error"), (asked["sql"], asked["snapshot"], reply)
             assert reply.get("rows") == alike(asked.get("rows")), (asked["sql"], asked["snapshot"])
+
+    def check_last_appends(self) -> None:
+        """The producer that was at work sends its unacknowledged append again. Then each of its appends is there once."""
+        last = self.facts["acknowledged"] + 1
+        eventually(lambda: self.append("in_flight", f"sequence\n{last}\n", producer="last", sequence=last), "a reply")
+        assert self.answer("SELECT count(*), count(DISTINCT sequence), max(sequence) FROM in_flight")["rows"] == [[last] * 3]
+
+    def exact_rollups(self) -> list[dict[str, str]]:
+        """The sheets of the others hold rounded quotients, which need not serve a version that divides exactly."""
+        return [rollup for rollup in self.facts["rollups"] if not rollup["name"].startswith("quotients")]
+
+
+def version_of(catalog_file: Path) -> int:
+    return catalog_file.read_bytes()[STAMP + 12]
 
 
 def alike(rows: Any) -> Any:

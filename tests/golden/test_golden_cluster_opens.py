@@ -1,0 +1,62 @@
+"""This build, started on the directories of a released one that was killed at work, carries on where that stopped."""
+import pytest
+from golden_cluster import RELEASES, Golden, alike, tended
+
+from cluster import eventually, refused
+
+
+@pytest.fixture(scope="module", params=RELEASES, ids=lambda release: release.name)
+def golden(request, binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), request.param)) as cluster:
+        cluster.launch(*cluster.members)
+        cluster.await_serving()
+        yield cluster
+
+
+@pytest.mark.parametrize("keys", [{}, {"rollups": False}, {"route": "two_phase"}, {"route": "rebuilt"}], ids=str)
+def test_old_snapshots_give_their_old_answers(golden, keys):
+    golden.check_answers(**keys)
+
+
+def test_its_rollups_serve(golden):
+    for rollup in golden.exact_rollups():
+        eventually(lambda rollup=rollup: golden.rollups_for(rollup["sql"]) == [rollup["name"]] * 2, f"both cells to read {rollup['name']}")
+
+
+def test_a_retry_gets_its_first_reply_even_under_another_token(golden):
+    for retry in golden.facts["retries"]:
+        sent = {key: value for key, value in retry.items() if key != "reply"}
+        assert eventually(lambda sent=sent: golden.append(**sent), "a reply") == retry["reply"]
+        assert refused(golden.append, **sent | {"sequence": sent["sequence"] - 1}).code == "stale_sequence"
+
+
+def test_the_append_that_was_in_flight_is_stored_once(golden):
+    golden.check_last_appends()
+
+
+def test_tokens_keep_their_roles(golden):
+    for tokens in golden.facts["tokens"]:
+        assert eventually(lambda tokens=tokens: golden.rows("SELECT 1", token=tokens["read"]), "an answer") == [[1]]
+        assert [refused(golden.ask, "SELECT 1", token=tokens[kind]).code for kind in ("append", "revoked")] == ["forbidden", "unauthorized"]
+
+
+def test_retentions_and_revocations_hold(golden):
+    for era in ("checkpointed", "logged"):
+        assert golden.request(f"/v1/tables/aging_{era}")["retention_seconds"] == 90 * 86400
+    assert "revoked" in refused(golden.request, f"/v1/peers/p{golden.facts['revoked']}/undrain", "").message
+
+
+def test_new_rows_join_the_old_in_stripes_and_in_rollups(golden):
+    """Sketches of two versions are added up here, so their hashes and buckets must be the same."""
+    retry = golden.facts["retries"][0]
+    table, (header, rows) = retry["table"], retry["body"].split("\n", 1)
+    [[before]] = golden.answer(f"SELECT count(*) FROM {table}")["rows"]
+    for _ in range(4):
+        golden.deliver(table, f"{header}\n{rows * 100}")
+    eventually(lambda: not golden.status()["rollups"]["pending"], "the rollups to take in the new stripes")
+    assert golden.answer(f"SELECT count(*) FROM {table}")["rows"] == [[before + 400 * rows.count("\n")]]
+    status = golden.status()["rollups"]
+    for rollup in golden.facts["rollups"]:
+        assert rollup["name"] in status["names"] and rollup["name"] not in str(status["abandoned"])
+        assert golden.answer(rollup["sql"])["rows"] == alike(golden.answer(rollup["sql"], rollups=False)["rows"])
+    test_its_rollups_serve(golden)
