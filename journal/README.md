@@ -69,6 +69,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What the raw routes cost](scanning.md)
 - [Skipping by summaries at a real holder's size, and a third look at the heavy queries](cost-of-a-row.md)
 - [Grouping and measuring rows](grouping.md)
+- [SQL out of the data path](sql-out-of-the-data-path.md)
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
 - [Sums that cancel, and sketches](sketches.md)

@@ -12,7 +12,7 @@ operator is making: a constant of 400 KB in 8,192 rows is 3 GB.
 | A child process with limits, as for Parquet | Every scan and every short query would pay for it, and the simulation could not hold it. |
 | **Bounded operations with checkpoints between** | Chosen. |
 
-There are two rules. *No one operation is large:* what would be is done on fewer rows (`aggregate/src/expr/limits.rs`,
+There are two rules. *No one operation is large:* what would be is done on fewer rows (`expr/src/limits.rs`,
 `sql/src/above/guard.rs`), so only a single row can be too large. *Between operations is a checkpoint* (`host::checkpoint`),
 which stops work whose future was dropped, and asks the measured budget for room every 2 MiB. The second rule catches
 what the first cannot foresee, such as hundreds of states that each grow a little. The client is then told `overloaded`,

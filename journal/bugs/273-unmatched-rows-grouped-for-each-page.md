@@ -6,7 +6,7 @@
 
 **Cause.** The root answers for the unmatched rows itself. For each page it grouped them all, and cut the page out. With eight pages in flight it held eight copies.
 
-**Fix.** It groups them once for each job, and every page of every round is cut from that (`aggregate/src/join/union.rs`).
+**Fix.** It groups them once for each job, and every page of every round is cut from that (`sql/src/join/union.rs`).
 
 **Cost.** The root keeps that one copy until the aggregate is finished.
 

@@ -8,7 +8,7 @@ Pages with `OFFSET` repeated some groups and missed others. SQL allows each of t
 **Cause.** Groups left the aggregation in the order in which the peers' replies were merged, and the root cut ties in that order. [29](29-cte-over-a-join.md) mended this only within one statement.
 Besides, DataFusion's sort orders ties by how many rows it is given and asked for, which differs from page to page.
 
-**Fix.** Of the groups that tie at a top-k, the root keeps those with the least keys, and it sorts the groups of every aggregation before anything reads them (`aggregate/src/kept.rs`). That includes the rows of look-up tables.
+**Fix.** Of the groups that tie at a top-k, the root keeps those with the least keys, and it sorts the groups of every aggregation before anything reads them (`aggregate/src/finish/kept.rs`). That includes the rows of look-up tables.
 What runs above has one thread, and depends on its input alone. Under a `LIMIT` or an `OFFSET`, a sort leaves ties in the order in which they came (`sql/src/above/stable.rs`).
 The peers' rounds already brought every group that ties with the last winner, so no more travel, and the root keeps no more.
 

@@ -26,7 +26,7 @@ So those products and parameters, like all quotients and means, still have a dou
 **Attacked.** A tester found two regressions of the fix, and both are mended.
 
 - The mean of 1,001 equal epochs was a little less than that epoch, so its `floor` was a second too low, and `avg(x)` was no longer `sum(x) / count(*)`. A mean was rounded twice: the sum to a double, and then the quotient.
-  Means and quotients of integers and decimals now share `aggregate/src/quotient.rs`, which gives the nearest double, whatever the size of the operands.
+  Means and quotients of integers and decimals now share `expr/src/quotient.rs`, which gives the nearest double, whatever the size of the operands.
 - A cast to `NUMERIC` added 18 places to seconds if there was a `/` anywhere in them, even of integers or in a condition. So `sum((seconds * (bytes / 1024))::NUMERIC * price)` was refused. Now only a quotient that gives the value its type counts.
 
 Two refusals of a driver's double are mended too: beside seconds that come from `VALUES`, and in `width_bucket` with seconds as a bound. The tester also showed that the costs were understated. They are corrected below.

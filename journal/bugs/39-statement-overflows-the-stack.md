@@ -9,7 +9,7 @@ was balanced, but was then taken apart and built again leaning left, or as one f
 
 The tokens are now checked last, as the parser gets them. Every conjunction is built balanced (`algebra::conjunction`), and a lint bans DataFusion's. Neighbouring
 tests share one filter, after a subquery and on a joined table. Lest another step do the same, `sql/src/above/shape.rs` checks each plan as it will run, after every
-rewriting: 1,024 operators and 256 expressions deep at most. What goes to members was bounded already, where it is converted (`aggregate/src/expr/convert.rs`).
+rewriting: 1,024 operators and 256 expressions deep at most. What goes to members was bounded already, where it is converted (`sql/src/convert.rs`).
 Every keyword of the parser was also tried 5,900 times over, in six positions, and ended no peer.
 
 **The client's half.** The shell took such a statement from each peer that it had ended to the next, and so ended 5 to 7 of 14. A statement under which the connections of

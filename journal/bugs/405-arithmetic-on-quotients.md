@@ -6,7 +6,7 @@
 
 **Cause.** A mean or a quotient of decimals is a double here, and `numeric` in PostgreSQL. It is the nearest double to the truth, but each further operation added an error, and a subtraction laid that bare.
 
-**Fix.** `+ - * / %` on such values take each operand for the decimal of up to 15 digits to which it is the nearest double, compute exactly, and give the nearest double again (`aggregate/src/expr/functions/decimals.rs`).
+**Fix.** `+ - * / %` on such values take each operand for the decimal of up to 15 digits to which it is the nearest double, compute exactly, and give the nearest double again (`expr/src/functions/decimals.rs`).
 If there is no such decimal, they compute as before. `floor`, `round` and comparisons are unchanged: they now get the right value. For `width_bucket` see [440](440-quotient-in-the-wrong-bucket.md).
 
 A result depends only on the operands' values and on their types in PostgreSQL, which are traced through aggregates, subqueries and functions. So it does not matter where a quotient has been, as it did in the first fix of
