@@ -1,61 +1,41 @@
-//! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
+//! The catalog: the cluster's `records`, kept in a `consensus` log and brought to every peer.
 //!
-//! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
-//! - `state` checks and applies commands, purely, and says what changed.
-//! - `voter` runs that state machine under Raft on 13 of the peers, and brings back those who restart.
-//! - `panel` says which peers decide between the voters and a `recover` that would give them up.
-//! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
-//! - `feeders` stand between a cell and the voters in a large cluster.
-//! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
+//! Each part uses only those above it:
+//!
+//! - `machine` makes the records the log's state machine.
+//! - `views` holds this peer's [`View`] of its own cell, and `tokens` keeps a part of that on disk.
+//! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
+//! - `arbiters` decide between the voters and a `recover` that would give them up.
+//! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
+//! - `steward` is the leader's work, and `join` is a newcomer's.
+//! - `recovery` goes on from the best log that is left.
+//! - `handle` puts them together.
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
 
-mod access;
-mod change;
-mod command;
-mod dates;
+mod arbiters;
+mod config;
+mod error;
 mod feed;
-mod feeders;
-mod files;
 mod handle;
 mod join;
-mod labels;
 mod latest;
-mod lookups;
-mod node;
-mod panel;
-mod periods;
-mod placement;
+mod machine;
 mod propose;
-mod records;
-mod retention;
-mod rollups;
-mod roster;
-mod settings;
-mod state;
+mod recovery;
+mod routes;
+mod steward;
 mod tokens;
-mod view;
-mod voter;
+mod views;
 
-pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
-pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target, Ticket};
-pub use feeders::seniority;
-pub use handle::{Catalog, CatalogError};
-pub use lookups::MAX_LOOKUP_BYTES;
-pub use panel::Panels;
-pub use placement::Loads;
-pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
-pub use retention::Retention;
-pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
-pub use settings::{Config, Founding, Settings};
-pub use view::View;
-pub use voter::{OverruleError, Overruled};
-
-/// The slots of a group.
-const WIDTH: usize = 14;
-
-/// How many peers may be out, and how many disks may be empty, old or rotten.
-const LOSSES: usize = 4;
-
-/// The fewest with which the catalog bears both: see `voter::quorum`.
-pub const VOTERS: usize = 3 * LOSSES + 1;
+pub use config::{Config, Founding};
+pub use consensus::VOTERS;
+pub use error::CatalogError;
+pub use handle::Catalog;
+pub use records::{
+    Access, AccessChange, Author, Build, BuildId, CellId, Command, Commit, Condition, Fingerprint, Group,
+    Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose, ROOT_TOKEN, Rechain,
+    Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target, Ticket, Verifier, View,
+    seats, seniority,
+};
+pub use recovery::{RecoverError, Recovered};

@@ -1,0 +1,344 @@
+//! What peers may ask of the catalog, and what it answers.
+//!
+//! A command names its effect in full. Applying it checks a few preconditions and stores it, and never chooses among
+//! peers or groups: see `placement`.
+//!
+//! A command may be delivered twice. Commits and operators' changes are remembered, and get their first reply again; for
+//! the others a second delivery changes nothing, or nothing that matters. A first delivery may be late: see `state::order`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::{
+    AppendId, ColumnId, Family, GroupId, Schema, Slot, Snapshot, SqlView, StripeId, Summary, TableId, Type,
+};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Author, CellId, Members, Rechain, RollupId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Gives [`Outcome::Table`].
+    CreateTable {
+        name: String,
+        schema: Box<Schema>,
+    },
+    /// Drops the table with all its stripes.
+    DropTable {
+        table: TableId,
+        /// Whether the views that depend on it go too, or else forbid it.
+        cascade: bool,
+    },
+    /// The catalog gives the view its id.
+    CreateView {
+        view: Box<SqlView>,
+        or_replace: bool,
+    },
+    DropView {
+        view: TableId,
+        cascade: bool,
+    },
+    /// The proposer has chosen the family.
+    AddColumn {
+        table: TableId,
+        name: String,
+        ty: Type,
+        family: Family,
+    },
+    AdmitLabels {
+        table: TableId,
+        column: ColumnId,
+        labels: Vec<String>,
+    },
+    CreateRollup {
+        table: TableId,
+        name: String,
+        definition: Vec<u8>,
+        /// It comes with its table, and is no later work that would stop a drop.
+        is_default: bool,
+    },
+    DropRollup {
+        rollup: RollupId,
+    },
+    /// Stops the building of a rollup that cannot be built, or is not worth it.
+    AbandonRollup {
+        rollup: RollupId,
+        why: String,
+    },
+    Rechain(Rechain),
+
+    /// With no period, nothing more expires.
+    SetRetention {
+        table: TableId,
+        period: Option<Duration>,
+    },
+    /// From now on no query sees a row before `horizon`. Refused unless `period`, from which that was worked out, is
+    /// still the table's.
+    Expire {
+        table: TableId,
+        period: Duration,
+        horizon: i64,
+    },
+    /// Raises the table's floor, at most to its horizon, and forgets those of `stripes` that lie wholly under it.
+    DeleteExpired {
+        table: TableId,
+        floor: i64,
+        stripes: Vec<StripeId>,
+    },
+
+    /// Every peer's catalog sends this by itself. The peer then waits to be admitted.
+    Join {
+        peer: PeerId,
+        address: String,
+        domain: String,
+        /// The cell that it has fragments of. If it is not listed, it goes there.
+        cell: Option<CellId>,
+    },
+    /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
+    Admit(Vec<(PeerId, CellId)>),
+    SetUp {
+        peer: PeerId,
+        up: bool,
+    },
+    SetDraining {
+        peer: PeerId,
+        draining: bool,
+    },
+    /// Refused while the peer has a seat, or its cell has no 14 others for appends.
+    EndDrain {
+        peer: PeerId,
+        /// These did not answer just now, and count as down.
+        silent: Vec<PeerId>,
+    },
+    SetFull {
+        peer: PeerId,
+        full: bool,
+    },
+    /// Forgets a peer that is in no group.
+    Remove {
+        peer: PeerId,
+        /// As for [`Command::EndDrain`].
+        silent: Vec<PeerId>,
+    },
+
+    /// Gives [`Outcome::Committed`], or says why this attempt can never commit.
+    Commit(Commit),
+    /// Gives [`Outcome::Forgot`].
+    ForgetProducers {
+        table: TableId,
+        prefix: String,
+    },
+    CloseStripe {
+        stripe: StripeId,
+    },
+    /// From now on a piece born below `floor` cannot commit in this group.
+    RaiseFloor {
+        group: GroupId,
+        floor: Snapshot,
+    },
+    /// `peer` has its whole, sealed fragment of the closed stripe, as a member of `group`: the stripe's own
+    /// or the one it is moving to. The fourteenth report ends the sealing or the move, but a move does not wait for
+    /// a member that is down and keeps its slot.
+    Holds {
+        stripe: StripeId,
+        group: GroupId,
+        peer: PeerId,
+        /// The stripe's count of moves. What arrived for a move that was abandoned may have been deleted since.
+        moves: u32,
+    },
+    /// `peer` has or had this slot of the stripe, by a move that `recover` made the catalog forget. From now on it
+    /// gets no other, and a move that would give it one is called off.
+    HasHeld {
+        stripe: StripeId,
+        peer: PeerId,
+        slot: Slot,
+    },
+
+    /// Opens a group of 14 distinct peers of one cell, and gives [`Outcome::Group`].
+    FormGroup {
+        members: Members,
+        purpose: Purpose,
+        /// The cell's newest group that the proposer knew. If a newer one is open, this is refused: so a hundred
+        /// writers that meet one slow member make one detour.
+        newest: Option<GroupId>,
+    },
+    /// Closes a detour and its stripes.
+    CloseGroup {
+        group: GroupId,
+    },
+    /// Closes the stripe and starts it towards a group, which it gives. Its own group calls a move off. This is refused
+    /// if any peer would get a second slot of it.
+    Move {
+        stripe: StripeId,
+        /// The stripe's count of moves, as the proposer knew it.
+        moves: u32,
+        to: Target,
+    },
+
+    Access(crate::AccessChange),
+    SetSlow {
+        peer: PeerId,
+        slow: bool,
+    },
+    /// Refused unless they are a later edition, and of the same recovery. The leader sends this by itself.
+    SetPanels(Arc<crate::Panels>),
+    /// Changes nothing, and gives [`Outcome::Redeemed`] with the `lot` of the first to show this ticket.
+    Redeem {
+        ticket: Ticket,
+        lot: u64,
+    },
+    /// A drop has found no table or view of this name, so none that was asked for earlier may still be made. It is refused
+    /// if there is one by now.
+    NoSuchRelation {
+        name: String,
+    },
+    /// Likewise.
+    NoSuchRollup {
+        name: String,
+    },
+}
+
+/// What a new group is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Home,
+    /// To take appends for this home, for a while.
+    Detour(GroupId),
+    /// To take this home's place for good.
+    Successor(GroupId),
+}
+
+/// Where a stripe should go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Existing(GroupId),
+    /// A group under the stripe's home that takes no appends. Stripes that ask for the same members share it.
+    New(Members),
+}
+
+/// What all copies of a client's request have in common.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ticket {
+    pub id: u64,
+    /// A snapshot from just before the first was sent.
+    pub after: Snapshot,
+}
+
+/// An append whose 14 pieces are synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub table: TableId,
+    pub group: GroupId,
+    pub append: AppendId,
+    /// The snapshot of the view in which the writer chose the group.
+    pub born: Snapshot,
+    pub summary: Summary,
+    /// The length of its strings, if they are for a look-up table. The catalog counts the rest, since columns may be added meanwhile.
+    pub lookup_bytes: u64,
+    /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
+    /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.
+    pub outlasts: bool,
+    /// Ranges that cover its rows' times, in order, but for those that are behind the horizon already.
+    pub times: Vec<Range<i64>>,
+    /// Times at which it has no row. They must cover the table's [`crate::Retention::closed_times`].
+    pub no_rows_in: Range<i64>,
+    /// A producer's name and sequence.
+    pub producer: Option<(String, u64)>,
+    pub author: Author,
+    /// Of a producer's rows. It tells a retry from other rows once the producer's token has been replaced.
+    pub digest: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Table(TableId),
+    Group(GroupId),
+    /// The acknowledgement. For a producer's repeated sequence it is the first one, and nothing was added.
+    Committed {
+        snapshot: Snapshot,
+        rows: u64,
+    },
+    Refused(Refusal),
+    /// How many producers.
+    Forgot(u64),
+    Redeemed(u64),
+}
+
+/// A refused commit is refused for good: no later delivery of it can succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("a table or a view of that name exists already")]
+    TableExists,
+    #[error("the rollup exists already")]
+    RollupExists,
+    #[error("there is no such table")]
+    UnknownTable,
+    #[error("the producer has committed the later sequence {latest}")]
+    StaleSequence { latest: u64 },
+    #[error("the group is closed or gone, or its floor has passed the append")]
+    GroupClosed,
+    #[error("the members are not 14 peers of one cell, or one would get a second slot of some rows")]
+    UnsafeMembers,
+    #[error("the peer is still a member of a group")]
+    StillMember,
+    #[error("the peer is still a voter, or about to become one")]
+    StillVotes,
+    #[error("the command no longer applies")]
+    Outdated,
+    #[error("the name is taken")]
+    NameTaken,
+    #[error("there are too many already")]
+    TooMany,
+    #[error("it is the last administrator's token")]
+    LastAdministrator,
+    #[error("the look-up table would be too large")]
+    LookupFull,
+    #[error("the token has been revoked")]
+    Revoked,
+    #[error("views depend on it; drop them first, or add CASCADE")]
+    HasDependents,
+    #[error(
+        "a view keeps the names and types of its columns, and may only get more at the end; drop it first"
+    )]
+    ViewColumnsDiffer,
+    #[error("the view would read itself")]
+    ViewReadsItself,
+    #[error("some rows may have times that a shorter retention has closed")]
+    ClosedTimes,
+    #[error("the producer belongs to another token")]
+    ForeignProducer,
+    #[error("a voter's disk is full")]
+    VoterFull,
+    #[error("the cell would have under 14 peers")]
+    TooFewPeers,
+    #[error("another change of the same thing came in between")]
+    Overtaken,
+}
+
+/// A command as it is stored in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Tells a second delivery from a new command.
+    pub id: u64,
+    /// A snapshot from before the first delivery.
+    pub born: Snapshot,
+    /// Whether a leader may have had it before. Nobody waits for the verdict on an earlier sending.
+    pub again: bool,
+    pub command: Command,
+}
+
+impl Proposal {
+    pub fn new(id: u64, born: Snapshot, command: Command) -> Proposal {
+        Proposal { id, born, again: false, command }
+    }
+}
+
+/// `None` if the proposal's first delivery, if there was one, has been forgotten.
+pub type Verdict = Option<Outcome>;
+
+/// With the snapshot at which it was decided, which for a second delivery is that of the first.
+pub type Receipt = (Snapshot, Verdict);

@@ -1,0 +1,96 @@
+//! Moving a table's horizon and its floor, and forgetting the stripes under that.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::{StripeId, TableId};
+
+use super::{Decision, State};
+use crate::change::{CellChange, CommonChange};
+use crate::{CellId, Floor, Outcome, Refusal, Retention};
+
+impl State {
+    fn retention(&self, table: TableId) -> Result<Retention, Refusal> {
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        Ok(self.common.retentions.get(&table).cloned().unwrap_or_default())
+    }
+
+    fn put_retention(&mut self, table: TableId, retention: Retention) -> Decision {
+        if retention != self.retention(table)? {
+            self.change_common(CommonChange::Retention(table, Box::new(retention)));
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn set_retention(&mut self, table: TableId, period: Option<Duration>) -> Decision {
+        self.put_retention(table, Retention { period, is_held: false, ..self.retention(table)? })
+    }
+
+    /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
+    pub(super) fn check_times(&self, table: TableId, checked: &Range<i64>) -> Result<(), Refusal> {
+        let closed = self.common.retentions.get(&table).map(Retention::closed_times).unwrap_or_default();
+        let is_checked = closed.is_empty() || checked.start <= closed.start && closed.end <= checked.end;
+        is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
+    }
+
+    pub(super) fn note_arrival(&mut self, table: TableId, times: &[Range<i64>]) {
+        let horizon = self.common.retentions.get(&table).map_or(i64::MIN, Retention::horizon);
+        Arc::make_mut(self.arrivals.entry(table).or_default()).note(times, horizon, self.snapshot);
+    }
+
+    pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
+        let mut retention = self.retention(table)?;
+        if retention.in_force() != Some(period) || horizon <= retention.horizon() {
+            return Err(Refusal::Outdated);
+        }
+        self.move_horizon(table, &mut retention, period, horizon);
+        self.put_retention(table, retention)
+    }
+
+    fn move_horizon(&mut self, table: TableId, retention: &mut Retention, period: Duration, horizon: i64) {
+        let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));
+        if let Some((time, first)) = passed {
+            retention.earliest = retention.earliest.min(time);
+            retention.outlive(first, self.snapshot);
+        }
+        retention.expired_by = period;
+        retention.horizons.push((self.snapshot, horizon));
+    }
+
+    /// Follows [`Self::skip`], for a floor that a lost entry had set. The stripes under it are forgotten later, as usual.
+    pub fn keep_floor(&mut self, table: TableId, floor: Floor) {
+        let Ok(mut retention) = self.retention(table) else { return };
+        if floor.time > retention.horizon() {
+            self.move_horizon(table, &mut retention, floor.expired_by, floor.time);
+        }
+        retention.raise_floor(floor.time);
+        self.common.retentions.insert(table, retention);
+    }
+
+    pub(super) fn delete_expired(&mut self, table: TableId, floor: i64, stripes: Vec<StripeId>) -> Decision {
+        let mut retention = self.retention(table)?;
+        if floor > retention.horizon() {
+            return Err(Refusal::Outdated);
+        }
+        retention.raise_floor(floor);
+        let floor = retention.floor;
+        self.put_retention(table, retention)?;
+
+        let mut groups = BTreeSet::new();
+        for id in stripes {
+            // An open stripe may have been given newer rows since the proposer looked.
+            let Some(stripe) = self.stripe(id).ok().filter(|it| it.table == table && it.lies_before(floor))
+            else {
+                continue;
+            };
+            groups.extend(stripe.moving_to.into_iter().chain([stripe.group]));
+            self.newest_deleted = self.newest_deleted.max(stripe.last);
+            self.close_stripe(id)?;
+            self.change_cell(CellId::of_stripe(id), CellChange::Deleted(id));
+        }
+        groups.into_iter().for_each(|group| self.drop_if_spent(group));
+        Ok(Outcome::Done)
+    }
+}
