@@ -108,9 +108,9 @@ class Capture:
         cluster, table = self.cluster, f"events_{era}"
         reader, writer, former = self.token(f"reader-{era}", "read"), self.token(f"writer-{era}", "append"), self.token(f"former-{era}", "append")
         for producer, token in (("steady", writer), ("rekeyed", former)):
-            body = events(next(self.seeds), 40)
-            reply = eventually(lambda body=body, producer=producer, token=token: cluster.append(table, body, producer=producer, sequence=7, token=token), "a reply")
-            self.facts["retries"].append({"table": table, "body": body, "producer": producer, "sequence": 7, "token": writer, "reply": reply})
+            sent = {"table": table, "body": events(next(self.seeds), 40), "producer": producer, "sequence": 7, "token": token}
+            reply = eventually(lambda sent=sent: cluster.append(**sent), "a reply")
+            self.facts["retries"].append(sent | {"token": writer, "reply": reply})
         cluster.command("token", "revoke", f"former-{era}")
         self.facts["tokens"].append({"read": reader, "append": writer, "revoked": former})
         cluster.append(table, events(next(self.seeds), 3), producer="gone-1", sequence=1)
@@ -123,8 +123,9 @@ class Capture:
                  f"CREATE VIEW brief_{era} AS SELECT region FROM {table}", f"CREATE ROLLUP brief_{era} AS SELECT count(*) FROM {table}")
         self.cluster.deliver(table, "region,amount\nnorth,5\n")
         self.ask_later(f"SELECT sum(amount) FROM {table}")
-        self.run(f"DROP VIEW brief_{era}", f"DROP ROLLUP brief_{era}", f"DROP TABLE {table} CASCADE", "DROP TABLE IF EXISTS never", "DROP ROLLUP IF EXISTS never",
-                 f"CREATE TABLE {table} (ts TIMESTAMP, region VARCHAR, amount INT, other INT)", f"CREATE ROLLUP failing_{era} AS SELECT sum(1 / amount) FROM {table}")
+        self.run(f"DROP VIEW brief_{era}", f"DROP ROLLUP brief_{era}", f"DROP TABLE {table} CASCADE",
+                 "DROP TABLE IF EXISTS never", "DROP ROLLUP IF EXISTS never", f"CREATE TABLE {table} (ts TIMESTAMP, region VARCHAR, amount INT, other INT)",
+                 f"CREATE ROLLUP failing_{era} AS SELECT sum(1 / amount) FROM {table}")
         self.cluster.deliver(table, "ts,region,amount\n" + "2026-03-01 00:00:00,south,0\n2026-03-01 00:00:01,east,2\n" * 1500)
         eventually(lambda: f"failing_{era}" in str(self.cluster.status()["rollups"]["abandoned"]), "a rollup to be abandoned")
         self.ask_later(f"SELECT region, sum(amount) FROM {table} GROUP BY 1 ORDER BY 1")

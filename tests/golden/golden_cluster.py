@@ -40,8 +40,9 @@ class PeersOnDisk(Cluster):
 
     def launch(self, *peers: int, under: tuple[str, ...] = ()) -> None:
         for peer in peers:
+            argv = [*under, self.binary, "peer", "--config", self.peers[peer]["file"]]
             with self.log(peer).open("a") as log:
-                self.restarted[peer] = subprocess.Popen([*under, self.binary, "peer", "--config", self.peers[peer]["file"]], stdin=subprocess.DEVNULL, stderr=log)
+                self.restarted[peer] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stderr=log)
             self.peers[peer]["pid"] = self.restarted[peer].pid
             self.dead.remove(peer)
 

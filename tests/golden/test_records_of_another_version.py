@@ -8,6 +8,7 @@ from golden_cluster import RELEASES, STAMP, Golden, tended
 from cluster import PATIENCE
 
 HEAD, MARKER = 12, 8
+FILES = ["log/*", "fragments/[0-9]*", *(f"catalog/{name}" for name in ("checkpoint", "log", "roster", "tokens", "periods", "panels"))]
 
 
 def with_one_more_field(content, start):
@@ -24,7 +25,7 @@ def golden(binary, tmp_path_factory):
         yield cluster
 
 
-@pytest.mark.parametrize("pattern", ["log/*", "fragments/[0-9]*", *(f"catalog/{name}" for name in ("checkpoint", "log", "roster", "tokens", "periods", "panels"))])
+@pytest.mark.parametrize("pattern", FILES)
 def test_the_peer_stops_and_changes_no_file(golden, pattern):
     peer = next(voter for voter in golden.facts["voters"] if list(golden.peers[voter]["dir"].glob(pattern)))
     home = golden.peers[peer]["dir"]
