@@ -96,6 +96,7 @@ impl Catalog {
             recent_tokens: Default::default(),
         });
 
+        recovery.check_saved_periods().await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));

@@ -4,6 +4,7 @@ use std::ops::{Deref, Range};
 use std::time::Duration;
 
 use consensus::StateMachine;
+use format::{Undecodable, v22};
 use layout::Snapshot;
 use layout::log::ClusterId;
 use net::PeerId;
@@ -63,5 +64,29 @@ impl StateMachine for Replicated {
 
     fn rewrite_period(&self) -> Duration {
         Duration::from_millis(self.settings.rewrite_ms)
+    }
+
+    fn from_22(state: v22::State) -> Result<Replicated, Undecodable> {
+        State::from_22(state).map(Replicated)
+    }
+
+    fn proposal_from_22(proposal: v22::Proposal) -> Result<Proposal, Undecodable> {
+        Proposal::from_22(proposal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use format::shape;
+
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        type Checkpoint = consensus::Checkpoint<Replicated>;
+        shape::check(Checkpoint::FILE);
+        shape::check(Checkpoint::PROPOSALS);
+        shape::check_upgrade::<v22::Checkpoint, _>(v22::VERSION, Checkpoint::FILE);
+        shape::check_upgrade::<Vec<v22::Proposal>, _>(v22::VERSION, Checkpoint::PROPOSALS);
     }
 }

@@ -18,8 +18,6 @@ use super::ledger::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::{Roster, StateMachine};
 
-pub(crate) const FILE: &str = "checkpoint";
-
 /// What a process knows of the voter's files, from one start of Raft to the next.
 #[derive(Clone, Default)]
 pub(crate) struct Storage {
@@ -107,7 +105,9 @@ impl<S: StateMachine> Checkpoint<S> {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
-        room::lend(disk, |make_room| Ok(files::replace_in_chunks(disk, FILE, [self], make_room)?.1))
+        room::lend(disk, |make_room| {
+            Ok(files::replace_in_chunks(disk, Checkpoint::<S>::FILE, [self], make_room)?.1)
+        })
     }
 }
 
@@ -146,8 +146,8 @@ impl<S: StateMachine> Image<S> {
     }
 
     pub fn load(disk: &dyn Disk) -> io::Result<Option<Image<S>>> {
-        let Some(checkpoint) = files::read(disk, FILE)?.pop() else { return Ok(None) };
-        let ((vote, entries), committed) = (log::load(disk)?, log::load_committed(disk)?);
+        let Some(checkpoint) = files::read(disk, Checkpoint::<S>::FILE)?.pop() else { return Ok(None) };
+        let ((vote, entries), committed) = (log::load::<S>(disk)?, log::load_committed(disk)?);
         let image = Image::new(vote, checkpoint, entries);
         let committed = committed.into_iter().fold(image.committed, LogId::max);
         Ok(Some(Image { committed, damaged: log::is_damaged(disk)?, ..image }))

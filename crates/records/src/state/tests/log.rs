@@ -1,6 +1,6 @@
 //! The log holds effects: it means the same to every build, whatever policy wrote it.
 
-use format::files::encode;
+use format::encode;
 
 use super::churn::Churn;
 use super::*;
@@ -31,7 +31,7 @@ fn admitted_by_hand() -> Script {
     script
 }
 
-/// If this fails, a log of the present version would be replayed wrongly: raise `files::VERSION`. No change to `placement`
+/// If this fails, a log of the present version would be replayed wrongly: see `state::upgrade`. No change to `placement`
 /// can make it fail.
 #[test]
 fn another_policy_needs_no_other_log() {
@@ -155,16 +155,4 @@ fn a_peer_that_reports_a_forgotten_slot_gets_no_other() {
         script.run(report);
         assert_eq!(script.stripe().moving_to, Some(target));
     }
-}
-
-/// The script names every placement by hand, so only a change of the formats or of applying changes the digest. Raise
-/// `files::VERSION` then, and take the digest anew.
-#[test]
-fn the_log_and_the_state_are_encoded_as_when_the_files_got_their_version() {
-    let mut script = admitted_by_hand();
-    let Outcome::Group(home) = form(&mut script, run_of(0), Purpose::Home) else { panic!() };
-    script.append(home, 100, None);
-    script.run_for_group(script.stripe().move_to(Target::New(with(run_of(0), 2, 20))));
-    let digest = xxhash_rust::xxh3::xxh3_64(&encode(&(&script.log, &script.state)));
-    assert_eq!((format::files::VERSION, digest), (22, 3_006_060_550_109_377_756));
 }
