@@ -49,7 +49,7 @@ pub enum Plaintext {
     #[default]
     Local,
     // Not the default, since it gives tokens away. Choose it only on a trusted network, for clients that have no
-    // TLS. What it saves was not measured, and it has no journal entry: see docs/security.md.
+    // TLS. What it saves was not measured. See journal/switches.md.
     /// Anyone on the way can read them
     Anywhere,
 }

@@ -60,7 +60,7 @@ pub struct Options {
     // gain anything. See journal/routes.md.
     /// The cheapest route that may be taken. With `Rebuilt`, holders are treated as if they were out.
     pub route: Option<Route>,
-    // Off by default, since it only costs: dashboards took 92 ms, not 18 (one run, in docs/results.md). Turn it on
+    // Off by default, since it only costs: dashboards took 92 ms, not 18 (one run, journal/results.md). Turn it on
     // to check a rollup's answer against the rows, or to time a scan. See journal/rollups.md.
     pub no_rollups: bool,
     // Off by default, since one frozen holder then holds up the query. Turn it on to measure hedging, or where no

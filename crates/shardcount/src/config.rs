@@ -66,7 +66,7 @@ pub struct PeerFile {
     /// For its I/O thread, while [`peer::Peer::is_on_duty`].
     pub duty_niceness: Option<i8>,
     // Off by default, since the operator must bring the certificate. Set it if clients should not have to be given
-    // the cluster's own authority. There is nothing to measure, and no journal entry: see docs/security.md.
+    // the cluster's own authority. It gains no speed. See journal/switches.md.
     /// What clients are shown, if not the peer's own certificate.
     tls: Option<TlsFiles>,
     #[serde(default)]

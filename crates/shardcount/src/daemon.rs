@@ -33,6 +33,8 @@ pub struct Args {
     /// The peer's file, as `init` or `dev` wrote it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    // Text by default, since people read it. Choose JSON where a collector reads the fields, as the systemd unit
+    // does. It gains no speed. See journal/switches.md.
     /// How its log, on standard error, is written
     #[arg(long, value_enum, default_value = "text", env = "SHARDCOUNT_LOG_FORMAT")]
     log_format: LogFormat,

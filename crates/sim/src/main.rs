@@ -53,6 +53,8 @@ struct Args {
     /// Add a column and let rows expire under load, while some clocks are years wrong.
     #[arg(long)]
     alter: bool,
+    // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
+    // growth, which a short run cannot. See journal/a-year.md.
     /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
     #[arg(long, conflicts_with_all = ["count", "large", "alter"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
     days: Option<u64>,

@@ -48,7 +48,7 @@ fn so_it_does_with_the_seeds_that_once_failed() {
     }
 }
 
-/// `docs/operating.md` has a whole year.
+/// `journal/a-year.md` has a whole year.
 #[test]
 fn nothing_that_retention_frees_grows_under_churn() {
     let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(["1", "--days=84"]).output().unwrap();

@@ -122,7 +122,7 @@ impl<S: StateMachine> Seat<S> {
         tracing::error!(
             %snapshot,
             "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
-             see docs/operating.md"
+             see docs/recovery.md"
         );
     }
 

@@ -44,8 +44,8 @@ pub struct Args {
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     batch_rows: u32,
     // Off by default, so that a mistyped name makes no table, and since types and families are only guessed. Turn
-    // it on to try out a file without writing its `CREATE TABLE`. There is nothing to measure, and no journal
-    // entry.
+    // it on to try out a file without writing its `CREATE TABLE`. It gains no speed.
+    // See journal/switches.md.
     /// If there is no such table, create one that fits the rows of the first append
     #[arg(long)]
     create: bool,
