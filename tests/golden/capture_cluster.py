@@ -15,13 +15,14 @@ import sys
 import tarfile
 import tempfile
 import threading
+import time
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 from golden_cluster import CAPTURE_NETWORK, PeersOnDisk, tended
 
-from cluster import Refused, eventually
+from cluster import Refused, eventually, program
 
 PEERS = 34
 FLAGS = ["--cell-size", 17, "--stripe-rows", 3000, "--expiry-seconds", 1, "--threads", 1]
@@ -165,6 +166,19 @@ class Capture:
         self.cluster.launch(voter)
         self.settle()
 
+    def miss_a_member(self) -> None:
+        """Appends take a detour round it, which is closed when it returns."""
+        cluster = self.cluster
+        member = max(cluster.healthy(), key=lambda peer: len(cluster.fragments(peer)))
+        cluster.kill(member)
+        for _ in range(20):
+            cluster.deliver("events_logged", events(next(self.seeds), 5))
+            time.sleep(0.5)
+        cluster.launch(member)
+        self.settle()
+        once = {"id": 1, "after": cluster.status()["snapshot"]}
+        cluster.answer("CREATE VIEW ticketed AS SELECT site FROM events_logged", once=once)
+
     def recover(self) -> None:
         """Five voters lose their catalogs, and keep their fragments."""
         cluster, voters = self.cluster, self.voters()
@@ -216,11 +230,16 @@ class Capture:
         producer.start()
         eventually(lambda: self.facts["acknowledged"] > 20, "appends")
         self.facts["draining"] = max(set(cluster.healthy()) - set(self.facts["voters"]), key=lambda peer: len(cluster.fragments(peer)))
-        held = sum(len(cluster.fragments(peer)) for peer in cluster.healthy())
-        cluster.request(f"/v1/peers/p{self.facts['draining']}/drain", "")
-        eventually(lambda: sum(len(cluster.fragments(peer)) for peer in cluster.healthy()) > held, "a move to begin", every=0.001)
-        for peer in cluster.healthy():
-            cluster.signal(peer, signal.SIGKILL)
+        with contextlib.ExitStack() as tracers:
+            # No peer can give a new fragment its name, so no move ends.
+            for peer in (cluster.peers[number] for number in cluster.healthy()):
+                tracers.enter_context(program("strace", "-fqq", "-o", "/dev/null", "-P", peer["dir"] / "fragments/unfinished", "-e", "trace=/^rename",
+                                              "-e", "inject=/^rename:delay_enter=60s", "-p", peer["pid"]))
+            time.sleep(1)
+            cluster.request(f"/v1/peers/p{self.facts['draining']}/drain", "")
+            time.sleep(3)
+            for number in cluster.healthy():
+                cluster.signal(number, signal.SIGKILL)
         producer.join()
         cluster.stop()
 
@@ -237,6 +256,7 @@ def main(binary: Path, out: Path) -> None:
         capture.facts["revoked"] = capture.dismiss("revoke")
         capture.recover()
         capture.live_through("logged")
+        capture.miss_a_member()
         capture.dismiss("remove")
         capture.note_answers()
         capture.kill_at_work()

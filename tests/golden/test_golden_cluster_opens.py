@@ -1,6 +1,6 @@
 """This build, started on the directories of a released one that was killed at work, carries on where that stopped."""
 import pytest
-from golden_cluster import RELEASES, Golden, alike, tended
+from golden_cluster import RELEASES, Golden, alike, tended, version_of
 
 from cluster import eventually, refused
 
@@ -16,6 +16,12 @@ def golden(request, binary, tmp_path_factory):
 @pytest.mark.parametrize("keys", [{}, {"rollups": False}, {"route": "two_phase"}, {"route": "rebuilt"}], ids=str)
 def test_old_snapshots_give_their_old_answers(golden, keys):
     golden.check_answers(**keys)
+
+
+def test_no_old_file_is_called_damaged(golden):
+    version = lambda peer, name: version_of(golden.peers[peer]["dir"] / "catalog" / name)
+    eventually(lambda: all(version(peer, "panels") > 22 for peer in golden.facts["voters"]), "the voters to look over their files")
+    assert not [peer for peer in golden.members if "not as this peer left it" in golden.log(peer).read_text()]
 
 
 def test_its_rollups_serve(golden):

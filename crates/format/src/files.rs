@@ -137,10 +137,13 @@ pub fn warn_of_change(name: &str) {
     tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
 }
 
-/// Writes a file of one record anew if it has changed.
-pub fn mend<T: Serialize>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
-    if Written::of(&contents(kind, [record])).is_lost(disk, kind.name) {
-        warn_of_change(kind.name);
+/// Writes a file of one record anew if it has changed, or is still in an earlier version.
+pub fn mend<T: Serialize + DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
+    let wanted = contents(kind, [record]);
+    if Written::of(&wanted).is_lost(disk, kind.name) {
+        if !read(disk, kind).is_ok_and(|found| contents(kind, found) == wanted) {
+            warn_of_change(kind.name);
+        }
         replace(disk, kind, [record])?;
     }
     Ok(())
