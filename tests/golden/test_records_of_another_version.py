@@ -19,7 +19,7 @@ def with_one_more_field(content, start):
     return content[:start] + struct.pack("<IQ", len(payload), xxh3(payload, ctypes.c_size_t(len(payload)))) + payload + content[end:]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def golden(binary, tmp_path_factory):
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[0])) as cluster:
         yield cluster
@@ -37,10 +37,7 @@ def test_the_peer_stops_and_changes_no_file(golden, pattern):
     (home / "fragments").mkdir(exist_ok=True)
     (home / "fragments/unfinished").touch()
     before = contents()
-    golden.log(peer).write_text("")
     golden.launch(peer)
     assert golden.restarted[peer].wait(PATIENCE) == 1
-    golden.forget(peer)
     assert f"{file.relative_to(home)} was written by another version of Shardcount" in golden.log(peer).read_text()
     assert contents() == before
-    file.write_bytes(sound)
