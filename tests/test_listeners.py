@@ -157,7 +157,7 @@ def test_the_ready_made_rollups_answer(start_cluster, tmp_path):
 def test_strangers_and_nonsense_are_counted(cluster):
     listener = Listener(cluster, "syslog_udp", allow=["127.0.0.0/30"])
     listener.send(b"<13>stranger", b"<13>stranger", source="127.0.0.4")
-    listener.send(b"no priority", b"", b"<999>x", b"<13>not \xff UTF-8", source="127.0.0.3")
+    listener.send(b"\x16\x03\x01 no text", b"", b"<999>\0\x01", b"<13>not \xff UTF-8", source="127.0.0.3")
     listener.await_stored(1, not_allowed=2, malformed=3)
 
     listener = Listener(cluster, "syslog_tcp")

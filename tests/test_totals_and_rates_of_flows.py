@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from known_issues import open_bug
 from test_listener_losses import BYTES, INTERFACE, PACKETS, SAMPLING_INTERVAL, SOURCE_PORT, ipfix, options_template, record, settled, template
 from test_listeners import Listener
 
@@ -34,7 +33,6 @@ def test_other_flows_between_the_same_ports_count_in_full(cluster):
     assert listener.rows("SELECT sum(bytes) FROM t") == [[7000]]
 
 
-@open_bug(269)
 def test_a_long_flow_counts_once_among_very_many(cluster):
     listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
     send = lambda *values: listener.send(ipfix(template(256, SOURCE_PORT, START_SECONDS, TOTAL_BYTES), record(256, *values)))

@@ -1,12 +1,18 @@
 //! What became of all that a listener was sent.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 
 use crate::Listener;
+use crate::parse::Missed;
+
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// Why something was dropped. What could not be cut into records counts as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,8 +22,12 @@ pub enum Loss {
     Malformed,
     /// A set of flows whose template has not been seen.
     NoTemplate,
-    /// A flow whose sampler has not announced its rate.
+    /// A flow whose sampling rate is not known.
     NoRate,
+    /// The counts of a running total whose previous report is not known.
+    NoBaseline,
+    /// A message or a template for which there is no memory.
+    TooManyExporters,
     QueueFull,
     /// Datagrams that the kernel dropped before they were read.
     SocketFull,
@@ -26,11 +36,13 @@ pub enum Loss {
     Refused,
 }
 
-const LOSSES: [(Loss, &str); 8] = [
+const LOSSES: [(Loss, &str); 10] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
     (Loss::NoRate, "no_rate"),
+    (Loss::NoBaseline, "no_baseline"),
+    (Loss::TooManyExporters, "too_many_exporters"),
     (Loss::QueueFull, "queue_full"),
     (Loss::SocketFull, "socket_full"),
     (Loss::TooManyConnections, "too_many_connections"),
@@ -44,6 +56,10 @@ pub struct Counters {
     pub received: Counter,
     pub stored: Counter,
     dropped: [Counter; LOSSES.len()],
+    /// It falls again when a datagram comes late.
+    pub missed: Mutex<Missed>,
+    /// The most that has been shown of that, since a counter must not fall.
+    shown: Mutex<Missed>,
 }
 
 impl Counters {
@@ -56,11 +72,25 @@ impl Counters {
             received: Counter::default(),
             stored: Counter::default(),
             dropped: Default::default(),
+            missed: Default::default(),
+            shown: Default::default(),
         }
     }
 
     pub fn lose(&self, why: Loss, count: usize) {
         self.dropped[why as usize].inc_by(count as u64);
+    }
+
+    pub fn queued(&self) -> u64 {
+        let gone = self.stored.get() + self.lost(Loss::QueueFull) + self.lost(Loss::Refused);
+        self.received.get().saturating_sub(gone)
+    }
+
+    fn show_missed(&self) -> Missed {
+        let (missed, shown) = (*self.missed.lock(), &mut *self.shown.lock());
+        shown.datagrams = shown.datagrams.max(missed.datagrams);
+        shown.records = shown.records.max(missed.records);
+        *shown
     }
 
     fn lost(&self, why: Loss) -> u64 {
@@ -73,10 +103,14 @@ impl Counters {
 
 /// Every reason is there from the start, or Prometheus would not see its first rise.
 pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
-    let [received, stored, dropped] = [(); 3].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
+    let [received, stored, dropped, datagrams, records] =
+        [(); 5].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
     for counters in all {
         received.get_or_create(&counters.labels).inc_by(counters.received.get());
         stored.get_or_create(&counters.labels).inc_by(counters.stored.get());
+        let missed = counters.show_missed();
+        datagrams.get_or_create(&counters.labels).inc_by(missed.datagrams);
+        records.get_or_create(&counters.labels).inc_by(missed.records);
         for (why, name) in LOSSES {
             let labels = [&counters.labels[..], &[("reason", name.into())]].concat();
             dropped.get_or_create(&labels).inc_by(counters.lost(why));
@@ -85,6 +119,27 @@ pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
     registry.register("listener_received", "Well-formed records from allowed senders", received);
     registry.register("listener_stored", "Those of them that are committed", stored);
     registry.register("listener_dropped", "Records, or whole messages, that were dropped", dropped);
+    registry.register(
+        "listener_missed_datagrams",
+        "Gaps in the sequences of NetFlow v9 and sFlow",
+        datagrams,
+    );
+    registry.register("listener_missed_records", "Gaps in the sequences of NetFlow v5 and IPFIX", records);
+}
+
+/// Keeps one kind of warning from filling the log.
+#[derive(Default)]
+pub struct Seldom(Mutex<Option<Instant>>);
+
+impl Seldom {
+    pub fn is_due(&self) -> bool {
+        let mut warned = self.0.lock();
+        let is_due = warned.is_none_or(|warned| warned.elapsed() >= WARN_EVERY);
+        if is_due {
+            *warned = Some(Instant::now());
+        }
+        is_due
+    }
 }
 
 /// Linux lists each socket on a line, with its inode in the tenth column and its drops in the last.

@@ -1,81 +1,149 @@
 //! Appends a listener's records, one batch at a time.
 //!
-//! A batch is sent again under its one sequence until the cluster has settled it, so it is stored once. A restarted
-//! listener goes on from the sequence that the catalog knows, and needs neither a clock nor a file for that.
+//! A batch is sent again under its one sequence until the cluster has settled it, and never under another once it may have
+//! been committed. So it is stored once. A restarted listener goes on from the sequence that the catalog knows, and needs
+//! neither a clock nor a file for that.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use layout::Table;
-use peer::{Ack, Error, Peer};
-use tokio::time::{Instant, sleep};
+use peer::{Error, Peer};
+use tokio::time::sleep;
 
-use crate::counters::{Counters, Loss};
+use crate::counters::{Counters, Loss, Seldom};
 use crate::queue::Batches;
 use crate::record::{self, Record};
+use crate::totals;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-const WARN_EVERY: Duration = Duration::from_secs(60);
 
 struct Producer {
     peer: Peer,
     table: String,
     name: String,
-    /// That of the next batch, once it is known.
-    sequence: Option<u64>,
-    warned: Option<Instant>,
+    warnings: Seldom,
 }
 
-pub async fn run(peer: Peer, table: String, name: String, mut batches: Batches, counters: Arc<Counters>) {
-    let mut producer = Producer { peer, table, name, sequence: None, warned: None };
-    while let Some(batch) = batches.next().await {
-        let stored = producer.settle(&batch).await;
+/// What a listener's earlier runs have stored.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Past {
+    Nothing,
+    /// No append after the one with this sequence had rows.
+    EndedWith(u64),
+}
+
+/// How many rows are stored under a sequence, or else the latest sequence, which has other rows or is a later one.
+type Settled = Result<u64, u64>;
+
+/// Ends once the queue is closed and empty.
+pub async fn run(
+    peer: Peer,
+    table: String,
+    name: String,
+    mut batches: Batches,
+    mut totals: totals::Log,
+    counters: Arc<Counters>,
+) {
+    let (producer, mut next) = (Producer { peer, table, name, warnings: Seldom::default() }, None);
+    while let Some(mut batch) = batches.next().await {
+        let mut sequence = match next {
+            Some(sequence) => sequence,
+            None => {
+                let (first, past) = producer.first_sequence().await;
+                totals.resume((producer.table().await.id.0, producer.name.clone()), past).await;
+                first
+            }
+        };
+        counters.lose(Loss::NoBaseline, totals.subtract(&mut batch));
+        let stored = loop {
+            match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
+            {
+                Some(stored) => break stored,
+                // Another process has run as this peer.
+                None => sequence = producer.first_sequence().await.0,
+            }
+        };
+        totals.commit(sequence).await;
+        next = Some(sequence + 1);
         counters.stored.inc_by(stored);
         counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
         batches.release(batch);
     }
+    totals.close().await;
+}
+
+fn pauses() -> impl FnMut() -> tokio::time::Sleep {
+    let mut next = SHORTEST_PAUSE;
+    move || {
+        let longer = (next * 2).min(LONGEST_PAUSE);
+        sleep(std::mem::replace(&mut next, longer))
+    }
+}
+
+/// How many rows of a batch are stored, or `None` if the sequence was taken before the batch was sent. An `attempt` gives
+/// the number of rows that it has sent, and how many the cluster says are stored.
+async fn settle<F>(sequence: u64, attempt: impl Fn() -> F, warn: impl Fn(&Error)) -> Option<u64>
+where
+    F: Future<Output = (u64, Result<u64, Error>)>,
+{
+    let (mut pause, mut unanswered) = (pauses(), None);
+    loop {
+        let (sent, outcome) = attempt().await;
+        match outcome.inspect_err(&warn) {
+            Ok(stored) => return Some(stored),
+            // An earlier attempt was committed. Its rows were other ones, since the table has changed meanwhile.
+            Err(Error::StaleSequence { latest }) if latest == sequence => return unanswered,
+            // Whether an earlier attempt was committed can no longer be told.
+            Err(Error::StaleSequence { .. }) => return unanswered.map(|_| 0),
+            // After any other error, the attempt will never be committed.
+            Err(Error::NoQuorum) => unanswered = unanswered.or(Some(sent)),
+            Err(_) => {}
+        }
+        pause().await;
+    }
 }
 
 impl Producer {
-    /// How many of the records are stored. A missing table is waited for, like missing peers.
-    async fn settle(&mut self, batch: &[Record]) -> u64 {
-        let mut pause = SHORTEST_PAUSE;
+    /// A missing table is waited for, like missing peers.
+    async fn table(&self) -> Arc<Table> {
+        let mut pause = pauses();
         loop {
-            match self.attempt(batch).await {
-                Ok(ack) => {
-                    self.sequence = self.sequence.map(|sequence| sequence + 1);
-                    return ack.rows;
-                }
-                Err(error) => {
-                    self.warn(&error);
-                    // Another process has run as this peer.
-                    if matches!(error, Error::StaleSequence { .. }) {
-                        self.sequence = None;
-                    }
-                }
+            match self.peer.table(&self.table).await {
+                Ok(table) => return table,
+                Err(error) => self.warn(&error),
             }
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            pause().await;
         }
     }
 
-    async fn attempt(&mut self, batch: &[Record]) -> Result<Ack, Error> {
-        let table = self.peer.table(&self.table).await?;
-        let sequence = match self.sequence {
-            Some(sequence) => sequence,
-            None => first_sequence(|sequence| self.append_nothing(&table, sequence)).await?,
-        };
-        self.sequence = Some(sequence);
+    async fn first_sequence(&self) -> (u64, Past) {
+        first_sequence(|sequence| async move {
+            let mut pause = pauses();
+            loop {
+                match self.append_nothing(&self.table().await, sequence).await {
+                    Ok(rows) => return Ok(rows),
+                    Err(Error::StaleSequence { latest }) => return Err(latest),
+                    Err(error) => self.warn(&error),
+                }
+                pause().await;
+            }
+        })
+        .await
+    }
+
+    async fn attempt(&self, batch: &[Record], sequence: u64) -> (u64, Result<u64, Error>) {
+        let table = self.table().await;
         let (rows, misfit) = record::rows(batch, &table.schema.arrow());
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
         let open = self.peer.without_closed_times(&table, &rows);
         if open.num_rows() < rows.num_rows() {
             self.warn(&Error::BadRows("a record's time is before the table's retained_from".into()));
         }
-        match self.peer.append(&table, open.clone(), Some((self.name.clone(), sequence))).await {
+        let outcome = match self.append(&table, open.clone(), sequence).await {
             // More times have been closed meanwhile. The next attempt leaves those out.
             Err(error @ Error::BadRows(_))
                 if self.peer.without_closed_times(&table, &open).num_rows() < open.num_rows() =>
@@ -88,66 +156,83 @@ impl Producer {
                 self.append_nothing(&table, sequence).await
             }
             outcome => outcome,
-        }
+        };
+        (open.num_rows() as u64, outcome)
     }
 
-    async fn append_nothing(&self, table: &Arc<Table>, sequence: u64) -> Result<Ack, Error> {
-        let nothing = RecordBatch::new_empty(table.schema.arrow());
-        self.peer.append(table, nothing, Some((self.name.clone(), sequence))).await
+    async fn append(&self, table: &Arc<Table>, rows: RecordBatch, sequence: u64) -> Result<u64, Error> {
+        Ok(self.peer.append(table, rows, Some((self.name.clone(), sequence))).await?.rows)
     }
 
-    fn warn(&mut self, error: &Error) {
-        if self.warned.is_none_or(|warned| warned.elapsed() >= WARN_EVERY) {
-            self.warned = Some(Instant::now());
+    async fn append_nothing(&self, table: &Arc<Table>, sequence: u64) -> Result<u64, Error> {
+        self.append(table, RecordBatch::new_empty(table.schema.arrow()), sequence).await
+    }
+
+    fn warn(&self, error: &Error) {
+        if self.warnings.is_due() {
             tracing::warn!(table = self.table, code = error.code(), %error, "a listener cannot append");
         }
     }
 }
 
 /// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
-async fn first_sequence<F>(append_nothing: impl Fn(u64) -> F) -> Result<u64, Error>
-where
-    F: Future<Output = Result<Ack, Error>>,
-{
+async fn first_sequence<F: Future<Output = Settled>>(append_nothing: impl Fn(u64) -> F) -> (u64, Past) {
     // The refusal of the lowest sequence names the latest.
-    let latest = match append_nothing(0).await {
-        Err(Error::StaleSequence { latest }) => latest,
-        first => first.map(|_| 0)?,
-    };
-    // The one after it may still be on its way from before the restart. This shuts it out.
-    append_nothing(latest + 2).await?;
-    Ok(latest + 3)
+    let mut latest = append_nothing(0).await.err().unwrap_or(0);
+    loop {
+        // The one after it may still be on its way from before the restart. This shuts it out, or shows that it came.
+        let next = latest + 1;
+        match append_nothing(next).await {
+            Err(later) if later > next => latest = later,
+            Ok(0) if latest == 0 => return (next + 1, Past::Nothing),
+            Ok(0) => return (next + 1, Past::EndedWith(latest)),
+            Ok(_) | Err(_) => return (next + 1, Past::EndedWith(next)),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
-    use layout::Snapshot;
+    use std::cell::{Cell, RefCell};
+    use std::future::ready;
 
     use super::*;
 
     /// Each run ends while its first batch is on its way to the catalog, where it arrives during the next run.
     #[tokio::test]
-    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart() {
+    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart_nor_overlooks_its_rows() {
         for arrives_at_step in 0..3 {
-            let (latest, mut on_its_way) = (Cell::new(7), 8);
+            let (latest, with_rows, mut on_its_way) = (Cell::new(7), Cell::new(7), 8);
             for _ in 0..3 {
                 let step = Cell::new(0);
                 let append_nothing = |sequence| {
-                    if step.replace(step.get() + 1) == arrives_at_step {
-                        latest.set(latest.get().max(on_its_way));
+                    if step.replace(step.get() + 1) == arrives_at_step && latest.get() < on_its_way {
+                        latest.set(on_its_way);
+                        with_rows.set(on_its_way);
                     }
                     latest.set(latest.get().max(sequence));
-                    std::future::ready(match latest.get() {
-                        latest if latest > sequence => Err(Error::StaleSequence { latest }),
-                        _ => Ok(Ack { snapshot: Snapshot(1), rows: 0 }),
-                    })
+                    let is_stale = latest.get() > sequence || with_rows.get() == sequence;
+                    ready(if is_stale { Err(latest.get()) } else { Ok(0) })
                 };
-                let first = first_sequence(append_nothing).await.unwrap();
+                let (first, past) = first_sequence(append_nothing).await;
                 assert!(first > on_its_way && first > latest.get());
+                assert!(matches!(past, Past::EndedWith(last) if last >= with_rows.get()));
                 on_its_way = first;
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_that_may_have_been_committed_gets_no_second_sequence() {
+        let stale = |latest| Error::StaleSequence { latest };
+        for (errors, expected) in [
+            (vec![Error::NoQuorum, stale(5)], Some(10)),
+            (vec![Error::NoQuorum, Error::TooFewPeers, stale(9)], Some(0)),
+            (vec![Error::TooFewPeers, stale(5)], None),
+        ] {
+            let errors = RefCell::new(errors.into_iter());
+            let attempt = || ready((10, Err(errors.borrow_mut().next().unwrap())));
+            assert_eq!(settle(5, attempt, |_| ()).await, expected);
         }
     }
 }

@@ -1,4 +1,6 @@
-//! Cuts a TCP stream into syslog messages, as RFC 6587 describes: each has its length in front, or ends at a newline.
+//! Cuts a TCP stream into syslog messages, as RFC 6587 describes: each has its length in front, or ends at a newline or a NUL.
+//!
+//! The first message shows which of those two its sender uses. The other then ends a message only before a priority.
 
 use std::io;
 
@@ -15,12 +17,13 @@ pub enum Frame {
     Broken,
 }
 
-/// What a connection's messages so far say of a number at the start of a line.
+/// How a connection's messages have been framed so far.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Framing {
     #[default]
     Unknown,
     Lines,
+    Nuls,
     Counted,
 }
 
@@ -54,10 +57,7 @@ async fn frame(stream: &mut (impl AsyncBufRead + Unpin), framing: &mut Framing) 
             return counted(stream, length, bytes.split_off(start)).await;
         }
     }
-    if *framing == Framing::Unknown {
-        *framing = Framing::Lines;
-    }
-    line(stream, bytes).await
+    line(stream, bytes, framing).await
 }
 
 /// Moves the stream's next byte to `bytes` if it is wanted.
@@ -86,37 +86,83 @@ async fn counted(
     Ok(if bytes.len() as u64 == length { Frame::Whole(bytes) } else { Frame::Broken })
 }
 
-/// The last line of a stream needs no newline.
-async fn line(stream: &mut (impl AsyncBufRead + Unpin), mut bytes: Vec<u8>) -> io::Result<Frame> {
+/// The last line of a stream needs no end.
+async fn line(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    mut bytes: Vec<u8>,
+    framing: &mut Framing,
+) -> io::Result<Frame> {
     let mut too_long = false;
-    while !bytes.ends_with(b"\n") && stream.take(LONGEST_MESSAGE).read_until(b'\n', &mut bytes).await? > 0 {
-        if bytes.len() as u64 > LONGEST_MESSAGE {
-            too_long = true;
-            bytes.drain(..bytes.len() - 1);
+    while let arrived @ [_, ..] = stream.fill_buf().await? {
+        let end = arrived.iter().position(|byte| matches!(byte, b'\n' | 0));
+        let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
+        let (length, last, next) = (piece.len(), piece[piece.len() - 1], after.first().copied());
+        let goes_on_to_a_nul = *framing == Framing::Unknown && goes_on_to_a_nul(after);
+        too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
+        bytes.extend(if too_long { &[] } else { piece });
+        stream.consume(length);
+        let ends = match (last, *framing) {
+            (0, Framing::Lines) => next.is_none_or(|next| next == b'<'),
+            (0, _) => next != Some(b'\n'),
+            (b'\n', Framing::Nuls) => stream.fill_buf().await?.first() == Some(&b'<'),
+            (b'\n', _) => !goes_on_to_a_nul,
+            _ => false,
+        };
+        if ends {
+            if *framing != Framing::Counted {
+                *framing = if last == 0 { Framing::Nuls } else { Framing::Lines };
+            }
+            break;
         }
     }
     Ok(if too_long { Frame::Broken } else { Frame::Whole(bytes) })
+}
+
+/// Whether a NUL comes before any line that starts with a priority.
+fn goes_on_to_a_nul(lines: &[u8]) -> bool {
+    let lines = lines.split(|&byte| byte == b'\n');
+    lines.take_while(|line| !line.starts_with(b"<")).any(|line| line.contains(&0))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    async fn frames(text: &str, buffer: usize) -> Vec<Frame> {
+        let mut stream = tokio::io::BufReader::with_capacity(buffer, text.as_bytes());
+        let (mut framing, mut frames) = (Framing::default(), vec![]);
+        while let Some(frame) = next(&mut stream, &mut framing).await.unwrap() {
+            frames.push(frame);
+        }
+        frames
+    }
+
+    fn whole(text: &str) -> Frame {
+        Frame::Whole(text.into())
+    }
+
     #[tokio::test]
     async fn both_framings_mix_and_a_bad_frame_spoils_no_other() {
         let long = "x".repeat(200_000);
         let text = format!("5 <1>\na<2>b\n200000 {long}<3>{long}\n7\n12:00 up\n<4>c\n9 <5>cut");
-        let whole = |text: &str| Frame::Whole(text.into());
         for buffer in [1, 7, 1 << 20] {
-            let (mut stream, mut frames) =
-                (tokio::io::BufReader::with_capacity(buffer, text.as_bytes()), vec![]);
-            let mut framing = Framing::default();
-            while let Some(frame) = next(&mut stream, &mut framing).await.unwrap() {
-                frames.push(frame);
-            }
+            let frames = frames(&text, buffer).await;
             let lines = [whole("7\n"), whole("12:00 up\n"), whole("<4>c\n"), Frame::Broken];
             assert_eq!(frames[..4], [whole("<1>\na"), whole("<2>b\n"), Frame::Broken, Frame::Broken]);
             assert_eq!(frames[4..], lines);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_message_may_hold_the_byte_with_which_its_sender_does_not_end_messages() {
+        for (buffers, messages) in [
+            (&[1, 7, 99][..], ["<1>a\0", "<2>two\n lines\0", "<3>c\n\0"]),
+            (&[99], ["<1>two\n lines\0", "<2>b\n", "<3>c\n"]),
+            (&[99], ["<1>a\n", "<2>b\0c\n", "<3>d\0"]),
+        ] {
+            for &buffer in buffers {
+                assert_eq!(frames(&messages.concat(), buffer).await, messages.map(whole));
+            }
         }
     }
 }

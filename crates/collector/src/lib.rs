@@ -1,11 +1,13 @@
-//! Listeners that turn syslog, NetFlow v9, IPFIX and sFlow into appends.
+//! Listeners that turn syslog, NetFlow, IPFIX and sFlow into appends.
 //!
 //! `receive` takes messages from the senders that are allowed, `parse` makes records of them, and `deliver` appends those
-//! in batches. None of these protocols acknowledges anything, so a record can be lost until its batch is committed. Every
-//! loss that a listener can see is counted (`counters`), and no record is stored twice.
+//! in batches. None of these protocols acknowledges anything, so a crash loses the records whose batch is not committed.
+//! Every loss that a listener can see is counted (`counters`), and no record is stored twice. A flow that cannot be valued
+//! is such a loss: its counts are never guessed.
 //!
-//! Records wait in a bounded queue in memory, and are never written to a disk or a log. Sockets are read and parsed on a
-//! thread of their own, so a flood cannot hold up the peer's pings, nor a busy peer the sockets. With no listener there is no thread.
+//! Records wait in a bounded queue in memory, and are never written to a disk or a log. Only what it takes to read later
+//! flows is `saved`. Sockets are read and parsed on a thread of their own, so a flood cannot hold up the peer's pings, nor
+//! a busy peer the sockets. With no listener there is no thread.
 
 mod config;
 mod counters;
@@ -13,19 +15,32 @@ mod deliver;
 mod framing;
 mod parse;
 mod queue;
+mod rate;
 mod receive;
 mod record;
+mod saved;
+mod totals;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-pub use config::{Allowed, Listener, Protocol};
-use host::Host;
+pub use config::{Allowed, Listener, Protocol, Sampling};
 use peer::Peer;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::counters::Counters;
+use crate::saved::{ExportersFile, SavedFile};
 
 /// The statements that create the ready-made tables and their rollups.
 pub const SYSLOG_TABLE: &str = include_str!("../tables/syslog.sql");
 pub const FLOWS_TABLE: &str = include_str!("../tables/flows.sql");
+
+/// How long a peer that is told to stop waits for its listeners' last appends.
+pub const STOP_LIMIT: Duration = Duration::from_secs(20);
 
 /// sFlow's records nest, and their parser recurses. Only the pages that it touches cost memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -36,31 +51,76 @@ pub enum StartError {
     Bind(SocketAddr, #[source] io::Error),
     #[error("cannot start the listeners' thread")]
     Thread(#[from] io::Error),
+    #[error("{0}")]
+    Saved(String),
 }
 
-/// Returns once every port is open. The listeners live as long as the process.
-pub fn start(listeners: Vec<Listener>, peer: &Peer, host: &Host) -> Result<(), StartError> {
+/// A peer's listeners. They live as long as the process, unless they are stopped.
+#[derive(Default)]
+pub struct Listeners {
+    stopping: CancellationToken,
+    tasks: TaskTracker,
+    counters: Vec<Arc<Counters>>,
+}
+
+/// Returns once every port is open.
+pub async fn start(listeners: Vec<Listener>, peer: &Peer) -> Result<Listeners, StartError> {
+    let mut started = Listeners::default();
+    saved::keep_only(&listeners, peer.host()).await;
     if listeners.is_empty() {
-        return Ok(());
+        return Ok(started);
     }
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let (runtime, mut all_counters) = (runtime.enable_all().build()?, Vec::new());
-    let mut open = |number, listener: Listener| {
-        let (address, table) = (listener.listen, listener.table().to_owned());
-        let (queue, batches) = queue::bounded();
-        let counters = receive::start(listener, queue, host.clone(), runtime.handle())
-            .map_err(|error| StartError::Bind(address, error))?;
-        let producer = peer.producer_of_listener(number);
-        tokio::spawn(host::vital(deliver::run(peer.clone(), table, producer, batches, counters.clone())));
-        all_counters.push(counters);
-        Ok(())
-    };
-    if let Err(error) = listeners.into_iter().enumerate().try_for_each(|(n, listener)| open(n, listener)) {
-        runtime.shutdown_background();
-        return Err(error);
-    }
-    peer.add_metrics(move |registry| counters::register(&all_counters, registry));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name("listeners".into()).stack_size(STACK_BYTES);
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    Ok(())
+    for (number, listener) in listeners.into_iter().enumerate() {
+        started.open(listener, peer.producer_of_listener(number), peer, &handle).await?;
+    }
+    let counters = started.counters.clone();
+    peer.add_metrics(move |registry| counters::register(&counters, registry));
+    Ok(started)
+}
+
+impl Listeners {
+    async fn open(
+        &mut self,
+        listener: Listener,
+        producer: String,
+        peer: &Peer,
+        runtime: &Handle,
+    ) -> Result<(), StartError> {
+        let (address, table, host) = (listener.listen, listener.table().to_owned(), peer.host());
+        let totals = totals::Log::open(peer.clone(), SavedFile::new(&listener, "totals", host)).await?;
+        let exporters = match listener.protocol {
+            Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
+            _ => None,
+        };
+        let (queue, batches) = queue::bounded();
+        let counters =
+            receive::start(listener, exporters, queue, host.clone(), self.stopping.clone(), runtime)
+                .map_err(|error| StartError::Bind(address, error))?;
+        self.tasks.spawn(host::vital(deliver::run(
+            peer.clone(),
+            table,
+            producer,
+            batches,
+            totals,
+            counters.clone(),
+        )));
+        self.counters.push(counters);
+        Ok(())
+    }
+
+    /// Closes the ports, and returns once all that had arrived is committed. That may take any time.
+    pub async fn stop(&self) {
+        self.stopping.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    /// How many records have been received, and are neither stored nor dropped.
+    pub fn queued(&self) -> u64 {
+        self.counters.iter().map(|counters| counters.queued()).sum()
+    }
 }

@@ -1,27 +1,35 @@
 //! A listener's socket. A sender is checked before any of its bytes are looked at.
 //!
 //! When the queue is full, datagrams are dropped and counted. A TCP sender is made to wait instead.
+//!
+//! A listener that is stopped first reads what the kernel holds for it. It closes its own half of each connection, which
+//! tells the sender to keep further messages, and reads on until the sender has closed too or fallen silent. The queue
+//! closes when the last of these tasks ends.
 
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use host::Host;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::BufReader;
+use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
-use crate::counters::{Counters, Loss};
+use crate::counters::{Counters, Loss, Seldom};
 use crate::framing::{self, Frame, Framing};
-use crate::parse::{Arrival, Parser};
+use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
 use crate::record::{Record, Time};
+use crate::saved::ExportersFile;
 use crate::{Listener, Protocol};
 
 const LARGEST_DATAGRAM: usize = 1 << 16;
@@ -31,81 +39,174 @@ const MAX_CONNECTIONS: usize = 256;
 /// A sender that has vanished must not keep its connection's place for hours.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+/// A listener that is stopping closes a socket once that has been silent for so long.
+const LAST_WAIT_ON_A_PORT: Duration = Duration::from_millis(2);
+const LAST_WAIT_ON_A_CONNECTION: Duration = Duration::from_secs(1);
+/// After this long it closes a socket that never falls silent.
+const LONGEST_GOODBYE: Duration = Duration::from_secs(5);
 
 struct Receiver {
     listener: Listener,
     queue: Queue,
     counters: Arc<Counters>,
     host: Host,
+    started: Instant,
+    stopping: CancellationToken,
+    /// When it noticed that it is stopping.
+    stopped: OnceLock<Instant>,
+    warnings_of_rates: Seldom,
+    warnings_of_room: Seldom,
 }
 
-/// Opens the socket, and leaves the reading of it to `runtime`.
-pub fn start(listener: Listener, queue: Queue, host: Host, runtime: &Handle) -> io::Result<Arc<Counters>> {
-    let (_inside, address) = (runtime.enter(), listener.listen);
-    if listener.protocol == Protocol::SyslogTcp {
+/// Opens the socket, and leaves the reading of it to `runtime`. Only a listener for NetFlow has `exporters`.
+pub fn start(
+    listener: Listener,
+    exporters: Option<(ExportersFile, Exporters)>,
+    queue: Queue,
+    host: Host,
+    stopping: CancellationToken,
+    runtime: &Handle,
+) -> io::Result<Arc<Counters>> {
+    let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
+    let receiver = |inode| {
+        let (counters, started) = (Arc::new(Counters::new(&listener, inode)), Instant::now());
+        let (stopped, warnings_of_rates, warnings_of_room) = Default::default();
+        Receiver {
+            listener,
+            queue,
+            counters,
+            host,
+            started,
+            stopping,
+            stopped,
+            warnings_of_rates,
+            warnings_of_room,
+        }
+    };
+    if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
-        let counters = Arc::new(Counters::new(&listener, None));
-        let receiver = Arc::new(Receiver { listener, queue, counters: counters.clone(), host });
-        runtime.spawn(host::vital(receiver.connections(TcpListener::from_std(socket)?)));
-        return Ok(counters);
+        let receiver = Arc::new(receiver(None));
+        runtime.spawn(host::vital(receiver.clone().connections(TcpListener::from_std(socket)?)));
+        return Ok(receiver.counters.clone());
     }
     let socket = std::net::UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES)?;
     let inode = std::fs::metadata(format!("/proc/self/fd/{}", socket.as_raw_fd())).map(|file| file.ino());
-    let counters = Arc::new(Counters::new(&listener, inode.ok()));
-    let receiver = Receiver { listener, queue, counters: counters.clone(), host };
-    runtime.spawn(host::vital(receiver.datagrams(UdpSocket::from_std(socket)?)));
+    let receiver = receiver(inode.ok());
+    let counters = receiver.counters.clone();
+    runtime.spawn(host::vital(receiver.datagrams(UdpSocket::from_std(socket)?, exporters)));
     Ok(counters)
 }
 
 impl Receiver {
-    async fn datagrams(self, socket: UdpSocket) {
-        let (mut parser, mut buffer) = (Parser::new(self.listener.protocol), vec![0; LARGEST_DATAGRAM]);
+    async fn datagrams(self, socket: UdpSocket, exporters: Option<(ExportersFile, Exporters)>) {
+        let ((mut file, exporters), mut buffer) = (exporters.unzip(), vec![0; LARGEST_DATAGRAM]);
+        let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
+        let mut tick = pin!(sleep_until(self.host.next_tick()));
         loop {
-            let Some((length, sender)) = self.admit(socket.recv_from(&mut buffer).await).await else {
-                continue;
+            let arrived = tokio::select! {
+                biased;
+                () = &mut tick, if file.is_some() => {
+                    if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
+                        file.save_if_due(exporters, self.started.elapsed());
+                    }
+                    tick.as_mut().reset(self.host.next_tick());
+                    continue;
+                }
+                arrived = self.unless_stopped(LAST_WAIT_ON_A_PORT, socket.recv_from(&mut buffer)) => arrived,
             };
+            let Some(arrived) = arrived else { break };
+            let Some((length, sender)) = self.admit(arrived).await else { continue };
             for record in self.parse(&mut parser, &buffer[..length], sender) {
-                if !self.queue.offer(record) {
+                if self.stopping.is_cancelled() {
+                    self.queue.push(record).await;
+                } else if !self.queue.offer(record) {
                     self.counters.lose(Loss::QueueFull, 1);
                 }
             }
+            *self.counters.missed.lock() = parser.missed();
+        }
+        drop(socket);
+        if let (Some(file), Parser::Netflow(exporters)) = (file, &mut parser) {
+            file.close(exporters, self.started.elapsed()).await;
         }
     }
 
     async fn connections(self: Arc<Self>, socket: TcpListener) {
         let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         loop {
-            let Some((stream, sender)) = self.admit(socket.accept().await).await else { continue };
-            let Ok(place) = places.clone().try_acquire_owned() else {
-                self.counters.lose(Loss::TooManyConnections, 1);
-                continue;
+            // A sender that is told to go would connect again at once, so the port is closed without delay.
+            let (arrived, is_last) = match self.stopping.run_until_cancelled(socket.accept()).await {
+                Some(arrived) => (vec![arrived], false),
+                None => (waiting(&socket), true),
             };
-            let receiver = self.clone();
-            tokio::spawn(async move {
-                receiver.stream(stream, sender).await;
-                drop(place);
-            });
+            for arrived in arrived {
+                let Some((stream, sender)) = self.admit(arrived).await else { continue };
+                let Ok(place) = places.clone().try_acquire_owned() else {
+                    self.counters.lose(Loss::TooManyConnections, 1);
+                    continue;
+                };
+                let receiver = self.clone();
+                tokio::spawn(async move {
+                    receiver.stream(stream, sender).await;
+                    drop(place);
+                });
+            }
+            if is_last {
+                return;
+            }
         }
     }
 
-    async fn stream(&self, stream: TcpStream, sender: SocketAddr) {
-        let (mut parser, mut stream) = (Parser::new(self.listener.protocol), BufReader::new(stream));
+    async fn stream(&self, mut stream: TcpStream, sender: SocketAddr) {
+        let (reader, mut writer) = stream.split();
+        let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
         let mut framing = Framing::default();
-        while let Ok(Some(frame)) = framing::next(&mut stream, &mut framing).await {
-            match frame {
-                // Some senders end a counted message with a newline as well.
-                Frame::Whole(bytes) if bytes.trim_ascii().is_empty() => {}
-                Frame::Whole(bytes) => {
-                    for record in self.parse(&mut parser, &bytes, sender) {
-                        self.queue.push(record).await;
+        let read = async {
+            while let Some(Ok(Some(frame))) =
+                self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, framing::next(&mut reader, &mut framing)).await
+            {
+                match frame {
+                    // Some senders end a counted message with a newline or a NUL as well.
+                    Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}
+                    Frame::Whole(bytes) => {
+                        for record in self.parse(&mut parser, &bytes, sender) {
+                            self.queue.push(record).await;
+                        }
                     }
+                    Frame::Broken => self.counters.lose(Loss::Malformed, 1),
                 }
-                Frame::Broken => self.counters.lose(Loss::Malformed, 1),
             }
+        };
+        let say_goodbye = async {
+            self.stopping.cancelled().await;
+            _ = writer.shutdown().await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = read => {}
+            () = say_goodbye => {}
+        }
+    }
+
+    /// What comes `next` on a socket, unless the listener is stopping and that takes longer than `last_wait`.
+    async fn unless_stopped<T>(&self, last_wait: Duration, next: impl Future<Output = T>) -> Option<T> {
+        if self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
+        {
+            tracing::warn!(listen = %self.listener.listen, "a listener stops with messages unread, which are lost");
+            return None;
+        }
+        let silence = async {
+            self.stopping.cancelled().await;
+            sleep(last_wait).await;
+        };
+        tokio::select! {
+            biased;
+            next = next => Some(next),
+            () = silence => None,
         }
     }
 
@@ -130,14 +231,43 @@ impl Receiver {
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {
         let now = self.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let arrival =
-            Arrival { sender, time: Time::from_micros(now.as_micros() as i128).unwrap_or_default() };
+        let time = Time::from_micros(now.as_micros() as i128).unwrap_or_default();
+        let (elapsed, given) = (self.started.elapsed(), self.listener.given_rates(sender.ip()));
+        let arrival = Arrival { sender, time, elapsed, given };
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));
         let parsed = parsed.unwrap_or_else(|_| vec![Err(Loss::Malformed)]).into_iter();
         let records: Vec<_> =
-            parsed.filter_map(|one| one.map_err(|why| self.counters.lose(why, 1)).ok()).collect();
+            parsed.filter_map(|one| one.map_err(|why| self.lose(why, sender)).ok()).collect();
         self.counters.received.inc_by(records.len() as u64);
         records
     }
+
+    /// The counters do not name the sender, so the log does where the operator must know it.
+    fn lose(&self, why: Loss, sender: SocketAddr) {
+        self.counters.lose(why, 1);
+        let (listen, exporter) = (self.listener.listen, sender.ip());
+        match why {
+            Loss::NoRate if self.warnings_of_rates.is_due() => tracing::warn!(
+                %listen, %exporter,
+                "flows are dropped because their sampling rate is not known; have the exporter announce the rate, or \
+                 give it in the listener's `default_sampling`"
+            ),
+            Loss::TooManyExporters if self.warnings_of_room.is_due() => tracing::warn!(
+                %listen, %exporter,
+                "flows are dropped because the listener has no room for more exporters; send them to another peer"
+            ),
+            _ => {}
+        }
+    }
+}
+
+/// The connections that the kernel has accepted already, on which senders may have written.
+fn waiting(socket: &TcpListener) -> Vec<io::Result<(TcpStream, SocketAddr)>> {
+    let accept = || {
+        let stream = std::net::TcpStream::from(SockRef::from(socket).accept().ok()?.0);
+        let sender = stream.set_nonblocking(true).and_then(|()| stream.peer_addr());
+        Some(sender.and_then(|sender| Ok((TcpStream::from_std(stream)?, sender))))
+    };
+    std::iter::from_fn(accept).take(MAX_CONNECTIONS).collect()
 }

@@ -7,6 +7,8 @@ use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray,
 use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, SchemaRef};
 
+use crate::totals::Running;
+
 /// Microseconds since 1970, in the years 1 to 9999.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Time(i64);
@@ -14,6 +16,10 @@ pub struct Time(i64);
 impl Time {
     pub fn from_micros(micros: i128) -> Option<Self> {
         (-62_135_596_800_000_000..253_402_300_800_000_000).contains(&micros).then_some(Self(micros as i64))
+    }
+
+    pub fn micros(self) -> i64 {
+        self.0
     }
 }
 
@@ -61,16 +67,44 @@ pub struct Flow {
     pub packets: Option<i64>,
     pub sampling: u32,
     pub duration_ms: Option<u32>,
+    /// Set if `bytes` or `packets` is counted from the flow's start. `totals` then takes off what earlier rows had.
+    pub running: Option<Box<Running>>,
+}
+
+impl Flow {
+    /// The way back, without counts or flags.
+    pub fn reversed(&self) -> Self {
+        Self {
+            in_interface: self.out_interface,
+            out_interface: self.in_interface,
+            protocol: self.protocol,
+            src_ip: self.dst_ip,
+            src_port: self.dst_port,
+            src_asn: self.dst_asn,
+            dst_ip: self.src_ip,
+            dst_port: self.src_port,
+            dst_asn: self.src_asn,
+            duration_ms: self.duration_ms,
+            ..Self::default()
+        }
+    }
 }
 
 impl Record {
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        let Content::Message(Message { host, app, pid, msgid, data, message, .. }) = &self.content else {
-            return size_of::<Self>();
+        let beside = match &self.content {
+            Content::Message(Message { host, app, pid, msgid, data, message, .. }) => {
+                [host, app, pid, msgid, data]
+                    .into_iter()
+                    .flatten()
+                    .chain([message])
+                    .map(String::capacity)
+                    .sum()
+            }
+            Content::Flow(flow) => flow.running.as_deref().map_or(0, size_of_val),
         };
-        let optional = [host, app, pid, msgid, data].into_iter().flatten();
-        size_of::<Self>() + optional.chain([message]).map(String::capacity).sum::<usize>()
+        size_of::<Self>() + beside
     }
 
     fn text(&self, column: &str) -> Option<String> {

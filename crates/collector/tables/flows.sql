@@ -15,7 +15,7 @@ CREATE TABLE IF NOT EXISTS flows (
     dst_port      INT,
     dst_asn       BIGINT,
     tcp_flags     INT,
-    bytes         BIGINT,             -- multiplied by sampling
+    bytes         BIGINT,             -- multiplied by sampling; NULL if a running total had nothing to be compared with
     packets       BIGINT,             -- likewise
     sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many
     duration_ms   BIGINT,

@@ -8,6 +8,7 @@ mod config;
 mod define;
 mod detector;
 mod error;
+mod escrow;
 mod explain;
 mod membership;
 mod metrics;
@@ -39,6 +40,7 @@ pub use append::{Ack, Admission};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
+pub use escrow::Escrow;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
@@ -117,6 +119,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_escrows();
         peer.start_upkeep();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
@@ -126,6 +129,11 @@ impl Peer {
 
     pub fn id(&self) -> net::PeerId {
         self.0.config.id
+    }
+
+    /// Its disk stamps each file as this peer's, and opens no other peer's.
+    pub fn host(&self) -> &Host {
+        &self.0.host
     }
 
     /// See [`Net::superseded`].

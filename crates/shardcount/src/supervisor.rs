@@ -8,10 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bench::cluster::Description;
 use client::{Client, Policy};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::config::{ConfigDir, DESCRIPTION, PeerFile};
 use crate::daemon;
@@ -30,6 +33,8 @@ pub struct Supervisor {
     pub awaits_others: bool,
     /// The peers that still run. Each ends with its index, and with how it died unless we stopped it.
     running: JoinSet<(usize, Option<ExitStatus>)>,
+    /// Those of them that have listeners. They stop first, since they need the others to commit their last records.
+    listening: TaskTracker,
     stop: CancellationToken,
 }
 
@@ -56,10 +61,12 @@ impl Supervisor {
                 awaits_others: false,
                 dir,
                 running: JoinSet::new(),
+                listening: TaskTracker::new(),
                 stop: stop.clone(),
             };
             let outcome = stop.run_until_cancelled(work(&mut this)).await;
             stop.cancel();
+            this.listening.close();
             this.running.join_all().await;
             outcome.unwrap_or(Ok(()))
         })
@@ -83,9 +90,9 @@ impl Supervisor {
         let earlier = Description::read(&aside).ok();
         let revoked = Vec::from_iter(earlier.into_iter().flat_map(|it| it.peers).filter(|peer| peer.revoked));
         let is_revoked = |file: &PeerFile| revoked.iter().any(|peer| peer.id == file.name());
-        let mut entries = Vec::new();
+        let (mut entries, any_listens) = (Vec::new(), files.iter().any(|file| !file.listeners.is_empty()));
         for (index, file) in files.iter().enumerate() {
-            let mut entry = self.start(index, file, drag)?;
+            let mut entry = self.start(index, file, drag, any_listens)?;
             if is_revoked(file) {
                 entry["revoked"] = true.into();
             }
@@ -129,19 +136,25 @@ impl Supervisor {
     }
 
     /// Returns the peer's entry in `cluster.json`.
-    fn start(&mut self, index: usize, file: &PeerFile, drag: bool) -> anyhow::Result<Value> {
+    fn start(
+        &mut self,
+        index: usize,
+        file: &PeerFile,
+        drag: bool,
+        stops_in_order: bool,
+    ) -> anyhow::Result<Value> {
         let mut argv = self.dir.argv(file, &std::env::current_exe()?);
         let drag = drag.then(|| self.home.join(format!("{}.drag", file.name())));
         if let Some(drag) = &drag {
             _ = fs::remove_file(drag);
             argv.extend(["--drag".into(), drag.clone()]);
         }
-        let child = spawn(&argv, file, &self.home)?;
+        let child = spawn(&argv, file, &self.home, stops_in_order)?;
         let mut entry = file.describe(&argv, child.id());
         if let Some(drag) = drag {
             entry["drag"] = serde_json::to_value(drag)?;
         }
-        let ending = watch(child, self.stop.clone());
+        let ending = watch(child, !file.listeners.is_empty(), self.listening.clone(), self.stop.clone());
         self.running.spawn(async move { (index, ending.await) });
         Ok(entry)
     }
@@ -161,10 +174,15 @@ fn log_path(home: &Path, file: &PeerFile) -> PathBuf {
     home.join(format!("logs/{}.log", file.name()))
 }
 
-fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path) -> anyhow::Result<Child> {
+fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path, stops_in_order: bool) -> anyhow::Result<Child> {
     fs::create_dir_all(&file.dir)?;
     let log = File::options().create(true).append(true).open(log_path(home, file))?;
-    Command::new(&argv[0])
+    let mut command = Command::new(&argv[0]);
+    // Ctrl-C must then reach only the supervisor.
+    if stops_in_order {
+        command.process_group(0);
+    }
+    command
         .args(&argv[1..])
         .env(daemon::PARENT, std::process::id().to_string())
         .env_remove("SHARDCOUNT_TOKEN")
@@ -176,13 +194,25 @@ fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path) -> anyhow::Result<Child
         .with_context(|| format!("cannot start {}", file.name()))
 }
 
-/// SIGKILL is how a peer is meant to stop, and it also works on one that is frozen.
-async fn watch(mut child: Child, stop: CancellationToken) -> Option<ExitStatus> {
-    match stop.run_until_cancelled(child.wait()).await {
-        Some(status) => status.ok(),
-        None => {
-            _ = child.kill().await;
-            None
+/// SIGKILL is how a peer without listeners is meant to stop, and it also works on one that is frozen.
+fn watch(
+    mut child: Child,
+    listens: bool,
+    listening: TaskTracker,
+    stop: CancellationToken,
+) -> impl Future<Output = Option<ExitStatus>> {
+    let awaited = listens.then(|| listening.token());
+    async move {
+        if let Some(status) = stop.run_until_cancelled(child.wait()).await {
+            return status.ok();
         }
+        if let Some(pid) = child.id().filter(|_| listens).map(|pid| Pid::from_raw(pid.cast_signed())) {
+            _ = kill(pid, Signal::SIGTERM).and_then(|()| kill(pid, Signal::SIGCONT));
+            _ = tokio::time::timeout(collector::STOP_LIMIT + 10 * POLL, child.wait()).await;
+        }
+        drop(awaited);
+        listening.wait().await;
+        _ = child.kill().await;
+        None
     }
 }

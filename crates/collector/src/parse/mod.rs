@@ -1,24 +1,32 @@
-//! From one message's bytes to records. No I/O, and the time is an argument. Libraries read the formats; these modules
-//! bound what they may take, and choose the fields.
+//! From one message's bytes to records. No I/O, and the time is an argument. Libraries read the formats where they can;
+//! these modules bound what the libraries may take, and choose the fields.
 
 mod netflow;
-mod sets;
+mod packet;
+mod sequence;
 mod sflow;
 mod syslog;
 #[cfg(test)]
 mod tests;
-mod totals;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
+pub use self::netflow::Exporters;
+pub use self::sequence::Missed;
 use crate::Protocol;
 use crate::counters::Loss;
+use crate::rate::Given;
 use crate::record::{Record, Time};
 
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub sender: SocketAddr,
     pub time: Time,
+    /// Since the listener started, by a clock that never jumps.
+    pub elapsed: Duration,
+    /// What the operator says of this sender's sampling.
+    pub given: Given,
 }
 
 /// A record, or why there is none in its place.
@@ -26,8 +34,8 @@ pub type Parsed = Result<Record, Loss>;
 
 pub enum Parser {
     Syslog,
-    Netflow(netflow::Exporters),
-    Sflow,
+    Netflow(Exporters),
+    Sflow(sflow::Agents),
 }
 
 impl Parser {
@@ -35,7 +43,7 @@ impl Parser {
         match protocol {
             Protocol::SyslogUdp | Protocol::SyslogTcp => Self::Syslog,
             Protocol::Netflow => Self::Netflow(Default::default()),
-            Protocol::Sflow => Self::Sflow,
+            Protocol::Sflow => Self::Sflow(Default::default()),
         }
     }
 
@@ -43,30 +51,23 @@ impl Parser {
         match self {
             Self::Syslog => vec![syslog::parse(bytes, arrival).ok_or(Loss::Malformed)],
             Self::Netflow(exporters) => exporters.parse(bytes, arrival),
-            Self::Sflow => sflow::parse(bytes, arrival),
+            Self::Sflow(agents) => agents.parse(bytes, arrival),
+        }
+    }
+
+    pub fn missed(&self) -> Missed {
+        match self {
+            Self::Syslog => Missed::default(),
+            Self::Netflow(exporters) => exporters.missed,
+            Self::Sflow(agents) => agents.missed,
         }
     }
 }
 
-/// An exporter looked at so many packets `of` so many.
-#[derive(Clone, Copy)]
-struct Rate {
-    taken: u64,
-    of: u64,
+fn short(bytes: &[u8], at: usize) -> Option<u16> {
+    Some(u16::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }
 
-impl Rate {
-    fn new(taken: u64, of: u64) -> Option<Self> {
-        (1..=of).contains(&taken).then_some(Self { taken, of })
-    }
-
-    fn one_in(packets: u32) -> Self {
-        Self { taken: 1, of: packets.into() }
-    }
-
-    /// What a sampled count stands for, to the nearest whole number.
-    fn scale<T: TryFrom<u128>>(self, count: u64) -> Result<T, Loss> {
-        let [count, taken, of] = [count, self.taken, self.of].map(u128::from);
-        ((count * of + taken / 2) / taken).try_into().or(Err(Loss::Malformed))
-    }
+fn word(bytes: &[u8], at: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }

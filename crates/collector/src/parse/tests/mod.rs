@@ -1,3 +1,6 @@
+mod exporters;
+mod headers;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -12,7 +15,8 @@ const MESSAGES: [&str; 3] = [
 ];
 
 fn arrival(port: u16) -> Arrival {
-    Arrival { sender: ([192, 0, 2, 1], port).into(), time: Time::default() }
+    let (time, elapsed, given) = Default::default();
+    Arrival { sender: ([192, 0, 2, 1], port).into(), time, elapsed, given }
 }
 
 fn shorts(numbers: &[u16]) -> Vec<u8> {
@@ -43,6 +47,10 @@ fn v9(sets: &[Vec<u8>]) -> Vec<u8> {
 
 fn ipfix(sets: &[Vec<u8>]) -> Vec<u8> {
     [shorts(&[10, sets.concat().len() as u16 + 16]), words(&[EXPORTED, 0, 7]), sets.concat()].concat()
+}
+
+fn v5() -> Vec<u8> {
+    [shorts(&[5, 1]), words(&[1000, EXPORTED, 0, 0, 100]), vec![1; 48]].concat()
 }
 
 fn tagged(tag: u32, content: Vec<u8>) -> Vec<u8> {
@@ -81,13 +89,13 @@ fn a_message_keeps_its_own_time_only_if_that_names_a_zone() {
     assert!(
         matches!(old.content, Content::Message(old) if old.message == "héllo" && old.pid == Some("7".into()))
     );
-    for text in ["", "hello", "<192>too high", "<x>"] {
+    for text in ["", " \n", "\0\t\0\u{1}", "<192>\u{16}\u{3}"] {
         assert_eq!(parse(text), Err(Loss::Malformed));
     }
 }
 
 #[test]
-fn a_template_serves_only_the_exporter_that_sent_it_while_there_is_room() {
+fn a_template_serves_only_the_exporter_that_sent_it() {
     let mut parser = Parser::new(Protocol::Netflow);
     assert_eq!(only(parser.parse(&v9(&[data()]), arrival(1))), Err(Loss::NoTemplate));
     assert_eq!(parser.parse(&v9(&[template(0)]), arrival(1)), []);
@@ -96,9 +104,12 @@ fn a_template_serves_only_the_exporter_that_sent_it_while_there_is_room() {
     let flow = Flow { src_ip, bytes, sampling: 100, duration_ms: Some(2000), ..Default::default() };
     assert_eq!(record.content, Content::Flow(flow));
     assert_eq!(Some(record.time), Time::from_micros(i128::from(EXPORTED - 2) * 1_000_000));
-    for port in (2..300).chain([1]) {
-        assert_eq!(only(parser.parse(&v9(&[data()]), arrival(port))), Err(Loss::NoTemplate));
+    for host in 2..=255 {
+        let stranger = Arrival { sender: ([192, 0, 2, host], 1).into(), ..arrival(1) };
+        assert_eq!(only(parser.parse(&v9(&[data()]), stranger)), Err(Loss::NoTemplate));
     }
+    assert_eq!(parser.parse(&ipfix(&[template(2)]), arrival(1)), []);
+    assert_eq!(only(parser.parse(&ipfix(&[data()]), arrival(2))), Err(Loss::NoTemplate));
 }
 
 #[test]
@@ -141,7 +152,18 @@ fn a_sample_that_cannot_be_read_takes_no_others_with_it() {
     let (header, sample) = (&sound[..24], &sound[28..]);
     let odd = sflow(tagged(1, words(&[999, 1500, 0, 0])));
     let datagram = [header, &words(&[4]), sample, &short_counters, &odd[28..], sample].concat();
-    assert!(matches!(Parser::Sflow.parse(&datagram, arrival(1))[..], [Ok(_), Err(Loss::Malformed), Ok(_)]));
+    assert!(matches!(
+        Parser::new(Protocol::Sflow).parse(&datagram, arrival(1))[..],
+        [Ok(_), Err(Loss::Malformed), Ok(_)]
+    ));
+}
+
+#[test]
+fn a_record_that_cannot_be_read_leaves_the_rest_of_its_sample() {
+    let mut datagram = sflow([tagged(1003, words(&[1])), sampled_udp()].concat());
+    datagram[67] = 2;
+    let parse = |datagram: &[u8]| only(Parser::new(Protocol::Sflow).parse(datagram, arrival(1))).unwrap();
+    assert_eq!(parse(&datagram), parse(&sflow(sampled_udp())));
 }
 
 #[test]
@@ -163,7 +185,7 @@ fn every_part_of_a_message_is_kept_as_it_was_sent() {
 
 #[test]
 fn a_sampled_packet_stands_for_all_that_were_not() {
-    let record = only(Parser::Sflow.parse(&sflow(sampled_udp()), arrival(1))).unwrap();
+    let record = only(Parser::new(Protocol::Sflow).parse(&sflow(sampled_udp()), arrival(1))).unwrap();
     let Content::Flow(flow) = record.content else { panic!("it is a flow") };
     assert_eq!((flow.bytes, flow.packets, flow.dst_port), (Some(150_000), Some(100), Some(53)));
     assert_eq!((flow.in_interface, flow.out_interface), (Some(3), None));
@@ -173,8 +195,10 @@ fn a_sampled_packet_stands_for_all_that_were_not() {
 fn the_deepest_nest_of_records_fits_the_stack() {
     let nest =
         |depth| (0..depth).fold(sampled_udp(), |inner, _| tagged(1016, [words(&[1, 1]), inner].concat()));
-    let parse =
-        move || [560, 4000].map(|depth| only(Parser::Sflow.parse(&sflow(nest(depth)), arrival(1))).is_ok());
+    let parse = move || {
+        [560, 4000]
+            .map(|depth| only(Parser::new(Protocol::Sflow).parse(&sflow(nest(depth)), arrival(1))).is_ok())
+    };
     let parsing = std::thread::Builder::new().stack_size(crate::STACK_BYTES).spawn(parse);
     assert_eq!(parsing.unwrap().join().unwrap(), [true, false]);
 }
@@ -198,7 +222,8 @@ fn damaged(samples: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
 
 /// Any fields of any lengths, as a template or as one of options, and bytes to be read by it.
 fn any_template() -> impl Strategy<Value = Vec<u8>> {
-    let field = (prop_oneof![0..60u16, 150..161u16, any::<u16>()], prop_oneof![0..18u16, Just(65535)]);
+    let field =
+        (prop_oneof![0..60u16, 150..161u16, 298..326u16, any::<u16>()], prop_oneof![0..18u16, Just(65535)]);
     (vec(field, 1..12), vec(any::<u8>(), 0..200), 0..4u16).prop_map(|(fields, data, set_id)| {
         let count = fields.len() as u16;
         let head = [vec![256, count], vec![256, 4, 4 * count - 4], vec![256, count], vec![256, count, 1]];
@@ -213,14 +238,14 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
 
     #[test]
-    fn no_bytes_make_the_syslog_parser_panic(bytes in damaged(MESSAGES.map(Vec::from).into())) {
+    fn no_bytes_make_the_syslog_parser_panic(bytes in damaged(headers::samples())) {
         prop_assert_eq!(Parser::Syslog.parse(&bytes, arrival(1)).len(), 1);
     }
 
     #[test]
     fn no_datagrams_make_the_netflow_parser_panic_or_touch_another_exporter(
         datagrams in vec(
-            prop_oneof![damaged(vec![v9(&[template(0), data()]), ipfix(&[template(2), data()])]), any_template()],
+            prop_oneof![damaged(vec![v9(&[template(0), data()]), ipfix(&[template(2), data()]), v5()]), any_template()],
             1..5,
         )
     ) {
@@ -240,6 +265,6 @@ proptest! {
                 .prop_map(|(tag, content)| sflow(tagged(tag, words(&content)))),
         ]
     ) {
-        prop_assert!(Parser::Sflow.parse(&bytes, arrival(1)).len() <= 1);
+        prop_assert!(Parser::new(Protocol::Sflow).parse(&bytes, arrival(1)).len() <= 1);
     }
 }

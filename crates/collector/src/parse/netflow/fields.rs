@@ -1,0 +1,44 @@
+//! The values of one record, by their names. IPFIX kept version 9's numbers, so its names serve for both.
+
+use std::net::IpAddr;
+
+pub use netflow_parser::variable_versions::ipfix::lookup::IANAIPFixField as Field;
+
+#[derive(Default)]
+pub struct Fields<'a> {
+    pub forward: Vec<(Field, &'a [u8])>,
+    /// Of the way back, in a record that covers both directions (RFC 5103).
+    pub reverse: Vec<(Field, &'a [u8])>,
+}
+
+impl Fields<'_> {
+    pub fn bytes(&self, name: Field) -> Option<&[u8]> {
+        self.forward.iter().find(|(known, _)| *known == name).map(|&(_, bytes)| bytes)
+    }
+
+    /// The first of these fields that is there.
+    pub fn number<T: TryFrom<u64>>(&self, names: &[Field]) -> Option<T> {
+        let bytes =
+            names.iter().find_map(|&name| self.bytes(name)).filter(|bytes| (1..=8).contains(&bytes.len()))?;
+        bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)).try_into().ok()
+    }
+
+    /// A template may have both kinds, and zeros in the one that does not apply.
+    pub fn address(&self, [v4, v6]: [Field; 2]) -> Option<IpAddr> {
+        let v4 = self.bytes(v4).and_then(|bytes| <[u8; 4]>::try_from(bytes).ok()).map(IpAddr::from);
+        let v6 = self.bytes(v6).and_then(|bytes| <[u8; 16]>::try_from(bytes).ok()).map(IpAddr::from);
+        v6.filter(|address| !address.is_unspecified()).or(v4).or(v6)
+    }
+
+    pub fn in_interface(&self) -> Option<u32> {
+        self.number(&[Field::IngressInterface, Field::IngressPhysicalInterface])
+    }
+
+    pub fn out_interface(&self) -> Option<u32> {
+        self.number(&[Field::EgressInterface, Field::EgressPhysicalInterface])
+    }
+
+    pub fn of_the_way_back(&self) -> Self {
+        Self { forward: self.reverse.clone(), reverse: Vec::new() }
+    }
+}

@@ -1,0 +1,211 @@
+//! From one record's fields to rows: one row, and a second if the record also counts traffic that went the other way.
+
+use std::net::IpAddr;
+use std::num::NonZero;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::fields::{Field, Fields};
+use super::message::Message;
+use super::times::{START, Times};
+use crate::counters::Loss;
+use crate::parse::packet::{self, Layer};
+use crate::parse::{Arrival, Parsed};
+use crate::rate::Rate;
+use crate::record::{Content, Flow, Record, Time};
+use crate::totals::{Report, Running, Start};
+
+/// The reason that is given for reporting a flow which goes on.
+const ACTIVE_TIMEOUT: u8 = 2;
+/// A firewall's events after which a connection is gone: it was deleted, or denied.
+const LAST_EVENTS: [u8; 2] = [2, 3];
+const ETHERNET: u16 = 1;
+
+/// With its start, these tell a flow from its exporter's others. Saved totals depend on this list and on its order.
+const KEY: [Field; 25] = [
+    Field::FlowStartSysUpTime,
+    Field::FlowId,
+    Field::FlowDirection,
+    Field::IngressInterface,
+    Field::EgressInterface,
+    Field::IngressPhysicalInterface,
+    Field::EgressPhysicalInterface,
+    Field::IngressVrfid,
+    Field::VlanId,
+    Field::Dot1qVlanId,
+    Field::Dot1qCustomerVlanId,
+    Field::IpClassOfService,
+    Field::ProtocolIdentifier,
+    Field::SourceIpv4address,
+    Field::SourceIpv6address,
+    Field::SourceTransportPort,
+    Field::DestinationIpv4address,
+    Field::DestinationIpv6address,
+    Field::DestinationTransportPort,
+    Field::IcmpTypeCodeIpv4,
+    Field::IcmpTypeCodeIpv6,
+    Field::IcmpTypeIpv4,
+    Field::IcmpTypeIpv6,
+    Field::SourceMacaddress,
+    Field::DestinationMacaddress,
+];
+/// The last so many of `KEY` count only in a flow without IP addresses. Those of a routed flow change with its route.
+const LINK_ADDRESSES: usize = 2;
+
+/// A delta and its total: of what came in, of what went out, and of whole frames.
+const BYTES: [(Field, Field); 3] = [
+    (Field::OctetDeltaCount, Field::OctetTotalCount),
+    (Field::PostOctetDeltaCount, Field::PostOctetTotalCount),
+    (Field::Layer2octetDeltaCount, Field::Layer2octetTotalCount),
+];
+const PACKETS: [(Field, Field); 2] = [
+    (Field::PacketDeltaCount, Field::PacketTotalCount),
+    (Field::PostPacketDeltaCount, Field::PostPacketTotalCount),
+];
+/// What a firewall saw each end of a connection send.
+const INITIATOR: [Field; 2] = [Field::InitiatorOctets, Field::InitiatorPackets];
+const RESPONDER: [Field; 2] = [Field::ResponderOctets, Field::ResponderPackets];
+
+#[derive(Clone, Copy)]
+struct Count {
+    value: u64,
+    is_total: bool,
+}
+
+/// Of bytes and of packets.
+type Counts = [Option<Count>; 2];
+
+fn delta(value: u64) -> Count {
+    Count { value, is_total: false }
+}
+
+fn counts(fields: &Fields) -> Counts {
+    let count = |&(name, total): &(Field, Field)| {
+        let total = || fields.number(&[total]).map(|value| Count { value, is_total: true });
+        fields.number(&[name]).map(delta).or_else(total)
+    };
+    [&BYTES[..], &PACKETS].map(|names| names.iter().find_map(count))
+}
+
+/// One record, and all that it takes to value it.
+pub struct Reading<'a> {
+    pub fields: &'a Fields<'a>,
+    pub message: &'a Message<'a>,
+    pub arrival: Arrival,
+    pub times: Times,
+    pub rate: Rate,
+}
+
+impl Reading<'_> {
+    pub fn rows(&self, rows: &mut Vec<Parsed>) {
+        let (fields, back) = (self.fields, self.fields.of_the_way_back());
+        let (mut flow, mut forward, mut reverse) = (self.flow(), counts(fields), counts(&back));
+        // A record with plain counts is of one direction, and the other direction has a record of its own.
+        let is_of_both = forward[0].is_none();
+        for at in [0, 1] {
+            let sent_by = |end: [Field; 2]| fields.number(&[end[at]]).map(delta);
+            forward[at] = forward[at].or_else(|| sent_by(INITIATOR));
+            reverse[at] = reverse[at].or_else(|| sent_by(RESPONDER).filter(|_| is_of_both));
+        }
+        match self.read_packet(&mut flow) {
+            Some(Some(length)) if is_of_both => forward = [length, 1].map(|count| Some(delta(count))),
+            Some(None) if is_of_both => return rows.push(Err(Loss::Malformed)),
+            _ => {}
+        }
+        let way_back = reverse.iter().flatten().any(|count| count.value > 0).then(|| Flow {
+            tcp_flags: back.number(&[Field::TcpControlBits]),
+            vlan: back.number(&[Field::VlanId, Field::Dot1qVlanId]).or(flow.vlan),
+            ..flow.reversed()
+        });
+        rows.push(self.row(flow, forward, false));
+        rows.extend(way_back.map(|flow| self.row(flow, reverse, true)));
+    }
+
+    fn flow(&self) -> Flow {
+        let fields = self.fields;
+        Flow {
+            in_interface: fields.in_interface(),
+            out_interface: fields.out_interface(),
+            vlan: fields.number(&[Field::VlanId, Field::Dot1qVlanId]),
+            protocol: fields.number(&[Field::ProtocolIdentifier]),
+            src_ip: fields.address([Field::SourceIpv4address, Field::SourceIpv6address]),
+            src_port: fields.number(&[Field::SourceTransportPort]),
+            src_asn: fields.number(&[Field::BgpSourceAsNumber]),
+            dst_ip: fields.address([Field::DestinationIpv4address, Field::DestinationIpv6address]),
+            dst_port: fields.number(&[Field::DestinationTransportPort]),
+            dst_asn: fields.number(&[Field::BgpDestinationAsNumber]),
+            tcp_flags: fields.number(&[Field::TcpControlBits]),
+            duration_ms: self.times.duration.and_then(|micros| (micros / 1000).try_into().ok()),
+            ..Flow::default()
+        }
+    }
+
+    /// `None` unless the record is of one sampled packet. Otherwise the packet's length, if that can be told.
+    fn read_packet(&self, flow: &mut Flow) -> Option<Option<u64>> {
+        let fields = self.fields;
+        let frame_length = fields.number(&[Field::DataLinkFrameSize]);
+        let frame = fields.bytes(Field::DataLinkFrameSection).map(|bytes| (Layer::Ethernet, bytes));
+        let section = frame.or_else(|| Some((Layer::Ip, fields.bytes(Field::IpHeaderPacketSection)?)));
+        let Some((layer, bytes)) = section else { return frame_length.map(Some) };
+        let is_readable = fields.number(&[Field::SectionOffset]).unwrap_or(0u16) == 0
+            && fields.number(&[Field::DataLinkFrameType]).unwrap_or(ETHERNET) == ETHERNET;
+        let ip_length = is_readable.then(|| packet::read(layer, bytes, frame_length, flow)).flatten();
+        Some(frame_length.or(ip_length))
+    }
+
+    fn row(&self, mut flow: Flow, counts: Counts, is_reverse: bool) -> Parsed {
+        // A total is scaled here too, so that one which is too large is refused at once.
+        let [bytes, packets] =
+            counts.map(|count| count.map(|count| self.rate.scale(count.value)).transpose());
+        (flow.bytes, flow.packets, flow.sampling) = (bytes?, packets?, self.rate.scale(1)?);
+        let totals = counts.map(|count| count.filter(|count| count.is_total).map(|count| count.value));
+        flow.running = (totals != [None; 2]).then(|| Box::new(self.running(totals, &flow, is_reverse)));
+        let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
+        Ok(Record { time, sender: self.arrival.sender.ip(), content: Content::Flow(flow) })
+    }
+
+    fn running(&self, totals: [Option<u64>; 2], flow: &Flow, is_reverse: bool) -> Running {
+        let (fields, times) = (self.fields, &self.times);
+        let known = |name| fields.number(&[name]).filter(|&code: &u8| code != 0);
+        let goes_on = known(Field::FlowEndReason).map(|reason| reason == ACTIVE_TIMEOUT);
+        let report = Report {
+            totals: totals.map(|total| total.unwrap_or(0)),
+            // A duration may be that of one report, and so does not tell whether this one is later.
+            end: times.given_end.and_then(|end| NonZero::new(end as i64)),
+            sent: self.message.seconds,
+            goes_on: goes_on
+                .or_else(|| known(Field::FirewallEvent).map(|event| !LAST_EVENTS.contains(&event))),
+        };
+        let start = match times.start {
+            _ if times.has_fixed_start || fields.bytes(Field::FlowId).is_some() => Start::InKey,
+            Some(start) => Start::About(start),
+            None => Start::Unknown,
+        };
+        Running {
+            key: self.key(flow, is_reverse),
+            report,
+            is_total: totals.map(|total| total.is_some()),
+            start,
+            age: times.start.map(|start| (times.exported - start).max(0)),
+            arrived: self.arrival.elapsed,
+            rate: self.rate,
+        }
+    }
+
+    /// The sender's port is no part of it, since that may change between two reports.
+    fn key(&self, flow: &Flow, is_reverse: bool) -> u64 {
+        let sender = match self.arrival.sender.ip() {
+            IpAddr::V4(address) => address.to_ipv6_mapped(),
+            IpAddr::V6(address) => address,
+        };
+        let mut key =
+            [&sender.octets()[..], &self.message.domain.to_be_bytes(), &[is_reverse.into()]].concat();
+        let names = &KEY[..KEY.len() - flow.src_ip.map_or(0, |_| LINK_ADDRESSES)];
+        for &name in START.iter().chain(names) {
+            let value = self.fields.bytes(name).unwrap_or_default();
+            key.push(value.len() as u8);
+            key.extend(value);
+        }
+        xxh3_64(&key)
+    }
+}

@@ -1,0 +1,177 @@
+//! Which of an exporter's announced rates is that of a flow.
+//!
+//! The rate whose scope fits the flow best is taken. The rate is unknown if two fit equally well and differ, if the best
+//! is out of date, or if the exporter has promised a rate and not sent it. A flow is taken as unsampled only if nothing
+//! says otherwise.
+
+mod forms;
+mod samplers;
+
+use self::samplers::Sampler;
+pub use self::samplers::Samplers;
+use super::fields::{Field, Fields};
+use super::message::Version;
+use super::stream::Stream;
+use super::{LIFETIME, MINUTE, Moment};
+use crate::rate::Announced;
+
+/// An exporter that samples has announced its rate within this time. One that has not is taken not to sample.
+const PATIENCE: Moment = 60 * MINUTE;
+/// Ports that take turns at one stream of version 9 have sequence numbers that are at most so far apart.
+const NEAR_IN_SEQUENCE: u32 = 64;
+const OF_A_SAMPLER: [Field; 2] = [Field::SelectorId, Field::SamplerId];
+const EGRESS: u8 = 1;
+
+/// Where a rate was announced, seen from the stream of a flow. The nearest is last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// Under a source id that sends no flows, as IOS XE does.
+    OnlyOptions,
+    /// Under source id 0, which stands for no part in particular.
+    WholeDevice,
+    /// For the flow's source id, but by another stream.
+    SameSource,
+    Own,
+}
+
+struct Candidate<'a> {
+    sampler: &'a Sampler,
+    origin: Origin,
+    /// The source id that announced it.
+    domain: u32,
+    is_current: bool,
+}
+
+/// How well a rate fits a flow. An earlier field outweighs all later ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fit {
+    is_its_sampler: bool,
+    is_its_template: bool,
+    is_its_interface: bool,
+    origin: Origin,
+    is_for_all_interfaces: bool,
+    is_of_no_sampler: bool,
+    is_current: bool,
+}
+
+/// The rates that may bear on the flows of one stream.
+pub struct Rates<'a> {
+    candidates: Vec<Candidate<'a>>,
+    /// The nearest stream that has sent a template for a rate, and no rate yet.
+    awaited: Option<Origin>,
+    /// Whether some rates were not kept, for lack of room.
+    is_incomplete: bool,
+    /// Whether the exporter has a table of samplers, and none of its flows says which sampler is its own.
+    has_unclaimed_samplers: bool,
+}
+
+fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
+    let has_flows = other.templates.of_flows().next().is_some();
+    if stream.is(other) {
+        Some(Origin::Own)
+    } else if stream.has_source_of(other) {
+        let apart = stream.sequence.latest.wrapping_sub(other.sequence.latest).cast_signed().unsigned_abs();
+        let takes_turns = stream.version == Version::V9 && apart <= NEAR_IN_SEQUENCE;
+        let is_another_program = has_flows && other.heard > stream.began && !takes_turns;
+        (!is_another_program).then_some(Origin::SameSource)
+    } else if other.version != stream.version {
+        None
+    } else if other.domain == 0 {
+        Some(Origin::WholeDevice)
+    } else {
+        (!has_flows).then_some(Origin::OnlyOptions)
+    }
+}
+
+impl<'a> Rates<'a> {
+    pub fn of(stream: &'a Stream, others: &'a [Stream], now: Moment) -> Self {
+        let all = || others.iter().chain([stream]);
+        let (mut candidates, mut awaited, mut is_incomplete) = (Vec::new(), None, false);
+        for other in all() {
+            let origin = origin(stream, other);
+            let mut recent = other.templates.of_options().filter(|it| now < it.first_sent + PATIENCE);
+            if other.samplers.is_empty() && recent.any(|template| template.has_any(&forms::OF_A_RATE)) {
+                awaited = awaited.max(origin);
+            }
+            is_incomplete |= origin.and(other.samplers.overflowed).is_some_and(|then| now < then + LIFETIME);
+            for sampler in &other.samplers.all {
+                let origin = match sampler.scope.domain.filter(|&domain| domain != other.domain) {
+                    Some(domain) if domain == stream.domain => Some(Origin::SameSource),
+                    Some(domain) if origin != Some(Origin::Own) || all().any(|it| it.domain == domain) => {
+                        None
+                    }
+                    _ => origin,
+                };
+                let is_from_before_a_restart = sampler.announced < other.began || stream.replaces(other);
+                let lapsed = sampler.lapses().filter(|&lapses| lapses < now);
+                let ended = is_from_before_a_restart.then_some(other.began).or(lapsed);
+                if ended.is_none_or(|ended| now < ended.max(stream.began) + PATIENCE) {
+                    let (domain, is_current) = (other.domain, ended.is_none());
+                    candidates.extend(origin.map(|origin| Candidate { sampler, origin, domain, is_current }));
+                }
+            }
+        }
+        let has_unclaimed_samplers = candidates.iter().any(|it| it.sampler.scope.id.is_some())
+            && !all().flat_map(|it| it.templates.of_flows()).any(|template| template.has_any(&OF_A_SAMPLER));
+        Self { candidates, awaited, is_incomplete, has_unclaimed_samplers }
+    }
+
+    pub fn of_flow(&self, flow: &Fields, template: u16) -> Announced {
+        let own = forms::in_flow(flow);
+        if own != Announced::Nothing {
+            return own;
+        }
+        let named = flow.number(&OF_A_SAMPLER);
+        let is_egress = flow.number(&[Field::FlowDirection]) == Some(EGRESS);
+        let interface = if is_egress { flow.out_interface() } else { flow.in_interface() };
+        let fitting =
+            || self.candidates.iter().filter_map(|it| Some((it.fit(named, interface, template)?, it)));
+        let Some((fit, best)) = fitting().max_by_key(|&(fit, it)| (fit, it.sampler.announced)) else {
+            return if self.may_be_sampled(named) { Announced::Unknown } else { Announced::Nothing };
+        };
+        let is_sure = fit.is_current
+            && (!self.is_incomplete || fit.is_its_sampler || fit.is_its_interface)
+            && !fitting().any(|(as_well, other)| as_well == fit && other.contradicts(best));
+        best.sampler.rate.filter(|_| is_sure).map_or(Announced::Unknown, Announced::Rate)
+    }
+
+    /// Of a flow that no rate fits. Exporters that do not sample name no sampler, or sampler 0.
+    fn may_be_sampled(&self, named: Option<u64>) -> bool {
+        let goes_by_template = self.candidates.iter().any(|it| it.sampler.scope.template.is_some());
+        let expects_a_rate = match named {
+            None => self.awaited.is_some() || self.has_unclaimed_samplers,
+            Some(0) => self.awaited > Some(Origin::OnlyOptions),
+            Some(_) => true,
+        };
+        expects_a_rate || goes_by_template || self.is_incomplete
+    }
+}
+
+impl Candidate<'_> {
+    fn fit(&self, named: Option<u64>, interface: Option<u32>, template: u16) -> Option<Fit> {
+        let scope = self.sampler.scope;
+        let fit = Fit {
+            is_its_sampler: named.is_some() && scope.id == named,
+            is_its_template: scope.template == Some(template),
+            is_its_interface: interface.is_some() && scope.interface == interface,
+            origin: self.origin,
+            is_for_all_interfaces: scope.interface.is_none(),
+            is_of_no_sampler: scope.id.is_none(),
+            is_current: self.is_current,
+        };
+        let sampler_may_do = fit.is_of_no_sampler
+            || named.unwrap_or(0) == 0 && (self.origin > Origin::OnlyOptions || fit.is_its_interface);
+        // softflowd gives its one rate the scope of an interface that its flows do not name.
+        let interface_may_do =
+            fit.is_its_interface || fit.is_for_all_interfaces || self.origin >= Origin::SameSource;
+        let template_may_do = fit.is_its_template || scope.template.is_none();
+        (template_may_do && (fit.is_its_sampler || sampler_may_do && interface_may_do)).then_some(fit)
+    }
+
+    /// A rate does not contradict a later one for the same scope, nor one that has long been repeated without it.
+    fn contradicts(&self, later: &Self) -> bool {
+        (self.domain, self.sampler.scope) != (later.domain, later.sampler.scope)
+            && later.sampler.announced < self.sampler.announced + PATIENCE
+            && !self.sampler.rate.zip(later.sampler.rate).is_some_and(|(this, later)| this.agrees_with(later))
+    }
+}

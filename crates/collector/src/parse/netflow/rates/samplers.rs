@@ -1,0 +1,86 @@
+//! The rates that one stream has announced in records of options.
+
+use serde::{Deserialize, Serialize};
+
+use super::{OF_A_SAMPLER, PATIENCE, forms};
+use crate::parse::netflow::fields::{Field, Fields};
+use crate::parse::netflow::message::FIRST_TEMPLATE;
+use crate::parse::netflow::stream::Context;
+use crate::parse::netflow::{LIFETIME, Moment};
+use crate::rate::{Announced, Rate};
+
+const MAX_SAMPLERS: usize = 4096;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Samplers {
+    pub(super) all: Vec<Sampler>,
+    /// When there last was no room for one.
+    pub(super) overflowed: Option<Moment>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sampler {
+    pub scope: Scope,
+    /// `None` if what was announced makes no sense.
+    pub rate: Option<Rate>,
+    pub announced: Moment,
+    is_repeated: bool,
+}
+
+/// What the exporter said that a rate is for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Scope {
+    pub id: Option<u64>,
+    pub interface: Option<u32>,
+    pub template: Option<u16>,
+    pub domain: Option<u32>,
+}
+
+impl Sampler {
+    /// A rate that is no longer repeated has been turned off. A rate that was announced only once holds for ever.
+    pub fn lapses(&self) -> Option<Moment> {
+        self.is_repeated.then_some(self.announced + LIFETIME)
+    }
+}
+
+impl Samplers {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.all)
+    }
+
+    /// Takes the rate of a record of options, if it has one. `template` is the number of that record's own template.
+    pub fn note(&mut self, options: &Fields, template: u16, context: &mut Context) {
+        let Some(announced) = forms::read(options) else { return };
+        let scope = Scope {
+            id: options.number(&OF_A_SAMPLER),
+            interface: options.in_interface(),
+            template: options
+                .number(&[Field::TemplateId])
+                .filter(|&it| it >= FIRST_TEMPLATE && it != template),
+            domain: options.number(&[Field::ObservationDomainId]).filter(|&it| it != 0),
+        };
+        let rate = match announced {
+            Announced::Rate(rate) => Some(rate),
+            Announced::Nothing if scope.id.unwrap_or(0) == 0 => Some(Rate::UNSAMPLED),
+            Announced::Nothing | Announced::Unknown => None,
+        };
+        let now = context.now;
+        if let Some(known) = self.all.iter_mut().find(|known| known.scope == scope) {
+            *context.has_news |= known.rate != rate;
+            *known = Sampler { scope, rate, announced: now, is_repeated: true };
+            return;
+        }
+        self.all.retain(|sampler| sampler.lapses().is_none_or(|lapses| now < lapses + PATIENCE));
+        if context.may_grow && self.all.len() < MAX_SAMPLERS {
+            self.all.reserve_exact(1);
+            self.all.push(Sampler { scope, rate, announced: now, is_repeated: false });
+            *context.has_news = true;
+        } else {
+            *context.has_news |= self.overflowed.replace(now).is_none();
+        }
+    }
+}

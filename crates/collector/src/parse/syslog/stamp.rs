@@ -1,0 +1,65 @@
+//! The time in a header that is not RFC 5424's. Vendors put the year in three places, and add fractions and zones.
+
+use std::sync::LazyLock;
+
+use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, NaiveTime};
+use regex::{Captures, Regex};
+
+use crate::record::Time;
+
+static STAMP: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x-u) ^
+        (?<unset> [*.])?                                    # Cisco's marks of a clock that is not synchronised
+        (?: (?<year> \d{4}) - (?<month> \d\d?) - (?<day> \d\d?) [Tt\x20]
+          | (?: (?<year_first> \d{4}) \x20+)?
+            (?<name> (?i: jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)) \s+ (?<named_day> \d\d?) \s+
+            (?: (?<year_inside> \d{4}) \s+)? )
+        (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
+        (?: (?: (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)? | (?<utc> [Zz] | \x20UTC | \x20GMT) )?
+            (?<end> :? (?: \s|$) | :%)
+          | \x20 [A-Z]{2,4}[TK] (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:)) )   # such as CET, which is no tag if one follows
+    ";
+    Regex::new(pattern).expect("the pattern is sound")
+});
+
+pub struct Stamp<'a> {
+    /// Since 1970, if the zone is known and the sender trusts its clock.
+    pub micros: Option<i64>,
+    pub has_year: bool,
+    /// Cisco's systems end the time with a colon, and put the host before the time.
+    pub has_colon: bool,
+    pub rest: &'a str,
+}
+
+/// The time that `text` starts with.
+pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
+    let found = STAMP.captures(text)?;
+    let rest = &text[found.name("then").or(found.name("end"))?.start()..];
+    let year = number(&found, &["year", "year_first", "year_inside"]);
+    Some(Stamp {
+        micros: micros(&found, year, arrival),
+        has_year: year.is_some(),
+        has_colon: rest.starts_with(':'),
+        rest: rest.strip_prefix(':').unwrap_or(rest).trim_start(),
+    })
+}
+
+fn number(found: &Captures, names: &[&str]) -> Option<u16> {
+    names.iter().find_map(|name| found.name(name))?.as_str().parse().ok()
+}
+
+/// A time without a year is in the year that brings it nearest to its arrival.
+fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
+    let zone = found.name("offset").map(|offset| offset.as_str()).or(found.name("utc").map(|_| "+00:00"));
+    let zone: FixedOffset = zone.filter(|_| found.name("unset").is_none())?.parse().ok()?;
+    let named = || Some(found.name("name")?.as_str().parse::<Month>().ok()?.number_from_month());
+    let month = number(found, &["month"]).map(u32::from).or_else(named)?;
+    let (day, time) = (number(found, &["day", "named_day"])?, found["time"].parse::<NaiveTime>().ok()?);
+    let within = |year| {
+        let local = NaiveDate::from_ymd_opt(year, month, day.into())?.and_time(time);
+        Some(local.and_local_timezone(zone).single()?.timestamp_micros())
+    };
+    let now = DateTime::from_timestamp_micros(arrival.micros())?.year();
+    let years = year.map_or(now - 1..=now + 1, |year| year.into()..=year.into());
+    years.filter_map(within).min_by_key(|micros| micros.abs_diff(arrival.micros()))
+}

@@ -1,0 +1,241 @@
+//! What a listener remembers of its exporters, over hours, restarts and more exporters than fit.
+
+use super::*;
+use crate::saved;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// A listener's parser, and the sender and time of what comes next.
+struct Session(Exporters, Arrival);
+
+impl Session {
+    fn new() -> Self {
+        Self(Exporters::default(), arrival(1))
+    }
+
+    /// Each flow's bytes.
+    fn send(&mut self, datagram: Vec<u8>) -> Vec<Result<i64, Loss>> {
+        let bytes =
+            |record: Record| if let Content::Flow(flow) = record.content { flow.bytes.unwrap() } else { -1 };
+        self.0.parse(&datagram, self.1).into_iter().map(|parsed| parsed.map(bytes)).collect()
+    }
+
+    fn after(&mut self, minutes: u32) -> &mut Self {
+        self.1.elapsed += minutes * MINUTE;
+        self
+    }
+
+    fn port(&mut self, port: u16) -> &mut Self {
+        self.1.sender.set_port(port);
+        self
+    }
+
+    fn router(&mut self, number: u32) -> &mut Self {
+        self.1.sender.set_ip(std::net::Ipv4Addr::from_bits(10 << 24 | number).into());
+        self
+    }
+
+    fn restart(&mut self, minutes_away: u32) -> &mut Self {
+        let bytes = saved::first_record(saved::EXPORTERS, &(0u64, &self.0));
+        ((_, self.0), _) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
+        self.0.resume_after((minutes_away * MINUTE).as_micros() as u64);
+        self.1.elapsed = Duration::ZERO;
+        self
+    }
+}
+
+/// An IPFIX template and a record by it, with four bytes for each field.
+fn described(number: u16, scopes: Option<u16>, fields: &[(u16, u32)]) -> Vec<u8> {
+    let specifiers = fields.iter().flat_map(|&(field, _)| [field, 4]);
+    let template = Vec::from_iter([number, fields.len() as u16].into_iter().chain(scopes).chain(specifiers));
+    let values = Vec::from_iter(fields.iter().map(|&(_, value)| value));
+    [set(scopes.map_or(2, |_| 3), shorts(&template)), set(number, words(&values))].concat()
+}
+
+fn options(fields: &[(u16, u32)]) -> Vec<u8> {
+    ipfix(&[described(300, Some(1), fields)])
+}
+
+/// Of seven bytes.
+fn flow(fields: &[(u16, u32)]) -> Vec<u8> {
+    ipfix(&[described(256, None, &[&[(1, 7)], fields].concat())])
+}
+
+fn bare_flow() -> Vec<u8> {
+    ipfix(&[set(256, words(&[7]))])
+}
+
+fn one_in(packets: u32) -> Vec<u8> {
+    options(&[(144, 1), (34, packets)])
+}
+
+fn with_word(at: usize, word: u32, mut message: Vec<u8>) -> Vec<u8> {
+    message[at..at + 4].copy_from_slice(&word.to_be_bytes());
+    message
+}
+
+fn numbered(sequence: u32, message: Vec<u8>) -> Vec<u8> {
+    with_word(8, sequence, message)
+}
+
+fn under(domain: u32, message: Vec<u8>) -> Vec<u8> {
+    with_word(12, domain, message)
+}
+
+#[test]
+fn each_way_to_write_a_rate_is_read_or_refused() {
+    for (fields, expected) in [
+        (&[(305, 100)][..], Ok(700)),
+        (&[(305, 100), (306, 0), (309, 1), (310, 100)], Ok(700)),
+        (&[(305, 1), (306, 0)], Ok(7)),
+        (&[(34, 0)], Ok(7)),
+        (&[(304, 3), (305, 1), (306, 9), (309, 1), (310, 100)], Ok(700)),
+        (&[(305, 1), (306, 9), (309, 1), (310, 100)], Err(Loss::NoRate)),
+        (&[(309, 100), (310, 1)], Err(Loss::NoRate)),
+        (&[(309, 1)], Err(Loss::NoRate)),
+        (&[(34, 100 << 24)], Err(Loss::NoRate)),
+    ] {
+        let mut session = Session::new();
+        session.send(options(&[&[(144, 1)], fields].concat()));
+        assert_eq!(session.send(flow(&[])), [expected], "in options: {fields:?}");
+        assert_eq!(Session::new().send(flow(fields)), [expected], "in the flow: {fields:?}");
+    }
+}
+
+#[test]
+fn a_flow_is_not_given_a_rate_that_may_be_anothers() {
+    for (case, announcements) in [
+        ("two samplers", vec![options(&[(48, 1), (34, 10)]), options(&[(48, 2), (34, 100)])]),
+        ("two other interfaces", vec![options(&[(10, 1), (34, 10)]), options(&[(10, 2), (34, 100)])]),
+        ("another template", vec![options(&[(145, 257), (34, 10)])]),
+        ("a table that no flow refers to", vec![under(6, options(&[(48, 1), (34, 10)]))]),
+    ] {
+        let mut session = Session::new();
+        announcements.into_iter().for_each(|message| _ = session.send(message));
+        assert_eq!(session.send(flow(&[(10, 3)])), [Err(Loss::NoRate)], "{case}");
+    }
+}
+
+#[test]
+fn a_source_id_with_flows_keeps_its_samplers_to_itself_unless_their_scope_is_another() {
+    let mut session = Session::new();
+    session.send(under(6, options(&[(48, 1), (34, 10)])));
+    assert_eq!(session.send(under(6, flow(&[(48, 1)]))), [Ok(70)]);
+    assert_eq!(session.send(flow(&[(48, 1)])), [Err(Loss::NoRate)]);
+    session.send(under(6, options(&[(149, 7), (48, 1), (34, 100)])));
+    assert_eq!(session.send(flow(&[(48, 1)])), [Ok(700)]);
+    assert_eq!(session.send(under(6, flow(&[(48, 1)]))), [Ok(70)]);
+}
+
+#[test]
+fn a_rate_whose_template_has_come_is_awaited_for_an_hour() {
+    let (mut session, promise) = (Session::new(), ipfix(&[set(3, shorts(&[300, 2, 1, 144, 4, 34, 4]))]));
+    for (minutes, expected) in [(0, Err(Loss::NoRate)), (59, Err(Loss::NoRate)), (2, Ok(7))] {
+        session.after(minutes).send(promise.clone());
+        assert_eq!(session.send(flow(&[])), [expected]);
+    }
+}
+
+#[test]
+fn a_rate_lapses_only_if_it_used_to_be_repeated() {
+    for (times, expected) in [(1, [Ok(700); 3]), (2, [Ok(700), Err(Loss::NoRate), Ok(7)])] {
+        let mut session = Session::new();
+        (0..times).for_each(|_| _ = session.send(one_in(100)));
+        assert_eq!([70; 3].map(|minutes| session.after(minutes).send(flow(&[]))[0]), expected);
+    }
+}
+
+#[test]
+fn a_rate_follows_a_change_of_port_but_not_a_restart_or_another_program() {
+    let mut session = Session::new();
+    session.send(numbered(50, one_in(100)));
+    assert_eq!(session.port(2).send(numbered(51, flow(&[]))), [Ok(700)]);
+    assert_eq!(session.port(3).send(numbered(0, flow(&[]))), [Err(Loss::NoRate)]);
+    assert_eq!(session.port(1).send(numbered(52, flow(&[]))), [Ok(700)]);
+    assert_eq!(session.port(3).send(numbered(1, flow(&[]))), [Ok(7)]);
+}
+
+#[test]
+fn what_was_saved_is_used_unless_it_may_be_out_of_date() {
+    for (minutes_away, sequence, expected) in [
+        (5, 60, [Ok(700), Ok(700)]),
+        (5, 3, [Err(Loss::NoTemplate), Err(Loss::NoRate)]),
+        (10_000, 60, [Err(Loss::NoTemplate), Err(Loss::NoRate)]),
+    ] {
+        let mut session = Session::new();
+        [one_in(100), one_in(100), flow(&[])].into_iter().for_each(|it| _ = session.send(numbered(50, it)));
+        session.restart(minutes_away);
+        assert_eq!([bare_flow(), flow(&[])].map(|it| session.send(numbered(sequence, it))[0]), expected);
+    }
+}
+
+#[test]
+fn a_saved_template_reads_no_set_that_it_does_not_fit() {
+    let mut session = Session::new();
+    session.send(flow(&[(2, 1)]));
+    assert_eq!(session.restart(1).send(ipfix(&[set(256, words(&[443, 7, 1]))])), [Err(Loss::NoTemplate)]);
+}
+
+#[test]
+fn a_template_expires_once_it_is_neither_sent_nor_used() {
+    let mut session = Session::new();
+    session.send(flow(&[]));
+    assert_eq!([100; 3].map(|minutes| session.after(minutes).send(bare_flow())[0]), [Ok(7); 3]);
+    session.after(100).send(one_in(1));
+    assert_eq!(session.after(100).send(bare_flow()), [Err(Loss::NoTemplate)]);
+}
+
+#[test]
+fn a_withdrawal_is_ignored_and_a_set_may_come_before_its_template() {
+    let mut session = Session::new();
+    assert_eq!(session.send(ipfix(&[set(256, words(&[7])), set(2, shorts(&[256, 1, 1, 4]))])), [Ok(7)]);
+    assert_eq!(session.send(ipfix(&[set(2, shorts(&[256, 0, 2, 0]))])), []);
+    assert_eq!(session.send(bare_flow()), [Ok(7)]);
+}
+
+#[test]
+fn two_ports_of_version_9_keep_their_own_templates_and_a_third_borrows() {
+    let (mut session, data) = (Session::new(), v9(&[set(256, words(&[7, 9]))]));
+    session.port(1).send(v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))]));
+    session.port(2).send(v9(&[set(0, shorts(&[256, 2, 2, 4, 1, 4]))]));
+    assert_eq!([1, 2, 3].map(|port| session.port(port).send(data.clone())[0]), [Ok(7), Ok(9), Ok(9)]);
+}
+
+#[test]
+fn an_exporter_may_send_each_datagram_from_another_port() {
+    let mut session = Session::new();
+    session.send(one_in(100));
+    session.router(2).send(v9(&[template(0)]));
+    for port in 2..3000 {
+        assert_eq!(session.router(2).port(port).send(v9(&[data()])), [Ok(150_000)]);
+        session.1.sender = arrival(port).sender;
+        assert_eq!(session.send(flow(&[])), [Ok(700)]);
+    }
+}
+
+#[test]
+fn past_the_limit_only_newcomers_are_lost_until_others_have_fallen_silent() {
+    let wide = Vec::from_iter([(1, 7)].into_iter().chain([(210, 0); 29]));
+    let templates = ipfix(&[256, 257].map(|number| described(number, None, &wide)));
+    let data = ipfix(&[set(256, words(&[7; 30]))]);
+    let (mut session, domains) = (Session::new(), [256, 512, 768]);
+    let mut announce = |router| {
+        let rates = session.router(router).send(under(6, one_in(100)));
+        rates.is_empty()
+            && domains.iter().all(|&it| session.send(under(it, templates.clone())) == [Ok(700); 2])
+    };
+    let taken = (0..20_000).filter(|&router| announce(router)).count() as u32;
+    assert!((10_000..20_000).contains(&taken), "{taken}");
+    session.restart(1);
+    for router in 0..20_000 {
+        let expected = if router < taken { Ok(700) } else { Err(Loss::TooManyExporters) };
+        assert_eq!(session.router(router).send(under(512, data.clone())), [expected]);
+    }
+    assert_eq!(session.router(0).send(under(1024, flow(&[]))), [Ok(700)], "a known router may grow");
+    assert_eq!(session.after(121).router(taken).send(flow(&[])), [Ok(7)]);
+}
+
+#[test]
+fn the_saved_exporters_keep_their_shape() {
+    format::shape::check(saved::EXPORTERS);
+}

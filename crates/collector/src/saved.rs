@@ -1,0 +1,214 @@
+//! A flow listener's two files: its exporters' templates and rates, and its running totals.
+//!
+//! A listener can do without either, at the cost of flows that are counted as dropped. So a disk that fails, is full or
+//! hangs never stops it: writes go on in the background, one at a time, and nothing waits long for them.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use format::{Kind, Undecodable, record};
+use host::{Disk, File, Host};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::counters::Seldom;
+use crate::parse::Exporters;
+use crate::{Listener, StartError};
+
+const DIRECTORY: &str = "listeners";
+const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
+
+/// With the wall clock's microseconds, which tell for how long the listener was away.
+pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
+/// So that what is still in use does not seem expired after a crash.
+const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
+/// A switch's flash wears out, so a large file is written less often.
+const BYTES_A_SECOND: u64 = 256 << 10;
+
+pub struct SavedFile {
+    host: Host,
+    state: Arc<Mutex<State>>,
+    name: String,
+}
+
+#[derive(Default)]
+struct State {
+    /// With its length, if this process has written it and no write has failed since.
+    open: Option<(Arc<dyn File>, usize)>,
+    warnings: Seldom,
+}
+
+/// The right to make the next write.
+pub struct Writer {
+    host: Host,
+    state: OwnedMutexGuard<State>,
+    name: String,
+}
+
+/// A listener's files go by its table and its address, so they stay its own if the listeners are put in another order.
+fn stem(listener: &Listener) -> String {
+    format!("{:016x}", xxh3_64(format!("{} {}", listener.table(), listener.listen).as_bytes()))
+}
+
+/// Deletes the files of listeners that are gone.
+pub async fn keep_only(listeners: &[Listener], host: &Host) {
+    let (stems, disk) = (Vec::from_iter(listeners.iter().map(stem)), host.disk().clone());
+    let remove = move || {
+        let names = disk.list(DIRECTORY).unwrap_or_default().into_iter();
+        for name in names.filter(|name| !stems.iter().any(|stem| name.starts_with(stem))) {
+            _ = disk.remove(&format!("{DIRECTORY}/{name}"));
+        }
+    };
+    _ = timeout(WAIT_FOR_DISK, host.blocking(remove)).await;
+}
+
+/// A file opens with a record of its version and one value.
+pub fn first_record<T>(kind: Kind<T>, value: &impl Serialize) -> Vec<u8> {
+    record::push(Vec::new(), |mut bytes| {
+        bytes.extend(kind.version.to_le_bytes());
+        format::encode_after(bytes, value)
+    })
+}
+
+/// The first record's value, and the bytes after it. `None` if that record is damaged.
+pub fn parse<T: DeserializeOwned>(kind: Kind<T>, bytes: &[u8]) -> Result<Option<(T, &[u8])>, Undecodable> {
+    let Some((payload, rest)) = record::split(bytes) else { return Ok(None) };
+    let Some((&version, value)) = payload.split_first_chunk() else { return Ok(None) };
+    Ok(Some((kind.decode(u32::from_le_bytes(version), value)?, rest)))
+}
+
+impl SavedFile {
+    pub fn new(listener: &Listener, extension: &str, host: &Host) -> Self {
+        let name = format!("{DIRECTORY}/{}.{extension}", stem(listener));
+        Self { host: host.clone(), state: Arc::default(), name }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// A file that is missing, unreadable or damaged is `None`. One of another version stops the peer.
+    pub async fn read<T: DeserializeOwned>(&self, kind: Kind<T>) -> Result<Option<(T, Vec<u8>)>, StartError> {
+        let (disk, name) = (self.host.disk().clone(), self.name.clone());
+        let read = move || disk.open(&name).and_then(|file| file.read(file.len()? as usize, 0));
+        let mut bytes = self.host.blocking(read).await.unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                tracing::warn!(file = self.name, %error, "a listener cannot read what it has saved");
+            }
+            Vec::new()
+        });
+        let parsed = parse(kind, &bytes).map_err(|why| StartError::Saved(why.in_file(&self.name)))?;
+        let Some((value, rest)) = parsed else { return Ok(None) };
+        bytes.drain(..bytes.len() - rest.len());
+        Ok(Some((value, bytes)))
+    }
+
+    /// `None` while an earlier write goes on.
+    pub fn writer(&self) -> Option<Writer> {
+        let state = self.state.clone().try_lock_owned().ok()?;
+        Some(Writer { host: self.host.clone(), state, name: self.name.clone() })
+    }
+
+    /// Waits a short while for the latest write.
+    pub async fn settle(&self) {
+        _ = timeout(WAIT_FOR_DISK, self.state.lock()).await;
+    }
+
+    pub async fn sync(&self) {
+        if let Some(writer) = self.writer() {
+            writer.write(|_, _, open| open.map(|open| open.0.sync().map(|()| open)).transpose());
+        }
+        self.settle().await;
+    }
+}
+
+type Open = Option<(Arc<dyn File>, usize)>;
+
+impl Writer {
+    /// `None` if the file must be replaced before anything is appended.
+    pub fn length(&self) -> Option<usize> {
+        self.state.open.as_ref().map(|&(_, length)| length)
+    }
+
+    pub fn append(self, bytes: Vec<u8>) {
+        self.write(move |_, _, open| {
+            let Some((file, length)) = open else { return Ok(None) };
+            file.write_at(&bytes, length as u64).map(|()| Some((file, length + bytes.len())))
+        });
+    }
+
+    pub fn replace(self, bytes: Vec<u8>) {
+        self.write(move |disk, name, _| {
+            let draft = format!("{name}.new");
+            let file = disk.create(&draft)?;
+            // A draft that is left would keep the disk full for everybody.
+            file.write_at(&bytes, 0).and_then(|()| file.sync()).inspect_err(|_| _ = disk.remove(&draft))?;
+            disk.rename(&draft, name)?;
+            disk.sync_dir(DIRECTORY).map(|()| Some((file, bytes.len())))
+        });
+    }
+
+    fn write(self, write: impl FnOnce(&dyn Disk, &str, Open) -> io::Result<Open> + Send + 'static) {
+        let Self { host, mut state, name } = self;
+        let disk = host.disk().clone();
+        drop(host.blocking(move || match write(&*disk, &name, state.open.take()) {
+            Ok(open) => state.open = open,
+            Err(error) if state.warnings.is_due() => {
+                tracing::warn!(file = name, %error, "a listener cannot save what it needs after a restart")
+            }
+            Err(_) => {}
+        }));
+    }
+}
+
+/// Saves the exporters' templates and rates soon after each change. They are no records, and so are not encrypted.
+pub struct ExportersFile {
+    file: SavedFile,
+    /// When it was last written, and how long it was.
+    written: Option<(Instant, u64)>,
+}
+
+impl ExportersFile {
+    pub async fn open(listener: &Listener, host: &Host) -> Result<(Self, Exporters), StartError> {
+        let this = Self { file: SavedFile::new(listener, EXPORTERS.name, host), written: None };
+        let Some(((saved, mut exporters), _)) = this.file.read(EXPORTERS).await? else {
+            return Ok((this, Exporters::default()));
+        };
+        exporters.resume_after(this.wall_clock().saturating_sub(saved));
+        Ok((this, exporters))
+    }
+
+    fn wall_clock(&self) -> u64 {
+        self.file.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    }
+
+    pub fn save_if_due(&mut self, exporters: &mut Exporters, elapsed: Duration) {
+        let is_due = self.written.map_or(exporters.has_news || elapsed >= REFRESH_EVERY, |(then, bytes)| {
+            let has_failed = || self.file.writer().is_some_and(|writer| writer.length().is_none());
+            then.elapsed() >= REFRESH_EVERY
+                || then.elapsed().as_secs() >= bytes / BYTES_A_SECOND && (exporters.has_news || has_failed())
+        });
+        if is_due {
+            self.save(exporters, elapsed);
+        }
+    }
+
+    pub async fn close(mut self, exporters: &mut Exporters, elapsed: Duration) {
+        self.file.settle().await;
+        self.save(exporters, elapsed);
+        self.file.settle().await;
+    }
+
+    fn save(&mut self, exporters: &mut Exporters, elapsed: Duration) {
+        let Some(writer) = self.file.writer() else { return };
+        exporters.advance_to(elapsed);
+        exporters.has_news = false;
+        let bytes = first_record(EXPORTERS, &(self.wall_clock(), exporters));
+        self.written = Some((Instant::now(), bytes.len() as u64));
+        writer.replace(bytes);
+    }
+}

@@ -1,0 +1,225 @@
+//! Some exporters count a flow from its start, and report a long one several times. Rows are summed, so each must have only
+//! what is new. That takes remembering the last report, for a bounded number of flows.
+//!
+//! A report of a flow that is not remembered counts in full only if the flow began after all that has been forgotten.
+//! Otherwise the report is only a baseline for the next, and its row has no counts.
+
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::log::Log;
+use crate::rate::Rate;
+use crate::record::{Content, Record};
+
+/// The latest so many are remembered at least, and twice as many at most. They just fit a table of 5 MiB.
+const FLOWS: usize = 110_000;
+/// No exporter reports a flow again sooner. Records that end closer together are of flows that differ in some other field.
+const LEAST_MICROS_BETWEEN: i64 = 500_000;
+/// A message's time is in whole seconds, so a flow may be this much older than it seems.
+const AGE_ROUNDING_MICROS: i128 = 1_000_000;
+/// A flow that goes on is reported at least once in this time.
+const LONGEST_MICROS_BETWEEN: u64 = 3_600_000_000;
+
+/// Microseconds of the time for which listeners have run. A flow therefore never seems younger than it is.
+type Moment = u64;
+
+/// A row's running totals, which are yet to be turned into what they add.
+#[derive(Debug, PartialEq)]
+pub struct Running {
+    /// A hash of all that tells the flow from others.
+    pub key: u64,
+    pub report: Report,
+    /// Of bytes and of packets. The other may be a delta.
+    pub is_total: [bool; 2],
+    pub start: Start,
+    /// In microseconds, from the flow's start to its export.
+    pub age: Option<i128>,
+    pub arrived: Duration,
+    pub rate: Rate,
+}
+
+/// What tells a flow from an earlier one between the same ports.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Start {
+    InKey,
+    /// Microseconds since 1970, which differ a little from one report to the next.
+    About(i128),
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Of bytes and of packets.
+    pub totals: [u64; 2],
+    /// In microseconds.
+    pub end: Option<NonZero<i64>>,
+    /// In seconds.
+    pub sent: u32,
+    /// Whether the flow has not ended yet, if the exporter says.
+    pub goes_on: Option<bool>,
+}
+
+impl Report {
+    /// Whether this is a later report of the same flow, given that they agree in its start and its key.
+    fn follows(&self, earlier: &Report) -> bool {
+        let ends_later = (self.end.zip(earlier.end))
+            .is_none_or(|(end, then)| end.get().saturating_sub(then.get()) >= LEAST_MICROS_BETWEEN);
+        let ends_it = (earlier.goes_on, self.goes_on) == (Some(true), Some(false)) && self.end >= earlier.end;
+        let was_idle = self.totals == earlier.totals && self.sent > earlier.sent;
+        self.totals.iter().zip(&earlier.totals).all(|(now, then)| now >= then)
+            && earlier.goes_on != Some(false)
+            && (ends_later || was_idle || ends_it)
+    }
+
+    fn ended_before(&self, micros: i128) -> bool {
+        self.end.map_or(i128::from(self.sent) * 1_000_000, |end| end.get().into()) + AGE_ROUNDING_MICROS
+            < micros
+    }
+}
+
+/// What is saved. Applied in order to empty totals, these give the totals that made them.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Change {
+    /// Reports that came up to then may be missing.
+    Forgot(Moment),
+    Remembered(Moment, Vec<(u64, Report)>),
+    /// The newer reports became the older.
+    Turned(Moment),
+    /// The rows of all reports so far are in the appends up to this sequence.
+    Committed(u64),
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Totals {
+    newer: HashMap<u64, Report>,
+    older: HashMap<u64, Report>,
+    /// When the last of the older reports came.
+    turned: Option<Moment>,
+    forgotten: Option<Moment>,
+    /// When this listener started.
+    started: Moment,
+    now: Moment,
+    unsaved: Vec<(u64, Report)>,
+}
+
+impl Totals {
+    /// For a listener that may have stored reports before it started, and does not know them.
+    fn forgotten() -> Self {
+        Self { forgotten: Some(0), ..Self::default() }
+    }
+
+    /// Turns the batch's totals into what they add. Returns how many reports were only baselines.
+    fn subtract(&mut self, batch: &mut [Record]) -> usize {
+        let mut baselines = 0;
+        for record in batch {
+            let Content::Flow(flow) = &mut record.content else { continue };
+            let Some(running) = &flow.running else { continue };
+            let increase = self.increase(running);
+            baselines += usize::from(increase.is_none());
+            for (at, count) in [&mut flow.bytes, &mut flow.packets].into_iter().enumerate() {
+                if running.is_total[at] {
+                    *count = increase.and_then(|increase| running.rate.scale(increase[at]).ok());
+                }
+            }
+        }
+        baselines
+    }
+
+    /// What this report adds to the one before it, if that can be told.
+    fn increase(&mut self, running: &Running) -> Option<[u64; 2]> {
+        let Running { key, report, start, .. } = *running;
+        self.now = self.started + running.arrived.as_micros() as Moment;
+        let last = self.newer.get(&key).or_else(|| self.older.get(&key)).copied();
+        let (latest, counted) = match (last, start) {
+            (None, _) => (report, self.is_new(running).then_some([0; 2])),
+            (Some(last), Start::About(start)) if last.ended_before(start) => (report, Some([0; 2])),
+            (Some(last), _) if report.follows(&last) => {
+                let is_the_same_flow = start != Start::Unknown || last.goes_on == Some(true);
+                (report, is_the_same_flow.then_some(last.totals))
+            }
+            // It was overtaken on its way.
+            (Some(last), _) if start != Start::Unknown && last.follows(&report) => {
+                (last, Some(report.totals))
+            }
+            _ => (report, Some([0; 2])),
+        };
+        // A flow that ends with its first report is the usual kind, and would push out the long ones.
+        if latest.goes_on != Some(false) || last.is_some() {
+            self.remember(key, latest);
+            self.unsaved.push((key, latest));
+        }
+        counted.map(|counted| [0, 1].map(|at| report.totals[at] - counted[at]))
+    }
+
+    /// Whether no report of this flow can have been forgotten.
+    fn is_new(&self, running: &Running) -> bool {
+        self.forgotten.is_none_or(|forgotten| match running.age {
+            Some(age) => i128::from(self.now) - age - AGE_ROUNDING_MICROS > forgotten.into(),
+            None => self.now > forgotten + LONGEST_MICROS_BETWEEN,
+        })
+    }
+
+    fn remember(&mut self, key: u64, report: Report) {
+        self.older.remove(&key);
+        self.newer.insert(key, report);
+        if self.newer.len() > FLOWS {
+            self.turn();
+        }
+    }
+
+    fn turn(&mut self) {
+        if !self.older.is_empty() {
+            self.forgotten = self.forgotten.max(self.turned);
+        }
+        (self.older, self.turned) = (std::mem::take(&mut self.newer), Some(self.now));
+    }
+
+    /// What has changed since this was last called.
+    fn take_change(&mut self) -> Change {
+        Change::Remembered(self.now, std::mem::take(&mut self.unsaved))
+    }
+
+    /// All that is remembered, in pieces that are small beside the whole.
+    fn as_changes(&self) -> impl Iterator<Item = Change> {
+        fn pieces(reports: &HashMap<u64, Report>, when: Moment) -> impl Iterator<Item = Change> {
+            let mut reports = reports.iter().map(|(&key, &report)| (key, report)).peekable();
+            std::iter::from_fn(move || {
+                reports.peek()?;
+                Some(Change::Remembered(when, reports.by_ref().take(4096).collect()))
+            })
+        }
+        let older =
+            self.turned.into_iter().flat_map(|then| pieces(&self.older, then).chain([Change::Turned(then)]));
+        older.chain(self.forgotten.map(Change::Forgot)).chain(pieces(&self.newer, self.now))
+    }
+
+    /// The totals as of the append with this sequence, if the changes end with that append.
+    fn replay(changes: impl Iterator<Item = Change>, sequence: u64) -> Option<Self> {
+        let (mut totals, mut is_up_to_date) = (Self::default(), false);
+        for change in changes {
+            is_up_to_date = change == Change::Committed(sequence);
+            match change {
+                Change::Forgot(until) => totals.forgotten = Some(until),
+                Change::Remembered(when, reports) => {
+                    totals.now = when;
+                    reports.into_iter().for_each(|(key, report)| totals.remember(key, report));
+                }
+                // A full table has turned by itself.
+                Change::Turned(when) if totals.turned.is_none() => {
+                    totals.now = when;
+                    totals.turn();
+                }
+                Change::Turned(_) | Change::Committed(_) => {}
+            }
+        }
+        totals.started = totals.now;
+        is_up_to_date.then_some(totals)
+    }
+}
