@@ -11,45 +11,7 @@ import pytest
 
 import capture
 from cluster import PATIENCE, connect, eventually, own_address, program
-
-PORT, PEER = 5514, 13
-NUMBERS = itertools.count()
-
-
-class Listener:
-    """The only one of its peer, with a ready-made table under a new name."""
-
-    def __init__(self, cluster, protocol, allow=("127.0.0.1",), create=True):
-        self.cluster, self.host = cluster, own_address()
-        self.address, self.kind = f"{self.host}:{PORT}", "syslog" if protocol.startswith("syslog") else "flows"
-        self.table = f"{self.kind}{next(NUMBERS)}"
-        if create:
-            self.create()
-        cluster.reconfigure(PEER, listeners=[{"protocol": protocol, "listen": self.address, "allow": allow, "table": self.table}])
-
-    def create(self):
-        schema = subprocess.check_output([self.cluster.binary, "schema", self.kind], text=True)
-        self.cluster.command("sql", input=schema.replace(self.kind, self.table))
-
-    def send(self, *datagrams, source="127.0.0.1"):
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            sender.bind((source, 0))
-            for datagram in datagrams:
-                sender.sendto(datagram, (self.host, PORT))
-
-    def counts(self):
-        """Those above 0: received, stored, and the drops by their reasons."""
-        metrics = self.cluster.request("/metrics", peer=PEER)
-        found = re.findall(r'^shardcount_listener_(\w+)_total\{.*?(?:reason="(\w+)")?\} (\d+)', metrics, re.MULTILINE)
-        return {reason or name: int(count) for name, reason, count in found if int(count)}
-
-    def await_stored(self, count, **drops):
-        expected = {"received": count, "stored": count} | drops
-        eventually(lambda: self.counts().get("stored", 0) >= count, f"{count} records to be stored")
-        assert self.counts() == expected
-
-    def rows(self, sql):
-        return self.cluster.rows(re.sub(r"FROM t\b", f"FROM {self.table}", sql))
+from listening import PEER, PORT, Listener
 
 
 def run(*argv, **options):
