@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use consensus::{Link, RETRY, Roster};
-use format::files;
+use format::{Kind, files, v22};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::machine::{Seat, Voter};
 use crate::routes::Routes;
 
-const FILE: &str = "panels";
+const FILE: Kind<Panels> = Kind { name: "panels", version: 23, upgrade: v22::carried::<v22::Panels, _> };
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// As long as status waits for any other peer.
 const RESERVE_LIMIT: Duration = Duration::from_secs(1);
@@ -111,7 +111,9 @@ pub(crate) struct Arbiters {
 impl Arbiters {
     pub async fn open(link: Arc<Link>, seat: Arc<Seat>, routes: Arc<Routes>) -> io::Result<Arbiters> {
         let disk = link.host.disk().clone();
-        let stored = Arc::new(Mutex::new(link.host.blocking(move || files::read(&*disk, FILE)).await?.pop()));
+        let stored = Arc::new(Mutex::new(
+            link.host.blocking(move || files::read(&*disk, FILE)).await?.pop().map(Arc::new),
+        ));
         let (storing, unconfirmed, seen_a_join) = Default::default();
         Ok(Arbiters { link, seat, routes, stored, storing, unconfirmed, seen_a_join })
     }
@@ -181,7 +183,7 @@ impl Arbiters {
         let store = move || {
             let _storing = storing;
             if stored.lock().as_ref().is_none_or(|stored| stored.edition < panels.edition) {
-                files::replace(&*disk, FILE, [&panels])?;
+                files::replace(&*disk, FILE, [&*panels])?;
                 *stored.lock() = Some(panels);
             }
             Ok(true)
@@ -312,5 +314,16 @@ impl Arbiters {
             }
             return Some(panels);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+        format::shape::check_upgrade::<v22::Panels, _>(v22::VERSION, FILE);
     }
 }
