@@ -4,9 +4,9 @@ import time
 from pathlib import Path
 
 import pytest
+from datagrams import BYTES, DST, FLOW, IN, INTERVAL, PACKETS, SRC, SRC_PORT, data, flows, message, options, template
 
 from cluster import eventually
-from datagrams import BYTES, DST, FLOW, IN, INTERVAL, PACKETS, SRC, SRC_PORT, data, flows, message, options, template
 from listening import PEER, Listener, terminate
 
 TOTAL_BYTES, START_SECONDS = (85, 8), (150, 4)

@@ -1,7 +1,7 @@
 """What is lost in the network shows as a gap in the exporter's sequence numbers."""
 import pytest
-
 from datagrams import FLOW, ethernet, flows, raw_header, sflow, udp, version_5
+
 from listening import Listener
 
 

@@ -1,5 +1,6 @@
 """An operator gives the sampling rate of an exporter that announces none, or a wrong one."""
 from datagrams import FLOW, IN, INTERVAL, SAMPLER, ethernet, flows, raw_header, sflow, udp, version_5
+
 from listening import Listener
 
 

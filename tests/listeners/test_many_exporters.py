@@ -2,8 +2,9 @@
 import socket
 import subprocess
 
-from cluster import eventually
 from datagrams import FLOW, SAMPLER, SAMPLER_INTERVAL, SYSTEM_SCOPE, data, message, options, template
+
+from cluster import eventually
 from listening import PEER, PORT, Listener, terminate
 
 ROUTERS = ["127.1.0.0/16"]

@@ -1,9 +1,10 @@
 """NetFlow version 5 has no templates, and gives its sampling rate in each header."""
 import subprocess
 
+from datagrams import NOW, version_5
+
 import capture
 from cluster import PATIENCE
-from datagrams import NOW, version_5
 from listening import Listener
 
 

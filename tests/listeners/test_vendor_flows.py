@@ -3,8 +3,37 @@ import struct
 import time
 
 import pytest
+from datagrams import (
+    DOMAIN,
+    DST,
+    FLOW,
+    FRAME,
+    FRAME_SIZE,
+    IN,
+    INTERVAL,
+    NOW,
+    OUT,
+    SAMPLER,
+    SAMPLER_INTERVAL,
+    SELECTOR,
+    SKIPPED,
+    SRC,
+    SYSTEM_SCOPE,
+    TAKEN,
+    TEMPLATE,
+    data,
+    ethernet,
+    flows,
+    gateway,
+    message,
+    options,
+    raw_header,
+    sflow,
+    template,
+    udp,
+    words,
+)
 
-from datagrams import DOMAIN, DST, FLOW, FRAME, FRAME_SIZE, IN, INTERVAL, NOW, OUT, SAMPLER, SAMPLER_INTERVAL, SELECTOR, SKIPPED, SRC, SYSTEM_SCOPE, TAKEN, TEMPLATE, data, ethernet, flows, gateway, message, options, raw_header, sflow, template, udp, words
 from listening import Listener, dropped, heard
 
 SUMS = "SELECT sum(bytes), sum(packets) FROM t"

@@ -43,7 +43,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 const LAST_WAIT_ON_A_PORT: Duration = Duration::from_millis(2);
 const LAST_WAIT_ON_A_CONNECTION: Duration = Duration::from_secs(1);
 /// After this long it closes a socket that never falls silent.
-const LONGEST_GOODBYE: Duration = Duration::from_secs(5);
+const LONGEST_GOODBYE: Duration = Duration::from_secs(15);
 
 struct Receiver {
     listener: Listener,
@@ -107,18 +107,22 @@ impl Receiver {
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
         let mut tick = pin!(sleep_until(self.host.next_tick()));
         loop {
+            if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
+                file.save_if_due(exporters, self.started.elapsed());
+            }
             let arrived = tokio::select! {
                 biased;
                 () = &mut tick, if file.is_some() => {
-                    if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
-                        file.save_if_due(exporters, self.started.elapsed());
-                    }
                     tick.as_mut().reset(self.host.next_tick());
                     continue;
                 }
                 arrived = self.unless_stopped(LAST_WAIT_ON_A_PORT, socket.recv_from(&mut buffer)) => arrived,
             };
             let Some(arrived) = arrived else { break };
+            if self.stopping.is_cancelled() {
+                // A socket that is connected to itself takes no more datagrams, and keeps those that it has.
+                _ = socket.local_addr().and_then(|itself| SockRef::from(&socket).connect(&itself.into()));
+            }
             let Some((length, sender)) = self.admit(arrived).await else { continue };
             for record in self.parse(&mut parser, &buffer[..length], sender) {
                 if self.stopping.is_cancelled() {

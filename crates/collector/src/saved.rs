@@ -26,8 +26,10 @@ const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
-/// A switch's flash wears out, so a large file is written less often.
-const BYTES_A_SECOND: u64 = 256 << 10;
+/// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.
+const BYTES_A_SECOND: f64 = 32_768.0;
+const MOST_AHEAD: Duration = Duration::from_secs(10 * 60);
+const LEAST_BETWEEN: Duration = Duration::from_millis(100);
 
 pub struct SavedFile {
     host: Host,
@@ -168,13 +170,18 @@ impl Writer {
 /// Saves the exporters' templates and rates soon after each change. They are no records, and so are not encrypted.
 pub struct ExportersFile {
     file: SavedFile,
-    /// When it was last written, and how long it was.
-    written: Option<(Instant, u64)>,
+    written: Option<Instant>,
+    /// When the writes so far would have ended, at the average rate.
+    paid_until: Instant,
 }
 
 impl ExportersFile {
     pub async fn open(listener: &Listener, host: &Host) -> Result<(Self, Exporters), StartError> {
-        let this = Self { file: SavedFile::new(listener, EXPORTERS.name, host), written: None };
+        let this = Self {
+            file: SavedFile::new(listener, EXPORTERS.name, host),
+            written: None,
+            paid_until: Instant::now(),
+        };
         let Some(((saved, mut exporters), _)) = this.file.read(EXPORTERS).await? else {
             return Ok((this, Exporters::default()));
         };
@@ -187,12 +194,12 @@ impl ExportersFile {
     }
 
     pub fn save_if_due(&mut self, exporters: &mut Exporters, elapsed: Duration) {
-        let is_due = self.written.map_or(exporters.has_news || elapsed >= REFRESH_EVERY, |(then, bytes)| {
-            let has_failed = || self.file.writer().is_some_and(|writer| writer.length().is_none());
-            then.elapsed() >= REFRESH_EVERY
-                || then.elapsed().as_secs() >= bytes / BYTES_A_SECOND && (exporters.has_news || has_failed())
-        });
-        if is_due {
+        let has_failed = || self.file.writer().is_some_and(|writer| writer.length().is_none());
+        let is_due = match self.written.map(|then| then.elapsed()) {
+            None => exporters.has_news || elapsed >= REFRESH_EVERY,
+            Some(age) => age >= LEAST_BETWEEN && (exporters.has_news || age >= REFRESH_EVERY || has_failed()),
+        };
+        if is_due && self.paid_until < Instant::now() + MOST_AHEAD {
             self.save(exporters, elapsed);
         }
     }
@@ -208,7 +215,8 @@ impl ExportersFile {
         exporters.advance_to(elapsed);
         exporters.has_news = false;
         let bytes = first_record(EXPORTERS, &(self.wall_clock(), exporters));
-        self.written = Some((Instant::now(), bytes.len() as u64));
+        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes.len() as f64 / BYTES_A_SECOND));
+        (self.written, self.paid_until) = (Some(now), self.paid_until.max(now) + cost);
         writer.replace(bytes);
     }
 }

@@ -57,10 +57,14 @@ impl Peer {
         });
     }
 
-    /// A new key, and what to store in its place. `None` if no peer of another failure domain answers.
+    /// A new key, and what to store in its place. `None` if no peer answers. The keepers are in other failure domains
+    /// than this peer, unless its cell has only one.
     pub async fn key_in_escrow(&self) -> Option<(Key, Escrow)> {
         let (key, salt, view) = (self.0.host.random_key(), self.0.host.random_key(), self.0.catalog.view());
-        let others = view.peers_of(view.cell()).filter(|it| it.up && it.domain != self.0.config.domain);
+        let is_elsewhere = |domain: &str| domain != self.0.config.domain;
+        let is_one_domain = !view.peers_of(view.cell()).any(|it| is_elsewhere(&it.domain));
+        let others =
+            view.peers_of(view.cell()).filter(|it| it.up && (is_one_domain || is_elsewhere(&it.domain)));
         let asked = others.map(|peer| peer.id).filter(|&id| id != self.id()).take(ASKED);
         let asked = FuturesUnordered::from_iter(asked.map(|keeper| self.apply_mask(keeper, salt, key)));
         let masked: Vec<_> = asked.filter_map(std::future::ready).take(KEEPERS).collect().await;

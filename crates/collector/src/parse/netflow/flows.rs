@@ -117,7 +117,9 @@ impl Reading<'_> {
             vlan: back.number(&[Field::VlanId, Field::Dot1qVlanId]).or(flow.vlan),
             ..flow.reversed()
         });
-        rows.push(self.row(flow, forward, false));
+        if way_back.is_none() || forward.iter().any(Option::is_some) {
+            rows.push(self.row(flow, forward, false));
+        }
         rows.extend(way_back.map(|flow| self.row(flow, reverse, true)));
     }
 

@@ -69,7 +69,10 @@ fn of_cisco(mut rest: &str, arrival: Time) -> Option<Parts<'_>> {
         let (word, after) = first_word(rest);
         let card = word.split_once(':').filter(|(card, _)| card.contains('/'));
         if let Some(stamp) = stamp::read(card.map_or(rest, |(card, _)| &rest[card.len() + 1..]), arrival) {
-            let tag = plain_tag(stamp.rest.trim_start_matches([':', ' ']));
+            // The header goes on to a colon, so a word between the time and that colon is a zone of any name.
+            let (zone, after_zone) = first_word(stamp.rest);
+            let has_zone = !stamp.has_colon && zone.ends_with(':') && !zone.contains(['%', '[']);
+            let tag = plain_tag(after_zone).filter(|_| has_zone).or_else(|| plain_tag(stamp.rest));
             let is_header = card.is_some() || has_counter && stamp.has_colon || tag.is_some_and(is_mnemonic);
             let parts = Parts { micros: stamp.micros, ..named(host, tag, stamp.rest) };
             return (is_header && (host.is_some() || tag.is_some())).then_some(parts);
@@ -110,7 +113,7 @@ fn host(text: &str) -> Option<(&str, &str)> {
         word.matches(':').count() > 1
             && word.split(':').take(2).all(|it| it.chars().all(|c| c.is_ascii_hexdigit()))
     } else {
-        !is_text(word) || plain_tag(rest).is_some()
+        !is_text(word) || plain_tag(rest).is_some() && first_word(rest).0.ends_with([':', ']'])
     };
     is_host.then_some((word, rest))
 }
@@ -122,7 +125,8 @@ fn tag(text: &str) -> Option<Tag<'_>> {
     let with_pid = word.strip_suffix(']').and_then(|word| word.split_once('['));
     let (app, pid) =
         with_pid.map_or((word, None), |(app, pid)| (app, Some(pid).filter(|pid| !pid.is_empty())));
-    let is_plain = pid.is_some() || rest.starts_with(':');
+    let is_time_or_link = app.parse::<u8>().is_ok() || rest.starts_with("://");
+    let is_plain = pid.is_some() || rest.starts_with(':') && !is_time_or_link;
     let rest = rest.trim_start();
     let rest = rest.strip_prefix(':').unwrap_or(rest).trim_start();
     (!app.is_empty() && !app.starts_with('[') && !is_text(app)).then_some(Tag { app, pid, is_plain, rest })

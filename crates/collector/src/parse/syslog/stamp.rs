@@ -15,9 +15,9 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
             (?<name> (?i: jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)) \s+ (?<named_day> \d\d?) \s+
             (?: (?<year_inside> \d{4}) \s+)? )
         (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
-        (?: (?: (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)? | (?<utc> [Zz] | \x20UTC | \x20GMT) )?
-            (?<end> :? (?: \s|$) | :%)
-          | \x20 [A-Z]{2,4}[TK] (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:)) )   # such as CET, which is no tag if one follows
+        (?: \x20 (?<zone> [A-Z]{2,4}[TK]) (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:))   # `CET:` is no tag if one follows
+          | (?: (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)? | (?<utc> [Zz] | \x20UTC | \x20GMT) )?
+            (?<end> :? (?: \s|$) | :%) )
     ";
     Regex::new(pattern).expect("the pattern is sound")
 });
@@ -50,7 +50,8 @@ fn number(found: &Captures, names: &[&str]) -> Option<u16> {
 
 /// A time without a year is in the year that brings it nearest to its arrival.
 fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
-    let zone = found.name("offset").map(|offset| offset.as_str()).or(found.name("utc").map(|_| "+00:00"));
+    let is_utc = found.name("utc").is_some() || found.name("zone").is_some_and(|zone| zone.as_str() == "GMT");
+    let zone = found.name("offset").map(|offset| offset.as_str()).or(is_utc.then_some("+00:00"));
     let zone: FixedOffset = zone.filter(|_| found.name("unset").is_none())?.parse().ok()?;
     let named = || Some(found.name("name")?.as_str().parse::<Month>().ok()?.number_from_month());
     let month = number(found, &["month"]).map(u32::from).or_else(named)?;
