@@ -30,6 +30,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The cost of a small append](cost-of-an-append.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Listeners, and what operators watch](listeners.md)
+- [The flows of real routers](flows-of-real-routers.md)
+- [What a listener keeps across a restart](listeners-across-restarts.md)
 
 ## The catalog
 

@@ -3,6 +3,9 @@
 **The problem.** Switches speak syslog and IPFIX, which have no acknowledgement, no token and no retry. A listener must take them without
 putting a complete record on a disk, and say honestly what it lost.
 
+The limits on exporters, the count of losses in the network and restarts have changed since: see [the flows of real routers](flows-of-real-routers.md)
+and [what a listener keeps](listeners-across-restarts.md).
+
 ## Where a listener runs
 
 | option | |

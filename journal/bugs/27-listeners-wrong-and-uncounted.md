@@ -15,7 +15,7 @@ Most of it came from libraries that pass over what they cannot read, and say not
 | A minus, an odd element or a process id's zeros vanished | What the library passed over stays in the text |
 | One record that did not fit the table took its batch along | Only that record is refused. `stored` counts the acknowledgement's rows |
 
-A flow that names no sampler and comes before its exporter's first announcement is still stored as unsampled. Nothing tells it from a flow that is.
+A flow that names no sampler and comes before its exporter's first announcement is still stored as unsampled. Nothing tells it from a flow that is. Since [542](542-listeners-and-restarts.md) a restart no longer brings that about.
 
 **Cost.** An exporter that names a sampler and never announces its rate has all its flows dropped and counted. Sets and samples are copied once.
 

@@ -146,7 +146,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
-| [269](269-totals-and-rates-of-flows.md) | Running totals of flows were summed, and rates given to the wrong flows | **Partly fixed** |
+| [269](269-totals-and-rates-of-flows.md) | Running totals of flows were summed, and rates given to the wrong flows | Fixed |
 | [270](270-top-k-outside-its-bound.md) | `approx_top_k` breaks its bound among many values of like weight | Fixed |
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
@@ -223,3 +223,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
 | [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |
+| [540](540-flows-of-real-routers.md) | Real routers' flows were dropped, or stored with wrong or missing values | Fixed |
+| [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
+| [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
+| [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |

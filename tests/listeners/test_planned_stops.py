@@ -43,8 +43,8 @@ def test_rsyslog_loses_nothing_in_a_restart(cluster, tmp_path):
 
         def write_until(condition):
             def write():
-                for _ in range(50):
-                    written.append(lines.write(f"line {len(written)}\n"))
+                for space in ["", " "] * 25:
+                    written.append(lines.write(f"{space}line {len(written)}\n"))
                     time.sleep(0.001)
                 return condition()
 
@@ -56,7 +56,7 @@ def test_rsyslog_loses_nothing_in_a_restart(cluster, tmp_path):
         cluster.dead.add(PEER)
         cluster.restart(PEER)
         write_until(lambda: listener.counts().get("stored"))
-        stored = "SELECT count(DISTINCT message) FROM t WHERE app = 'app'"
+        stored = "SELECT count(DISTINCT message) FROM t WHERE app = 'app' AND message LIKE 'line %'"
         eventually(lambda: listener.rows(stored) == [[len(written)]], f"all {len(written)} lines")
 
 
