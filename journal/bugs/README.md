@@ -223,6 +223,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
 | [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |
+| [505](505-sound-record-taken-for-damage.md) | The store took a sound record that it could not decode for damage | Fixed |
 | [540](540-flows-of-real-routers.md) | Real routers' flows were dropped, or stored with wrong or missing values | Fixed |
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
