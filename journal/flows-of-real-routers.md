@@ -53,4 +53,5 @@ softflowd and pmacct were run on one capture with versions 5, 9 and 10, sampling
 ## Wrong guesses
 
 - A record with only the replies' counts first gave an empty row as well as the real one. The test with damaged datagrams found more rows than bytes.
+- A sampled frame without a rate was first taken as unsampled, like a flow. softflowd, sampling one frame in 2, announces no rate, and 114,510 bytes were stored as 56,640. Such rows now have no counts.
 - Once a tag needed no space after its colon, the `08:` of a time in a line of CSV passed for a tag, and made the word before it a host. An older test caught that.

@@ -153,3 +153,9 @@ def test_the_reverse_half_of_an_ipfix_flow_is_counted(cluster):
 def test_a_pseudowires_frame_is_not_taken_for_an_ip_packet(cluster):
     inner = bytes.fromhex("450000000001") + ethernet(udp())[6:]
     assert heard(cluster, "sflow", "SELECT count(src_ip), sum(bytes) FROM t", sflow(raw_header(ethernet(inner, 7, [3000, 16])))) == [[0, 101_800]]
+
+
+def test_a_sampled_frame_without_a_rate_is_not_counted_as_one_packet(cluster):
+    listener = Listener(cluster, "netflow")
+    listener.send(flows(10, {FRAME_SIZE: 1014, FRAME: ethernet(udp())}))
+    assert (listener.settled(), listener.rows(SUMS)) == ({"received": 1, "stored": 1, "no_rate": 1}, [[None, None]])

@@ -94,6 +94,8 @@ pub struct Reading<'a> {
     pub arrival: Arrival,
     pub times: Times,
     pub rate: Rate,
+    /// Whether the flow is taken as unsampled only because nobody has given a rate.
+    pub is_assumed: bool,
 }
 
 impl Reading<'_> {
@@ -101,15 +103,17 @@ impl Reading<'_> {
         let (fields, back) = (self.fields, self.fields.of_the_way_back());
         let (mut flow, mut forward, mut reverse) = (self.flow(), counts(fields), counts(&back));
         // A record with plain counts is of one direction, and the other direction has a record of its own.
-        let is_of_both = forward[0].is_none();
+        let lacks_plain_counts = forward[0].is_none();
         for at in [0, 1] {
             let sent_by = |end: [Field; 2]| fields.number(&[end[at]]).map(delta);
             forward[at] = forward[at].or_else(|| sent_by(INITIATOR));
-            reverse[at] = reverse[at].or_else(|| sent_by(RESPONDER).filter(|_| is_of_both));
+            reverse[at] = reverse[at].or_else(|| sent_by(RESPONDER).filter(|_| lacks_plain_counts));
         }
         match self.read_packet(&mut flow) {
-            Some(Some(length)) if is_of_both => forward = [length, 1].map(|count| Some(delta(count))),
-            Some(None) if is_of_both => return rows.push(Err(Loss::Malformed)),
+            // Hardly any exporter of single packets sends them all, so the row is left without counts.
+            Some(Some(_)) if lacks_plain_counts && self.is_assumed => rows.push(Err(Loss::NoRate)),
+            Some(Some(length)) if lacks_plain_counts => forward = [length, 1].map(|count| Some(delta(count))),
+            Some(None) if lacks_plain_counts => return rows.push(Err(Loss::Malformed)),
             _ => {}
         }
         let way_back = reverse.iter().flatten().any(|count| count.value > 0).then(|| Flow {
@@ -148,7 +152,7 @@ impl Reading<'_> {
         let frame_length = fields.number(&[Field::DataLinkFrameSize]);
         let frame = fields.bytes(Field::DataLinkFrameSection).map(|bytes| (Layer::Ethernet, bytes));
         let section = frame.or_else(|| Some((Layer::Ip, fields.bytes(Field::IpHeaderPacketSection)?)));
-        let Some((layer, bytes)) = section else { return frame_length.map(Some) };
+        let (layer, bytes) = section?;
         let is_readable = fields.number(&[Field::SectionOffset]).unwrap_or(0u16) == 0
             && fields.number(&[Field::DataLinkFrameType]).unwrap_or(ETHERNET) == ETHERNET;
         let ip_length = is_readable.then(|| packet::read(layer, bytes, frame_length, flow)).flatten();

@@ -152,8 +152,9 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) {
         let times = Times::of(fields, message, self.booted_ms);
+        let is_assumed = rate == Announced::Nothing && arrival.given.rate(Announced::Unknown).is_err();
         match arrival.given.rate(rate) {
-            Ok(rate) => Reading { fields, message, arrival, times, rate }.rows(rows),
+            Ok(rate) => Reading { fields, message, arrival, times, rate, is_assumed }.rows(rows),
             Err(loss) => rows.push(Err(loss)),
         }
     }
