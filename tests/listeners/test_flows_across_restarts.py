@@ -66,6 +66,16 @@ def test_a_running_total_counts_once_through_kills_and_stops(cluster):
     assert listener.rows(SUM) == [[5000]]
 
 
+def test_a_running_total_counts_once_through_a_restart_of_all_peers(start_cluster):
+    cluster = start_cluster()
+    listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
+    report(listener, 1000, start)
+    cluster.stop()
+    cluster.start()
+    assert report(listener, 3000, start) == {"received": 1, "stored": 1}
+    assert eventually(lambda: listener.rows(SUM), "an answer") == [[3000]]
+
+
 def put_back_the_older(file, older):
     file.write_bytes(older)
 

@@ -157,5 +157,5 @@ def test_a_pseudowires_frame_is_not_taken_for_an_ip_packet(cluster):
 
 def test_a_sampled_frame_without_a_rate_is_not_counted_as_one_packet(cluster):
     listener = Listener(cluster, "netflow")
-    listener.send(flows(10, {FRAME_SIZE: 1014, FRAME: ethernet(udp())}))
+    listener.send(flows(10, {IN: 5, OUT: 6, FRAME_SIZE: 1014, FRAME: ethernet(udp())}))
     assert (listener.settled(), listener.rows(SUMS)) == ({"received": 1, "stored": 1, "no_rate": 1}, [[None, None]])
