@@ -38,4 +38,5 @@ pub use records::{
     Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target, Ticket, Verifier, View,
     seats, seniority,
 };
+pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
 pub use recovery::{RecoverError, Recovered};

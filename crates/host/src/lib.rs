@@ -125,6 +125,11 @@ impl Host {
         self.machine.wall_clock()
     }
 
+    /// How many times faster than the timers a right wall clock runs. Only a simulation has more than 1.
+    pub fn wall_clock_pace(&self) -> u32 {
+        self.machine.wall_clock_pace()
+    }
+
     /// One whose departures fall together with other peers', as far as their clocks agree.
     pub fn timetable(&self, period: Duration) -> Timetable {
         let wall_clock = self.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();

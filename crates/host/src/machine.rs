@@ -13,6 +13,9 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub trait Machine: Send + Sync + 'static {
     fn random(&self) -> u64;
     fn wall_clock(&self) -> SystemTime;
+    fn wall_clock_pace(&self) -> u32 {
+        1
+    }
     fn cores(&self) -> usize;
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);

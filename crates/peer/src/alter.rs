@@ -84,7 +84,7 @@ impl Peer {
             let name = &table.name;
             return Err(Error::BadSql(format!("{name} has no time column, so its rows have no age")));
         }
-        match self.change(asked, Command::SetRetention { table: table.id, period }).await? {
+        match self.change(asked, Command::SetRetention { table: table.id, period, restores: true }).await? {
             (_, Outcome::Refused(_)) => Err(Error::UnknownTable(table.name.clone())),
             (snapshot, _) => Ok(snapshot),
         }

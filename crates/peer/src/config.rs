@@ -43,7 +43,9 @@ pub struct Settings {
     pub scrub_ms: u64,
     /// A fragment that has moved away is kept until no query has read it for this long.
     pub linger_ms: u64,
-    /// Expired rows are deleted after this long, so that the queries which are reading them can finish.
+    /// Rows that were dropped or have expired can be brought back for this long.
+    pub trash_ms: u64,
+    /// Expired rows are kept at least this long, even on full disks, so that the queries which are reading them can finish.
     pub expiry_delay_ms: u64,
     /// How fast a peer takes in fragments, unless two or more of their members are down. Rebuilding one moves ten
     /// times its size.
@@ -62,6 +64,7 @@ impl Default for Settings {
             stripe_age_ms: 30 * MINUTE,
             scrub_ms: 24 * 60 * MINUTE,
             linger_ms: 5 * MINUTE,
+            trash_ms: 24 * 60 * MINUTE,
             expiry_delay_ms: MINUTE / 2,
             repair_mib_s: 8,
             stash_mib: 1024,

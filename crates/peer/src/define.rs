@@ -9,7 +9,9 @@ use rollup::Definition;
 use crate::{Error, Peer};
 
 pub(crate) fn too_many_columns() -> Error {
-    Error::TooLarge("the tables would have too many columns together; drop some tables".into())
+    Error::TooLarge(
+        "the tables would have too many columns together; drop some tables, and purge the trash".into(),
+    )
 }
 
 impl Peer {
@@ -64,11 +66,13 @@ impl Peer {
         name: String,
         if_exists: bool,
         cascade: bool,
+        to_trash: bool,
     ) -> Result<Snapshot, Error> {
         if view.sql_view(&name).is_some() {
             return Err(Error::BadSql(format!("{name} is a view; use DROP VIEW")));
         }
-        let command = view.table(&name).map(|table| Command::DropTable { table: table.id, cascade });
+        let command =
+            view.table(&name).map(|table| Command::DropTable { table: table.id, cascade, to_trash });
         self.drop_relation(asked, command, name, if_exists).await
     }
 

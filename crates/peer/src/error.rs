@@ -29,6 +29,8 @@ pub enum Error {
     /// Holds the table's name.
     #[error("there is no table {0}; create it first")]
     UnknownTable(String),
+    #[error("the trash has no table {0}; /v1/status lists what it has")]
+    NotInTrash(String),
     #[error("{name} was made or replaced after this snapshot; ask at {since} or a later one")]
     MadeLater { name: String, since: u64 },
     #[error("which tables and views this snapshot had is no longer known; ask at {since} or a later one")]
@@ -97,7 +99,10 @@ impl Error {
             Self::BadRows(_) => "bad_rows",
             Self::Unauthorized => "unauthorized",
             Self::Forbidden | Self::ForeignProducer => "forbidden",
-            Self::UnknownTable(_) | Self::MadeLater { .. } | Self::ListForgotten { .. } => "unknown_table",
+            Self::UnknownTable(_)
+            | Self::NotInTrash(_)
+            | Self::MadeLater { .. }
+            | Self::ListForgotten { .. } => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::Recovered => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",

@@ -18,6 +18,7 @@ mod running;
 pub mod scram;
 mod statement;
 mod status;
+mod trash;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};

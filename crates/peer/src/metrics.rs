@@ -116,7 +116,8 @@ impl Peer {
 
 impl Status {
     pub fn metrics(&self) -> String {
-        let Self { peers, stripes, rollups, catalog, .. } = self;
+        let Self { peers, stripes, rollups, catalog, trash, .. } = self;
+        let is_held = self.expiry_held.is_some() || !self.retentions_held.is_empty();
         let gauges = [
             ("peers", "Peers that belong to the cluster", peers.total),
             ("peers_down", "Peers that do not answer", peers.down.len()),
@@ -129,6 +130,14 @@ impl Status {
             ("stripes_crowded", "Stripes with two fragments in one failure domain", stripes.crowded),
             ("rollups_pending", "Stripes that wait to be rolled up, once for each rollup", rollups.pending),
             ("rollups_abandoned", "Rollups that are no longer built", rollups.abandoned.len()),
+            ("trash_entries", "Tables that are in the trash, or have expired rows there", trash.len()),
+            (
+                "trash_stripes",
+                "Stripes that purging the trash would delete",
+                trash.iter().map(|it| it.stripes as usize).sum(),
+            ),
+            ("trash_rows", "The rows of those stripes", trash.iter().map(|it| it.rows as usize).sum()),
+            ("expiry_held", "1 if expiry waits for an administrator", is_held.into()),
             ("catalog_reachable", "1 if a majority of the voters answered", catalog.reachable.into()),
             ("catalog_writable", "1 if enough voters answered for a commit", catalog.writable.into()),
             ("catalog_robust", "1 if the catalog could lose four more machines", catalog.robust.into()),

@@ -222,8 +222,13 @@ impl Peer {
                 self.create_table(asked, name, schema, plain, if_not_exists).await?,
                 "CREATE TABLE",
             )),
-            Statement::DropTable { name, if_exists, cascade } => {
-                Ok(Answer::done(self.drop_table(asked, &view, name, if_exists, cascade).await?, "DROP TABLE"))
+            Statement::DropTable { name, if_exists, cascade, purge } => Ok(Answer::done(
+                self.drop_table(asked, &view, name, if_exists, cascade, !purge).await?,
+                "DROP TABLE",
+            )),
+            Statement::Trash(order) => {
+                let tag = order.tag();
+                Ok(Answer::done(self.tend_trash(asked, &view, order).await?, tag))
             }
             Statement::CreateView { view, or_replace } => {
                 Ok(Answer::done(self.create_view(asked, view, or_replace).await?, "CREATE VIEW"))

@@ -102,7 +102,7 @@ impl Node {
     /// The table with all the labels that the scan's rows may use. The asker has them if nobody else does.
     async fn table(&self, scan: &Scan, asker: PeerId) -> Result<Arc<Table>, Failure> {
         let view = self.catalog.view_at(scan.needed_view(), Some(asker)).await?;
-        view.table_by_id(scan.table).cloned().ok_or(Failure::Dropped)
+        view.stored_table(scan.table).cloned().ok_or(Failure::Dropped)
     }
 
     fn has_left(&self, group: GroupId, stripe: StripeId) -> bool {

@@ -186,7 +186,7 @@ impl Reader {
 
     async fn context(&self, scan: &Scan, hint: Option<PeerId>) -> Result<Context> {
         let view = self.catalog.view_at(scan.needed_view(), hint).await?;
-        let table = view.table_by_id(scan.table).ok_or(ReadError::UnknownTable)?.clone();
+        let table = view.stored_table(scan.table).ok_or(ReadError::UnknownTable)?.clone();
         // It was planned before a `recover`, and its labels or columns may mean something else now.
         if view.has_lost(scan.snapshot) || view.has_lost(scan.altered) {
             return Err(ReadError::Inconsistent);

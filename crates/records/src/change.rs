@@ -2,6 +2,7 @@
 //! view cannot drift from the state it follows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use layout::{
     ColumnId, Digest, Entry, GroupId, Slot, SlotSet, Snapshot, SqlView, StripeId, Summary, Table, TableId,
@@ -41,6 +42,15 @@ pub enum CommonChange {
     PeerRemoved(PeerId),
     Access(crate::AccessChange),
     Retention(TableId, Box<crate::Retention>),
+    Trashed(Box<crate::Trashed>),
+    /// It is purged, or about to be brought back.
+    LeftTrash(TableId),
+    /// So much time has passed for all that was in the trash at the snapshot `since`.
+    TrashAged {
+        since: Snapshot,
+        passed: Duration,
+    },
+    Clock(crate::Clock),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +112,10 @@ impl Common {
             CommonChange::Retention(table, retention) => {
                 drop(self.retentions.insert(*table, *retention.clone()))
             }
+            CommonChange::Trashed(trashed) => drop(self.trash.insert(trashed.table.id, *trashed.clone())),
+            CommonChange::LeftTrash(table) => drop(self.trash.remove(table)),
+            CommonChange::TrashAged { since, passed } => self.age_trash(*since, *passed),
+            CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
                 let table = Arc::make_mut(&mut self.tables[table]);

@@ -25,11 +25,13 @@ pub enum Command {
         name: String,
         schema: Box<Schema>,
     },
-    /// Drops the table with all its stripes.
     DropTable {
         table: TableId,
         /// Whether the views that depend on it go too, or else forbid it.
         cascade: bool,
+        /// Otherwise its stripes are deleted at once.
+        #[serde(default)]
+        to_trash: bool,
     },
     /// The catalog gives the view its id.
     CreateView {
@@ -73,6 +75,9 @@ pub enum Command {
     SetRetention {
         table: TableId,
         period: Option<Duration>,
+        /// Whether the expired rows that the period keeps come back from the trash. Logs of version 22 have `false`.
+        #[serde(default)]
+        restores: bool,
     },
     /// From now on no query sees a row before `horizon`. Refused unless `period`, from which that was worked out, is
     /// still the table's.
@@ -80,12 +85,18 @@ pub enum Command {
         table: TableId,
         period: Duration,
         horizon: i64,
+        /// The snapshot of the proposer's view. It is refused if rows have come back since. Logs of version 22 have none.
+        #[serde(default)]
+        seen: Option<Snapshot>,
     },
     /// Raises the table's floor, at most to its horizon, and forgets those of `stripes` that lie wholly under it.
     DeleteExpired {
         table: TableId,
         floor: i64,
         stripes: Vec<StripeId>,
+        /// As for [`Command::Expire`].
+        #[serde(default)]
+        seen: Option<Snapshot>,
     },
 
     /// Every peer's catalog sends this by itself. The peer then waits to be admitted.
@@ -198,6 +209,20 @@ pub enum Command {
     NoSuchRollup {
         name: String,
     },
+
+    /// Brings a table back from the trash, under this name.
+    Undrop {
+        table: TableId,
+        name: String,
+    },
+    /// Deletes for good what has been in the trash since the snapshot `seen`, or longer.
+    Purge {
+        what: crate::Purged,
+        seen: Snapshot,
+    },
+    Tick(crate::Tick),
+    /// An administrator confirms that the clocks and the retentions are right, which ends any [`crate::Hold`].
+    ResumeExpiry,
 }
 
 /// What a new group is for.

@@ -9,6 +9,7 @@
 
 mod access;
 mod change;
+mod clock;
 mod command;
 mod dates;
 mod feeders;
@@ -22,10 +23,12 @@ mod retention;
 mod rollups;
 mod settings;
 mod state;
+mod trash;
 mod view;
 
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
 pub use change::{Change, CommonChange};
+pub use clock::{Clock, Hold, Tick};
 pub use command::{Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket};
 pub use feeders::seniority;
 pub use history::{History, Update};
@@ -33,10 +36,11 @@ pub use lookups::MAX_LOOKUP_BYTES;
 pub use panel::Panels;
 pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
-pub use retention::{Floor, Retention};
+pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use settings::Settings;
 pub use state::State;
+pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};
 
 /// The slots of a group.

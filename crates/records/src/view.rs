@@ -32,6 +32,10 @@ pub struct Common {
     pub access: crate::Access,
     /// The snapshots that each `recover` passed over, oldest first.
     pub lost: Vec<Range<Snapshot>>,
+    #[serde(default)]
+    pub trash: OrdMap<TableId, crate::Trashed>,
+    #[serde(default)]
+    pub clock: crate::Clock,
     /// Worked out from `cells` and the peers' domains, and forgotten when those change.
     #[serde(skip)]
     pub lines: Arc<OnceLock<crate::feeders::Lines>>,

@@ -260,7 +260,10 @@ pub struct Tuning {
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
-    /// How long rows that have expired are kept for the queries that are reading them [default: 30]
+    /// How long rows that were dropped or have expired stay in the trash [default: 86400, or --expiry-seconds if given]
+    #[arg(long, value_name = "SECONDS")]
+    trash_seconds: Option<u32>,
+    /// How long rows that have expired are kept at least, for the queries that are reading them [default: 30]
     #[arg(long, value_name = "SECONDS")]
     expiry_seconds: Option<u32>,
     /// Disk for the columns that a peer is sent when it stands in for a straggler [default: 1024]
@@ -302,6 +305,7 @@ impl Tuning {
             slow_ms,
             stripe_age_ms,
             scrub_ms,
+            trash_ms,
             expiry_delay_ms,
             stash_mib,
             ..
@@ -314,6 +318,7 @@ impl Tuning {
             (grace_ms, self.grace_seconds),
             (slow_ms, self.slow_seconds.map(NonZero::get)),
             (stripe_age_ms, self.stripe_seconds.map(NonZero::get)),
+            (trash_ms, self.trash_seconds.or(self.expiry_seconds)),
             (expiry_delay_ms, self.expiry_seconds),
             (scrub_ms, self.scrub_seconds.map(NonZero::get)),
         ] {

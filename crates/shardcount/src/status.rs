@@ -68,6 +68,26 @@ fn describe(status: &Value) {
         catalog["voters"].as_array().map_or(0, Vec::len),
         catalog["leader"].as_str().unwrap_or("nobody")
     );
+    for entry in status["trash"].as_array().into_iter().flatten() {
+        let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
+        let (cause, minutes) = (cause.replace('_', " "), entry["age_seconds"].as_u64().unwrap_or(0) / 60);
+        println!(
+            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago",
+            table.escape_debug(),
+            entry["id"],
+            entry["rows"]
+        );
+    }
+    match status["expiry_held"].as_str() {
+        Some("clocks") => println!(
+            "expiry    held, since the clocks have jumped by {} seconds or all peers were off: check the clocks, and run RESUME EXPIRY",
+            status["clock_lead_seconds"]
+        ),
+        Some(_) => println!(
+            "expiry    held since the recovery: check the retentions and the trash, and run RESUME EXPIRY"
+        ),
+        None => {}
+    }
     for table in status["retentions_held"].as_array().into_iter().flatten().filter_map(Value::as_str) {
         println!("          nothing in {table} expires since the recovery: set its retention again");
     }

@@ -129,6 +129,10 @@ impl host::Machine for Machine {
         self.wall_clock.start + self.started.elapsed() * self.wall_clock.pace
     }
 
+    fn wall_clock_pace(&self) -> u32 {
+        self.wall_clock.pace
+    }
+
     fn cores(&self) -> usize {
         2
     }

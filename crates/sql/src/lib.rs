@@ -32,3 +32,4 @@ pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
+pub use syntax::{InTrash, TrashOrder};

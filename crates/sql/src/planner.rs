@@ -64,7 +64,10 @@ pub enum Statement {
         name: String,
         if_exists: bool,
         cascade: bool,
+        /// Whether it passes the trash by.
+        purge: bool,
     },
+    Trash(crate::TrashOrder),
     /// It has no id yet.
     CreateView {
         view: SqlView,

@@ -74,6 +74,7 @@ fn status(error: &Error) -> StatusCode {
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
         Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
         Error::UnknownTable(_)
+        | Error::NotInTrash(_)
         | Error::MadeLater { .. }
         | Error::ListForgotten { .. }
         | Error::UnknownSnapshot { .. }

@@ -39,7 +39,7 @@ pub enum Command<'a> {
     Unlisten,
     /// DDL for the peer, by which nothing is deleted.
     Define,
-    /// `DROP`, or setting a retention.
+    /// `DROP`, `PURGE`, `RESUME EXPIRY`, or setting a retention.
     Delete,
     /// Anything else, for the peer.
     Query,
@@ -68,8 +68,8 @@ impl<'a> Command<'a> {
             "discard" if words.take("all") => Self::Discard,
             "unlisten" if words.take("*") => Self::Unlisten,
             "alter" if words.reaches("set (") => return Ok(Self::Delete),
-            "create" | "alter" => return Ok(Self::Define),
-            "drop" => return Ok(Self::Delete),
+            "create" | "alter" | "undrop" => return Ok(Self::Define),
+            "drop" | "purge" | "resume" => return Ok(Self::Delete),
             _ => return Ok(Self::Query),
         };
         if words.is_over() { Ok(command) } else { Err(words.unexpected()) }

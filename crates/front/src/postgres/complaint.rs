@@ -159,7 +159,10 @@ fn sqlstate(error: &Error) -> &'static str {
         Error::Unsupported(_) | Error::RawRows(_) => "0A000",
         Error::Unauthorized => "28P01",
         Error::Forbidden | Error::ForeignProducer => "42501",
-        Error::UnknownTable(_) | Error::MadeLater { .. } | Error::ListForgotten { .. } => "42P01",
+        Error::UnknownTable(_)
+        | Error::NotInTrash(_)
+        | Error::MadeLater { .. }
+        | Error::ListForgotten { .. } => "42P01",
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
         Error::Overtaken => "40001",

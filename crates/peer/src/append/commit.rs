@@ -14,6 +14,10 @@ const USUAL_LEAD_PARTS: u32 = 4;
 impl Peer {
     /// The inner error is the snapshot at which the group would not take the append.
     pub(super) async fn commit(&self, table: &Table, commit: Commit) -> Result<Result<Ack, Snapshot>, Error> {
+        // The table may have come back from the trash under another name than the one that these rows were sent to.
+        if self.0.catalog.view().table_by_id(table.id).is_some_and(|now| now.name != table.name) {
+            return Err(Error::UnknownTable(table.name.clone()));
+        }
         match self.0.catalog.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),

@@ -11,7 +11,9 @@ use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::clocks::Bounds;
 use super::probes::Timings;
+use super::stopwatch::Lap;
 
 const LONGEST_ANSWER: Duration = Duration::from_secs(5);
 
@@ -25,13 +27,25 @@ pub(super) struct Heartbeat {
 pub(super) struct Answer {
     pub timings: Timings,
     pub clock: SystemTime,
+    pub lap: Option<Lap>,
+    /// Whether its disk has no room. One that fails in another way is not full.
+    pub is_full: bool,
     pub debts: Vec<(PeerId, u32)>,
+    /// From when the detector asked until it had this answer.
+    #[serde(skip)]
+    pub call: Option<(Instant, Instant)>,
 }
 
 impl Answer {
-    pub fn new(timings: Timings, clock: SystemTime) -> Answer {
-        // An earlier time cannot be serialised.
-        Answer { timings, clock: clock.max(SystemTime::UNIX_EPOCH), debts: Vec::new() }
+    /// What the peer's wall clock says `now`.
+    pub fn clock_at(&self, now: Instant, pace: u32) -> Bounds {
+        let if_read_at = |read: Instant| {
+            let time =
+                self.clock.duration_since(SystemTime::UNIX_EPOCH).ok()?.checked_add((now - read) * pace)?;
+            time.as_micros().try_into().ok()
+        };
+        let (asked, answered) = self.call.unzip();
+        Bounds { least: answered.and_then(if_read_at), most: asked.and_then(if_read_at) }
     }
 }
 
@@ -58,7 +72,10 @@ impl Heartbeats {
         for peer in peers {
             let net = net.clone();
             let call = async move {
-                Some((peer, timeout(LONGEST_ANSWER, net.call(peer, Heartbeat { is_new })).await.ok()?.ok()?))
+                let asked = Instant::now();
+                let answer =
+                    timeout(LONGEST_ANSWER, net.call(peer, Heartbeat { is_new })).await.ok()?.ok()?;
+                Some((peer, Answer { call: Some((asked, Instant::now())), ..answer }))
             };
             self.calls.push(call.boxed());
         }

@@ -1,32 +1,39 @@
 //! A cell's failure detector sends its peers heartbeats, records who is up and who stays slow, and decides where stripes
-//! should be and when they expire.
+//! should be, when they expire and when they are purged.
 //!
 //! There is no election. Every command that a detector proposes is safe coming from anyone, so two detectors cost a few
 //! messages, and none costs time. A peer that nobody has called for a while starts calling; it stops when a more
 //! senior peer calls it, or when it cannot reach the catalog or enough of its cell.
 
+mod clocks;
 mod expiry;
 mod heartbeat;
 mod liveness;
 mod plan;
 mod probes;
+mod purge;
+mod stopwatch;
 mod stragglers;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, seniority};
+use catalog::{Command, View, seniority};
 use host::vital;
 use net::PeerId;
 use parking_lot::Mutex;
+use store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use self::expiry::Expiry;
+use self::clocks::Reading;
 use self::heartbeat::{Answer, Heartbeat, Heartbeats};
 use self::liveness::Liveness;
 use self::plan::Planner;
 use self::probes::Readings;
+use self::purge::Purger;
+use self::stopwatch::Stopwatch;
 use self::stragglers::Stragglers;
 use crate::Peer;
 
@@ -56,7 +63,14 @@ struct Called {
 struct Waits {
     liveness: Arc<Mutex<Liveness>>,
     planner: Planner,
-    expiry: Expiry,
+    purger: Purger,
+}
+
+/// What a peer measures for its answers to heartbeats.
+#[derive(Clone)]
+struct Gauges {
+    readings: watch::Receiver<Readings>,
+    stopwatch: Stopwatch,
 }
 
 fn rounds(time: Duration) -> u32 {
@@ -67,34 +81,41 @@ impl Peer {
     pub(crate) fn start_detector(&self) {
         let (me, now) = (self.0.config.id, Instant::now());
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
-        let readings = self.start_probing();
+        let gauges = Gauges { readings: self.start_probing(), stopwatch: self.start_stopwatch() };
         let settings = self.0.config.settings;
         let waits = Waits {
             liveness: Arc::new(Mutex::new(Liveness::new(rounds(Duration::from_millis(settings.grace_ms))))),
             planner: Planner::new(Duration::from_millis(settings.stripe_age_ms)),
-            expiry: Expiry::new(Duration::from_millis(settings.expiry_delay_ms)),
+            purger: Purger::new(&settings),
         };
-        let (told, host, liveness) = (readings.clone(), self.0.host.clone(), waits.liveness.clone());
-        let catalog = self.0.catalog.clone();
+        let (told, peer, liveness) = (gauges.clone(), self.clone(), waits.liveness.clone());
         self.0.net.serve(move |detector: PeerId, Heartbeat { is_new }| {
-            catalog.was_called_by(detector);
+            peer.0.catalog.was_called_by(detector);
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
                 called.by_senior =
                     if seniority(detector) < seniority(me) { called.by_any } else { called.by_senior };
             });
             let debts = if is_new { liveness.lock().debts() } else { Vec::new() };
-            std::future::ready(Answer { debts, ..Answer::new(told.borrow().timings(), host.wall_clock()) })
+            std::future::ready(Answer { debts, ..peer.answer_heartbeat(&told) })
         });
-        tokio::spawn(vital(self.clone().stand_by(called, readings, waits)));
+        tokio::spawn(vital(self.clone().stand_by(called, gauges, waits)));
     }
 
-    async fn stand_by(
-        self,
-        called: watch::Receiver<Called>,
-        readings: watch::Receiver<Readings>,
-        mut waits: Waits,
-    ) {
+    fn answer_heartbeat(&self, gauges: &Gauges) -> Answer {
+        let asked = Instant::now();
+        Answer {
+            timings: gauges.readings.borrow().timings(),
+            // An earlier time cannot be serialised.
+            clock: self.0.host.wall_clock().max(std::time::UNIX_EPOCH),
+            lap: gauges.stopwatch.read(),
+            is_full: matches!(self.0.store.trouble(), Some(StoreError::Full)),
+            debts: Vec::new(),
+            call: Some((asked, Instant::now())),
+        }
+    }
+
+    async fn stand_by(self, called: watch::Receiver<Called>, gauges: Gauges, mut waits: Waits) {
         self.0.catalog.placed().await;
         let (mut since, me) = (Instant::now(), seniority(self.0.config.id));
         let mut counted = since;
@@ -113,7 +134,7 @@ impl Peer {
             if Instant::now() < vacant() {
                 sleep_until(vacant()).await;
             } else {
-                self.watch_over_cell(&called, &readings, &mut waits).await;
+                self.watch_over_cell(&called, &gauges, &mut waits).await;
                 (since, counted) = (Instant::now(), Instant::now());
             }
         }
@@ -123,8 +144,8 @@ impl Peer {
     async fn watch_over_cell(
         &self,
         called: &watch::Receiver<Called>,
-        readings: &watch::Receiver<Readings>,
-        Waits { liveness, planner, expiry }: &mut Waits,
+        gauges: &Gauges,
+        Waits { liveness, planner, purger }: &mut Waits,
     ) {
         let (settings, began) = (self.0.config.settings, Instant::now());
         let mut stragglers = Stragglers::new(
@@ -141,7 +162,7 @@ impl Peer {
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
             let mut answers =
                 heartbeats.call(&self.0.net, cell.iter().copied().filter(|&id| id != me), next).await;
-            answers.insert(me, Answer::new(readings.borrow().timings(), self.0.host.wall_clock()));
+            answers.insert(me, self.answer_heartbeat(gauges));
             let view = self.0.catalog.view();
             let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));
             let debts = answers.values().flat_map(|answer| &answer.debts);
@@ -170,12 +191,33 @@ impl Peer {
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
                 let unsteady = liveness.lock().unsteady();
                 commands.extend(planner.rebalance(&view, &unsteady, &settings.catalog, Instant::now()));
-                let time = expiry::agreed_time(&view, |peer| Some(answers.get(&peer)?.clock));
-                commands.extend(expiry.plan(&view, time, Instant::now()));
+                let reading = self.read_clocks(&view, &answers);
+                let lacks_room =
+                    purge::lacks_room(&view, |peer| answers.get(&peer).is_some_and(|it| it.is_full));
+                commands.extend(reading.tick(&view, purger.least_age(lacks_room)).map(Command::Tick));
+                commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
+                commands.extend(purger.plan(&view, lacks_room, Instant::now()));
                 proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));
             }
             sleep_until(next).await;
         }
+    }
+
+    fn read_clocks(&self, view: &View, answers: &BTreeMap<PeerId, Answer>) -> Reading {
+        let (clock, now, pace) = (*view.clock(), Instant::now(), self.0.host.wall_clock_pace());
+        let agreed = clocks::agreed_time(view, |peer| {
+            answers.get(&peer).map(|it| it.clock_at(now, pace)).unwrap_or_default()
+        });
+        let passed = |answer: &Answer| {
+            let lap = answer.lap.filter(|lap| lap.tick == clock.ticked)?;
+            Some(lap.passed + (now - answer.call?.1))
+        };
+        // One monotonic clock that runs fast is not believed either.
+        let passed = clocks::reached_by_most(answers.iter().map(|(peer, answer)| (peer, passed(answer))));
+        let is_first = answers.values().filter_map(|answer| answer.lap).filter(|lap| lap.is_first).count()
+            * 2
+            >= answers.len();
+        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, pace }
     }
 
     /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.

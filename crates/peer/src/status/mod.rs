@@ -6,12 +6,13 @@
 
 mod holders;
 mod map;
+mod trash;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Condition, View, seniority};
+use catalog::{CellId, Condition, Hold, View, seniority};
 use futures::future::join_all;
 use layout::{PARITY, Snapshot, WIDTH};
 use net::{PeerId, Request};
@@ -41,6 +42,11 @@ pub struct Status {
     pub catalog: CatalogStatus,
     /// The tables in which nothing expires until their retention is set again, after a recovery.
     pub retentions_held: Vec<String>,
+    /// Why no table's rows expire until an administrator confirms.
+    pub expiry_held: Option<Hold>,
+    /// How far the clocks have moved beyond the time that was seen to pass. Rows expire that much later.
+    pub clock_lead_seconds: i64,
+    pub trash: Vec<trash::TrashEntry>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -109,6 +115,7 @@ pub(crate) struct Survey {
     pub stripes: StripeCounts,
     pending_rollups: usize,
     repairs: Repairs,
+    trash: trash::Tally,
 }
 
 impl Request for SurveyCell {
@@ -161,7 +168,15 @@ impl Peer {
             }
         }
         let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
-        Survey { silent, sought, groups, stripes, pending_rollups, repairs: Repairs::of(view, &holders) }
+        Survey {
+            silent,
+            sought,
+            groups,
+            stripes,
+            pending_rollups,
+            repairs: Repairs::of(view, &holders),
+            trash: trash::Tally::of(view),
+        }
     }
 
     pub(crate) async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
@@ -252,6 +267,12 @@ impl Peer {
                 .filter(|(_, retention)| retention.is_held)
                 .filter_map(|(table, _)| Some(view.table_by_id(table)?.name.clone()))
                 .collect(),
+            // A jump is of no concern while nothing can expire.
+            expiry_held: view.clock().hold().filter(|&hold| {
+                hold == Hold::Recover || view.retentions().any(|(_, it)| it.period.is_some())
+            }),
+            clock_lead_seconds: view.clock().lead / 1_000_000,
+            trash: trash::list(&view, surveys.iter().map(|survey| &survey.trash)),
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),

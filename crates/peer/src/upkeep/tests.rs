@@ -48,7 +48,11 @@ async fn a_fragment_that_is_installed_after_its_stripe_has_gone_is_deleted() {
         tokio::time::timeout(Duration::from_secs(30), gone).await.is_ok()
     };
 
-    assert!(holder.propose_all(vec![Command::DropTable { table: stripe.table, cascade: false }]).await);
+    assert!(
+        holder
+            .propose_all(vec![Command::DropTable { table: stripe.table, cascade: false, to_trash: false }])
+            .await
+    );
     assert!(is_deleted().await);
     // Until that chore is over, upkeep would look at the stripe again anyway.
     tokio::time::sleep(Duration::from_millis(200)).await;

@@ -60,7 +60,7 @@ impl View {
     /// Of one fragment.
     pub(super) fn size(&self, stripe: &Stripe) -> u64 {
         stripe.summary.weight
-            * self.table_by_id(stripe.table).map_or(1, |table| table.schema.columns().len() as u64)
+            * self.stored_table(stripe.table).map_or(1, |table| table.schema.columns().len() as u64)
     }
 
     /// How many homes the cell's data calls for, among so many peers.

@@ -111,6 +111,10 @@ impl State {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
             }
+            // An earlier delivery may have been refused for good, while the table was in the trash.
+            if self.restored.get(&table).is_some_and(|&restored| born < restored) {
+                return Err(Refusal::GroupClosed);
+            }
             self.check_times(table, &no_rows_in)?;
             self.grow_lookup(table, rows, lookup_bytes)?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))

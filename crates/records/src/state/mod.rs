@@ -6,6 +6,7 @@
 mod appends;
 mod arrivals;
 mod cells;
+mod clock;
 mod groups;
 mod order;
 mod producers;
@@ -16,6 +17,7 @@ mod rollups;
 mod sql_views;
 #[cfg(test)]
 mod tests;
+mod trash;
 
 use std::sync::Arc;
 
@@ -65,6 +67,9 @@ pub struct State {
     newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
     serial: u64,
+    /// When each table that has been in the trash came back.
+    #[serde(default)]
+    restored: OrdMap<TableId, Snapshot>,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -116,6 +121,9 @@ impl State {
                 | Command::CreateRollup { .. }
                 | Command::DropRollup { .. }
                 | Command::DropTable { .. }
+                | Command::Undrop { .. }
+                | Command::Purge { .. }
+                | Command::ResumeExpiry
                 | Command::AddColumn { .. }
                 | Command::NoSuchRelation { .. }
                 | Command::NoSuchRollup { .. }
@@ -164,7 +172,11 @@ impl State {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
             Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
-            Command::DropTable { table, cascade } => self.drop_table(table, cascade),
+            Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
+            Command::Undrop { table, name } => self.undrop(table, name, born),
+            Command::Purge { what, seen } => self.purge(what, seen),
+            Command::Tick(tick) => self.tick(tick),
+            Command::ResumeExpiry => self.resume_expiry(born),
             Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
             Command::DropView { view, cascade } => self.drop_view(view, cascade),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
@@ -174,9 +186,11 @@ impl State {
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
             Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
             Command::Rechain(change) => self.rechain(change),
-            Command::SetRetention { table, period } => self.set_retention(table, period),
-            Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
-            Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
+            Command::SetRetention { table, period, restores } => self.set_retention(table, period, restores),
+            Command::Expire { table, period, horizon, seen } => self.expire(table, period, horizon, seen),
+            Command::DeleteExpired { table, floor, stripes, seen } => {
+                self.delete_expired(table, floor, stripes, seen)
+            }
             Command::Join { peer, address, domain, cell } => {
                 self.join(peer, Applicant { address, domain, cell })
             }
@@ -230,9 +244,13 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    fn has_relation(&self, name: &str) -> bool {
+        self.common.tables.values().any(|table| table.name == name)
+            || self.common.sql_views.values().any(|view| view.name == name)
+    }
+
     fn create_table(&mut self, name: String, schema: Schema) -> Decision {
-        let is_view = self.common.sql_views.values().any(|view| view.name == name);
-        if is_view || self.common.tables.values().any(|table| table.name == name) {
+        if self.has_relation(&name) {
             return Err(Refusal::TableExists);
         }
         let id = TableId(self.next_serial());
@@ -244,7 +262,8 @@ impl State {
     fn put_table(&mut self, table: Table) -> Result<(), Refusal> {
         let others = self.common.tables.values().filter(|other| other.id != table.id);
         let others: usize = others.map(|other| other.definition_bytes()).sum();
-        if others + table.definition_bytes() > MOST_TABLE_BYTES {
+        let trash: usize = self.common.trash.values().map(crate::Trashed::bytes).sum();
+        if others + trash + table.definition_bytes() > MOST_TABLE_BYTES {
             return Err(Refusal::TooMany);
         }
         self.change_common(CommonChange::Table(Arc::new(table)));
@@ -253,22 +272,6 @@ impl State {
 
     fn define_since(&mut self, id: TableId, since: Snapshot) {
         self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
-    }
-
-    fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
-        let name = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name.clone();
-        self.drop_dependents(table, cascade)?;
-        self.freed_names.note(name, self.snapshot);
-        self.drop_rollups(|rollup| rollup.table == table)?;
-        self.change_common(CommonChange::TableDropped(table, self.snapshot));
-        self.producers.drop_table(table);
-        self.arrivals.remove(&table);
-        self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
-        for (cell, holdings) in self.holdings.clone() {
-            self.change_cell(cell, CellChange::TableDropped(table));
-            holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
-        }
-        Ok(Outcome::Done)
     }
 
     fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family) -> Decision {
@@ -283,14 +286,19 @@ impl State {
         }
         // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
         // rebuild those lanes, and the next column would get their number.
-        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
-        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
-            self.close_stripe(stripe)?;
-        }
+        self.close_stripes_of(table)?;
         let mut dates = self.common.dates[&table].clone();
         dates.added.push(self.snapshot);
         self.change_common(CommonChange::Dates(table, dates));
         Ok(Outcome::Done)
+    }
+
+    fn close_stripes_of(&mut self, table: TableId) -> Result<(), Refusal> {
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
+        Ok(())
     }
 
     fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {

@@ -108,7 +108,7 @@ impl State {
                 let former = views.values().filter(|it| it.name == view.name);
                 former.flat_map(|it| of_view(it)).chain(of_view(view)).collect()
             }
-            Command::DropTable { table: id, cascade } | Command::DropView { view: id, cascade } => {
+            Command::DropTable { table: id, cascade, .. } | Command::DropView { view: id, cascade } => {
                 let cascaded = self.dependents(*id).into_iter().filter(|_| *cascade);
                 cascaded.chain([*id]).filter_map(|id| views.get(&id)).flat_map(|it| of_view(it)).collect()
             }
@@ -117,9 +117,7 @@ impl State {
     }
 
     pub(super) fn no_such_relation(&self, name: &str) -> Decision {
-        let is_taken = self.common.tables.values().any(|table| table.name == name)
-            || self.common.sql_views.values().any(|view| view.name == name);
-        if is_taken { Err(Refusal::Overtaken) } else { Ok(Outcome::Done) }
+        if self.has_relation(name) { Err(Refusal::Overtaken) } else { Ok(Outcome::Done) }
     }
 
     pub(super) fn no_such_rollup(&self, name: &str) -> Decision {
@@ -130,9 +128,9 @@ impl State {
     fn subject_of(&self, command: &Command) -> Option<Subject> {
         let common = &self.common;
         Some(match command {
-            Command::CreateTable { name, .. } | Command::NoSuchRelation { name } => {
-                Subject::Name(name.clone())
-            }
+            Command::CreateTable { name, .. }
+            | Command::Undrop { name, .. }
+            | Command::NoSuchRelation { name } => Subject::Name(name.clone()),
             Command::DropTable { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
             Command::CreateView { view, .. } => Subject::Name(view.name.clone()),
             Command::DropView { view, .. } => Subject::Name(common.sql_views.get(view)?.name.clone()),

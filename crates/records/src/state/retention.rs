@@ -5,27 +5,51 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{StripeId, TableId};
+use layout::{Snapshot, StripeId, TableId};
 
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::{CellId, Floor, Outcome, Refusal, Retention};
 
 impl State {
-    fn retention(&self, table: TableId) -> Result<Retention, Refusal> {
+    pub(super) fn retention(&self, table: TableId) -> Result<Retention, Refusal> {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         Ok(self.common.retentions.get(&table).cloned().unwrap_or_default())
     }
 
-    fn put_retention(&mut self, table: TableId, retention: Retention) -> Decision {
+    pub(super) fn put_retention(&mut self, table: TableId, retention: Retention) -> Decision {
         if retention != self.retention(table)? {
             self.change_common(CommonChange::Retention(table, Box::new(retention)));
         }
         Ok(Outcome::Done)
     }
 
-    pub(super) fn set_retention(&mut self, table: TableId, period: Option<Duration>) -> Decision {
-        self.put_retention(table, Retention { period, is_held: false, ..self.retention(table)? })
+    pub(super) fn set_retention(
+        &mut self,
+        table: TableId,
+        period: Option<Duration>,
+        restores: bool,
+    ) -> Decision {
+        let before = self.retention(table)?;
+        let is_shorter = period.unwrap_or(Duration::MAX) < before.in_force().unwrap_or(Duration::MAX);
+        let mut retention = Retention { period, is_held: false, ..before };
+        if restores {
+            if is_shorter {
+                retention.shortened = Some(self.snapshot);
+            }
+            let time = retention.reckoned_at().max(self.common.clock.sure_time().unwrap_or(i64::MIN));
+            retention.restore(time, self.snapshot);
+        }
+        self.put_retention(table, retention)
+    }
+
+    /// Refuses what was decided at the snapshot `seen`, if rows have come back since.
+    fn check_seen(&self, retention: &Retention, seen: Option<Snapshot>) -> Result<(), Refusal> {
+        match seen {
+            Some(seen) if seen < retention.restored => Err(Refusal::Outdated),
+            Some(seen) => self.check_no_recovery_since(seen),
+            None => Ok(()),
+        }
     }
 
     /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
@@ -40,23 +64,45 @@ impl State {
         Arc::make_mut(self.arrivals.entry(table).or_default()).note(times, horizon, self.snapshot);
     }
 
-    pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
+    pub(super) fn expire(
+        &mut self,
+        table: TableId,
+        period: Duration,
+        horizon: i64,
+        seen: Option<Snapshot>,
+    ) -> Decision {
         let mut retention = self.retention(table)?;
-        if retention.in_force() != Some(period) || horizon <= retention.horizon() {
+        self.check_seen(&retention, seen)?;
+        let is_held = self.common.clock.hold().is_some();
+        if is_held || retention.in_force() != Some(period) || horizon <= retention.horizon() {
             return Err(Refusal::Outdated);
         }
-        self.move_horizon(table, &mut retention, period, horizon);
+        let passed = self.move_horizon(table, &mut retention, period, horizon);
+        if seen.is_some() {
+            retention.put_in_trash(passed, self.snapshot);
+        }
         self.put_retention(table, retention)
     }
 
-    fn move_horizon(&mut self, table: TableId, retention: &mut Retention, period: Duration, horizon: i64) {
+    /// Gives the earliest time and snapshot of the rows that it passes.
+    fn move_horizon(
+        &mut self,
+        table: TableId,
+        retention: &mut Retention,
+        period: Duration,
+        horizon: i64,
+    ) -> Option<(i64, Snapshot)> {
         let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));
+        // The arrivals have forgotten the rows that came back, and never knew those that came behind a horizon.
+        let again = retention.expire_restored(horizon);
+        let passed = passed.into_iter().chain(again).reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
         if let Some((time, first)) = passed {
             retention.earliest = retention.earliest.min(time);
             retention.outlive(first, self.snapshot);
         }
-        retention.expired_by = period;
+        (retention.expired_by, retention.as_of) = (period, None);
         retention.horizons.push((self.snapshot, horizon));
+        passed
     }
 
     /// Follows [`Self::skip`], for a floor that a lost entry had set. The stripes under it are forgotten later, as usual.
@@ -69,8 +115,15 @@ impl State {
         self.common.retentions.insert(table, retention);
     }
 
-    pub(super) fn delete_expired(&mut self, table: TableId, floor: i64, stripes: Vec<StripeId>) -> Decision {
+    pub(super) fn delete_expired(
+        &mut self,
+        table: TableId,
+        floor: i64,
+        stripes: Vec<StripeId>,
+        seen: Option<Snapshot>,
+    ) -> Decision {
         let mut retention = self.retention(table)?;
+        self.check_seen(&retention, seen)?;
         if floor > retention.horizon() {
             return Err(Refusal::Outdated);
         }

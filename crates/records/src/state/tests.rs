@@ -301,7 +301,7 @@ fn a_commit_delivered_again_is_never_added_twice_nor_called_refused() {
 #[test]
 fn a_second_delivery_is_told_the_snapshot_of_the_first() {
     let mut script = Script::small(28);
-    let drop = script.proposal(Command::DropTable { table: script.table, cascade: false });
+    let drop = script.proposal(Command::DropTable { table: script.table, cascade: false, to_trash: false });
     let outcome = script.deliver(drop.clone());
     let first = script.state.snapshot;
     assert_eq!(script.state.apply(Snapshot(first.0 + 1), vec![drop]), [(first, outcome)]);
@@ -466,7 +466,7 @@ proptest! {
         }
         let encode = format::files::encode;
         prop_assert_eq!(encode(&script.followed), encode(&script.state.view(CellId(0))));
-        script.run(Command::DropTable { table: script.table, cascade: false });
+        script.run(Command::DropTable { table: script.table, cascade: false, to_trash: false });
         prop_assert!(script.followed.all_stripes().len() == 0 && script.followed.groups().all(|group| group.open));
     }
 }

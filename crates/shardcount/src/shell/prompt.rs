@@ -40,7 +40,7 @@ pub fn run(runtime: &Runtime, client: &Client, args: &Args) -> anyhow::Result<()
         let Some(statements) = statements(text.trim()) else { return Ok(()) };
         runtime.block_on(execute_until_stopped(client, args, &statements));
         let words = text.split_whitespace().map(str::to_ascii_uppercase).collect::<Vec<_>>();
-        if words.iter().any(|word| matches!(&**word, "CREATE" | "DROP" | "ALTER" | "\\D")) {
+        if words.iter().any(|word| matches!(&**word, "CREATE" | "DROP" | "UNDROP" | "ALTER" | "\\D")) {
             editor.set_helper(Some(runtime.block_on(Sql::of(&hasty))));
         }
     }

@@ -60,6 +60,11 @@ fn retention(parser: &mut Parser, has_value: bool) -> Result<Alteration, SqlErro
 
 /// Years and months are taken at their longest, so that no row expires before the calendar says.
 fn read_period(text: &str) -> Result<Duration, SqlError> {
+    if text.split(|c: char| !c.is_ascii_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(SqlError::BadSql(
+            "in a retention the unit m is ambiguous; write minutes or months".into(),
+        ));
+    }
     // PostgreSQL would read '90' as seconds. That slip must not delete three months of logs.
     let has_unit = text.contains(|c: char| c.is_ascii_alphabetic());
     let seconds = text.parse().ok().filter(|_| has_unit).map(|Interval { months, days, micros }| {
@@ -83,5 +88,7 @@ mod tests {
         let days = |text| read_period(text).ok().map(|period| period.as_secs_f64() / 86_400.0);
         assert_eq!(["90 days", "36h", "1 year 2 months"].map(days), [90.0, 1.5, 428.0].map(Some));
         assert_eq!(["90", "0 days", "-1 day", "2 days ago", "soon", "2000 years"].map(days), [None; 6]);
+        assert_eq!(["3 m", "3M", "1h30m"].map(days), [None; 3]);
+        assert_eq!(["1440 min", "1 mon"].map(days), [1.0, 31.0].map(Some));
     }
 }

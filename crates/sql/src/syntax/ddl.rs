@@ -65,7 +65,7 @@ pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
 }
 
 /// Consumes a word of ours, which the parser does not know as a keyword.
-fn word(parser: &mut Parser, wanted: &str) -> bool {
+pub(super) fn word(parser: &mut Parser, wanted: &str) -> bool {
     let is_next = matches!(&parser.peek_token_ref().token, Token::Word(next)
         if next.quote_style.is_none() && next.value.eq_ignore_ascii_case(wanted));
     if is_next {
@@ -94,7 +94,7 @@ pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
     Ok(match kind {
         Some(Keyword::ROLLUP) => Statement::DropRollup { name, if_exists },
         Some(_) => Statement::DropView { name, if_exists, cascade },
-        None => Statement::DropTable { name, if_exists, cascade },
+        None => Statement::DropTable { name, if_exists, cascade, purge: word(parser, "PURGE") },
     })
 }
 

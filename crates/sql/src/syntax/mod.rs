@@ -20,6 +20,7 @@ mod scalars;
 mod size;
 mod tidy;
 mod tokens;
+mod trash;
 mod view;
 
 use std::collections::BTreeSet;
@@ -34,6 +35,7 @@ pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use parameters::{place as parameter_place, times_with_offsets};
 pub(crate) use scalars::interval_literal;
+pub use trash::{InTrash, TrashOrder};
 pub(crate) use view::NewView;
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
@@ -126,6 +128,9 @@ fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
     }
     if parser.parse_keyword(Keyword::DROP) {
         return ddl::drop(parser).map(Parsed::Ddl);
+    }
+    if let Some(order) = trash::order(parser)? {
+        return Ok(Parsed::Ddl(Statement::Trash(order)));
     }
     if parser.parse_keyword(Keyword::EXPLAIN) {
         let analyze = parser.parse_keyword(Keyword::ANALYZE)

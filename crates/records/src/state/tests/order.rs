@@ -10,7 +10,7 @@ const DONE: Verdict = Some(Outcome::Done);
 const OVERTAKEN: Verdict = Some(Outcome::Refused(Refusal::Overtaken));
 
 fn keep(table: TableId, seconds: u64) -> Command {
-    Command::SetRetention { table, period: Some(Duration::from_secs(seconds)) }
+    Command::SetRetention { table, period: Some(Duration::from_secs(seconds)), restores: false }
 }
 
 fn create(script: &Script, name: &str) -> Command {
@@ -43,7 +43,7 @@ fn changes_of_different_things_and_equal_changes_go_side_by_side() {
 #[test]
 fn a_late_drop_spares_a_table_that_has_been_asked_for_since() {
     let mut script = Script::small(14);
-    let late = script.proposal(Command::DropTable { table: script.table, cascade: false });
+    let late = script.proposal(Command::DropTable { table: script.table, cascade: false, to_trash: false });
     script.run(create(&script, "t"));
     assert_eq!(script.deliver(late), OVERTAKEN);
 }

@@ -63,7 +63,7 @@ fn all_tables_share_one_limit_and_a_dropped_one_gives_its_room_back() {
     let second = script.table;
     script.use_new_table("third");
     assert_eq!(script.admitted("a", 9), 0);
-    script.run(Command::DropTable { table: second, cascade: false });
+    script.run(Command::DropTable { table: second, cascade: false, to_trash: false });
     assert_eq!(script.admitted("a", 9), 4);
 }
 
@@ -95,7 +95,7 @@ fn a_commit_delivered_again_after_its_table_was_dropped_is_not_called_refused() 
     let mut script = tight();
     let [commit, late] = ["a", "b"].map(|name| script.proposal(script.commit_as(name, 1)));
     script.deliver(commit.clone());
-    script.run(Command::DropTable { table: script.table, cascade: false });
+    script.run(Command::DropTable { table: script.table, cascade: false, to_trash: false });
     assert_eq!(script.deliver(Proposal { again: true, ..commit }), None);
     assert_eq!(script.deliver(late), Some(Outcome::Refused(Refusal::UnknownTable)));
 }

@@ -1,0 +1,196 @@
+//! The time, as a cell's machines tell it, and the ticks that record it. No I/O.
+//!
+//! No single clock is believed, not even the detector's own. The time that is expected is that of the last tick, and as much
+//! more as monotonic clocks have counted since. The wall clocks move it only if most of them are later, or most are earlier.
+//! Such a move is a jump, unless a delay on the way explains it. See [`catalog::Clock`] for what a jump does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catalog::{CellId, Clock, PeerInfo, Tick, View};
+use net::PeerId;
+
+/// The time that is expected lags by as long as the last tick took to be committed and heard of.
+const MOST_DELAY: Duration = Duration::from_secs(2);
+/// Less than the hour of a wrong time zone, and more than a restart of all peers takes.
+const MOST_LEAD: Duration = Duration::from_mins(30);
+/// Between ticks. If all peers stop, the time since the last tick is not counted.
+const USUAL_GAP: Duration = Duration::from_mins(1);
+/// While nothing can expire, ticks only show later whether the clocks have jumped.
+const IDLE_GAP: Duration = Duration::from_mins(5);
+/// After a start, so that the trash grows older even if the peers never run for long.
+const FIRST_GAP: Duration = Duration::from_secs(5);
+/// So many ticks at least fall into the time for which the trash is kept.
+const LEAST_TICKS: u32 = 8;
+
+/// A time in microseconds, as far as it is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Bounds {
+    pub least: Option<i64>,
+    pub most: Option<i64>,
+}
+
+/// The latest time that the clocks of over half of the cell's failure domains have reached, and the earliest that over half
+/// have not passed. A domain that is silent counts against both, for as long as it is in the cell: were those that are
+/// down left out, an outage would make any two wrong clocks a majority.
+pub(super) fn agreed_time(view: &View, clock: impl Fn(PeerId) -> Bounds) -> Bounds {
+    time_of(&Vec::from_iter(view.peers_of(view.cell())), view.peers(), clock)
+}
+
+fn time_of<'a>(
+    cell: &[&PeerInfo],
+    mut cluster: impl Iterator<Item = &'a PeerInfo>,
+    clock: impl Fn(PeerId) -> Bounds,
+) -> Bounds {
+    // A cell on one machine has one clock. That is believed only if the cluster has no other.
+    let is_beside = |peer: &PeerInfo| cell.first().is_some_and(|first| peer.domain == first.domain);
+    if cell.iter().copied().all(is_beside) && !cluster.all(is_beside) {
+        return Bounds::default();
+    }
+    let clocks = || cell.iter().map(|peer| (peer.domain.as_str(), clock(peer.id)));
+    let least = reached_by_most(clocks().map(|(domain, time)| (domain, time.least)));
+    let most = reached_by_most(clocks().map(|(domain, time)| (domain, time.most.map(std::cmp::Reverse))));
+    Bounds { least, most: most.map(|time| time.0) }
+}
+
+/// A domain has the earliest of its peers' times.
+pub(super) fn reached_by_most<D: Ord, T: Ord + Copy>(
+    clocks: impl Iterator<Item = (D, Option<T>)>,
+) -> Option<T> {
+    let mut by_domain: BTreeMap<D, Option<T>> = BTreeMap::new();
+    for (domain, clock) in clocks {
+        let earliest = by_domain.entry(domain).or_default();
+        *earliest = earliest.iter().copied().chain(clock).min();
+    }
+    let mut times: Vec<Option<T>> = by_domain.into_values().collect();
+    times.sort_unstable();
+    times[times.len().checked_sub(1)? / 2]
+}
+
+/// All that a detector knows of the time in one round.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub clock: Clock,
+    pub agreed: Bounds,
+    /// At least this much has passed since the last tick.
+    pub passed: Duration,
+    /// Whether that tick is the first that most peers have heard of since they started.
+    pub is_first: bool,
+    /// See [`host::Host::wall_clock_pace`].
+    pub pace: u32,
+}
+
+impl Reading {
+    fn micros(&self, time: Duration) -> i64 {
+        (time * self.pace).as_micros() as i64
+    }
+
+    fn expected(&self) -> Option<i64> {
+        Some(self.clock.time?.saturating_add(self.micros(self.passed)))
+    }
+
+    /// The time by which rows may expire. A jump that no tick has recorded yet does not count either.
+    pub fn sure_time(&self) -> Option<i64> {
+        let time = self.agreed.least?.min(self.expected()?.saturating_add(self.micros(MOST_DELAY)));
+        self.clock.hold().is_none().then_some(time.saturating_sub(self.clock.lead.max(0)))
+    }
+
+    /// The time that the next tick records, and by how much it has jumped.
+    fn time(&self) -> (Option<i64>, i64) {
+        let Bounds { least, most } = self.agreed;
+        let Some(expected) = self.expected() else {
+            // While some are silent, a few clocks that are behind can be the least. The rest would then seem to jump.
+            let is_clear =
+                least.zip(most).is_some_and(|(least, most)| most - least <= self.micros(MOST_LEAD));
+            return (least.filter(|_| is_clear || self.passed >= USUAL_GAP), 0);
+        };
+        let time = expected.max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX));
+        let jump = time - expected;
+        (Some(time), if jump.abs() > self.micros(MOST_DELAY) { jump } else { 0 })
+    }
+
+    /// `least_age` is the age at which the trash is purged.
+    pub fn tick(&self, view: &View, least_age: Duration) -> Option<Tick> {
+        let gap = match view.has_trash() {
+            true => (least_age / LEAST_TICKS).min(if self.is_first { FIRST_GAP } else { USUAL_GAP }),
+            false if view.retentions().any(|(_, retention)| retention.period.is_some()) => USUAL_GAP,
+            false => IDLE_GAP,
+        };
+        self.tick_after(gap, view.cell())
+    }
+
+    fn tick_after(&self, gap: Duration, cell: CellId) -> Option<Tick> {
+        let (time, jump) = self.time();
+        let is_due = match cell == self.clock.keeper {
+            _ if time.is_some() != self.clock.time.is_some() => true,
+            true => jump != 0 || self.passed >= gap,
+            // Were two cells with different times to take turns, the clocks would seem to jump at every tick.
+            false => self.passed >= 2 * (gap + MOST_DELAY),
+        };
+        let most_lead = self.micros(MOST_LEAD) as u64;
+        is_due.then_some(Tick { after: self.clock.ticked, cell, passed: self.passed, time, jump, most_lead })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use layout::{HOUR, MINUTE};
+
+    use super::*;
+
+    #[test]
+    fn a_time_counts_once_most_machines_have_reached_it() {
+        let time = |clocks: &[(&str, Option<u32>)]| reached_by_most(clocks.iter().copied());
+        assert_eq!(time(&[("a", Some(10)), ("b", Some(999)), ("c", Some(11))]), Some(11));
+        assert_eq!(time(&[("a", Some(10)), ("b", Some(0)), ("c", Some(11))]), Some(10));
+        assert_eq!(time(&[("a", Some(10)), ("b", Some(999))]), Some(10));
+        // Many peers on one machine are one clock.
+        let crowded = [("a", Some(999)), ("a", Some(999)), ("a", Some(999)), ("b", Some(10)), ("c", Some(9))];
+        assert_eq!(time(&crowded), Some(10));
+        // A wrong clock is no majority of those who happen to answer.
+        assert_eq!(time(&[("a", Some(999)), ("b", None), ("c", None)]), None);
+        assert_eq!(time(&[("a", Some(999)), ("b", Some(10)), ("b", None), ("c", None)]), Some(10));
+    }
+
+    #[test]
+    fn machines_that_are_down_still_outvote_wrong_clocks() {
+        let peer = |id: u32| {
+            let (address, cell, condition) = Default::default();
+            let (domain, up) = (id.to_string(), id < 3);
+            PeerInfo { id: PeerId(id), address, cell, domain, up, draining: false, drained: false, condition }
+        };
+        let peers = Vec::from_iter((0..14).map(peer));
+        let clock = |peer: PeerId| {
+            let time = [999, 999, 10].get(peer.0 as usize).copied();
+            Bounds { least: time, most: time }
+        };
+        assert_eq!(time_of(&Vec::from_iter(&peers), peers.iter(), clock), Bounds::default());
+    }
+
+    /// A minute after a tick at the time 0.
+    fn reading(least: Option<i64>, most: Option<i64>) -> Reading {
+        let clock = Clock::default();
+        let mut reading =
+            Reading { clock, agreed: Bounds { least, most }, passed: USUAL_GAP, is_first: false, pace: 1 };
+        reading.clock.time = Some(0);
+        reading
+    }
+
+    #[test]
+    fn the_clocks_have_jumped_only_if_most_of_them_have() {
+        let jump = |least, most| reading(least, most).tick_after(IDLE_GAP, CellId(0)).map(|tick| tick.jump);
+        assert_eq!(jump(Some(MINUTE + 9), Some(MINUTE + 99)), None);
+        assert_eq!(jump(Some(-HOUR), Some(HOUR)), None, "some are silent, and some wrong either way");
+        assert_eq!(jump(None, None), None);
+        assert_eq!(jump(Some(HOUR), None), Some(59 * MINUTE));
+        assert_eq!(jump(None, Some(-HOUR)), Some(-61 * MINUTE));
+    }
+
+    #[test]
+    fn a_cell_whose_clocks_have_jumped_expires_nothing_early_and_leaves_the_ticks_to_the_keeper() {
+        let jumped = reading(Some(HOUR), Some(HOUR));
+        assert_eq!(jumped.sure_time(), Some(MINUTE + MOST_DELAY.as_micros() as i64));
+        assert_eq!(jumped.tick_after(USUAL_GAP, CellId(1)), None);
+        assert!(jumped.tick_after(USUAL_GAP / 4, CellId(1)).is_some(), "the keeper is overdue");
+    }
+}

@@ -1,0 +1,85 @@
+//! What to purge from the trash. No I/O.
+//!
+//! Rows are purged once the catalog has counted the trash's period for them. A cell whose disks are too full for appends
+//! purges sooner, a little at a time: first the rows that expired because time passed, and then dropped tables, oldest
+//! first. Nothing else is purged early, since a slip, a wrong clock or a recovery put it there.
+
+use std::time::Duration;
+
+use catalog::{Cause, Command, Hold, Purged, Retention, View};
+use layout::WIDTH;
+use net::PeerId;
+use tokio::time::Instant;
+
+use crate::Settings;
+
+/// In one round, so that commits are not kept waiting.
+const MOST_DELETIONS: usize = 1024;
+/// After an early purge, members have this long to delete their fragments and to find that they have room.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
+
+/// Whether full disks leave the cell too few peers for an append. A disk that fails, and a peer that is down, are not full.
+pub(super) fn lacks_room(view: &View, is_full: impl Fn(PeerId) -> bool) -> bool {
+    let staying = view.peers_of(view.cell()).filter(|peer| !peer.draining);
+    let (full, others): (Vec<_>, Vec<_>) = staying.partition(|peer| is_full(peer.id));
+    others.len() < WIDTH && full.len() + others.len() >= WIDTH
+}
+
+pub(super) struct Purger {
+    period: Duration,
+    /// Expired rows are kept this long in any case, for the queries that are reading them.
+    delay: Duration,
+    made_room: Option<Instant>,
+}
+
+impl Purger {
+    pub fn new(settings: &Settings) -> Purger {
+        let [period, delay] = [settings.trash_ms, settings.expiry_delay_ms].map(Duration::from_millis);
+        Purger { period, delay, made_room: None }
+    }
+
+    /// The least age at which it purges anything by age.
+    pub fn least_age(&self, lacks_room: bool) -> Duration {
+        if lacks_room { self.period.min(self.delay) } else { self.period }
+    }
+
+    pub fn plan(&mut self, view: &View, lacks_room: bool, now: Instant) -> Vec<Command> {
+        let (hold, seen, mut commands) = (view.clock().hold(), view.snapshot(), Vec::new());
+        for (table, retention) in view.retentions() {
+            let is_held = hold.is_some() || retention.is_held;
+            let floor = if is_held { retention.floor } else { self.due_floor(retention, lacks_room) };
+            let expired = view.stripes(table).filter(|stripe| stripe.lies_before(floor));
+            let stripes: Vec<_> = expired.map(|stripe| stripe.id).take(MOST_DELETIONS).collect();
+            if lacks_room && !stripes.is_empty() {
+                self.made_room = Some(now);
+            }
+            if floor > retention.floor || !stripes.is_empty() {
+                commands.push(Command::DeleteExpired { table, floor, stripes, seen: Some(seen) });
+            }
+        }
+        if hold == Some(Hold::Recover) {
+            return commands;
+        }
+        let mut tables = Vec::from_iter(view.trash().filter(|trashed| trashed.age >= self.period));
+        if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
+            let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);
+            let here = dropped.filter(|trashed| view.stripes(trashed.table.id).next().is_some());
+            if let Some(oldest) = here.min_by_key(|trashed| trashed.at) {
+                tracing::warn!(
+                    table = oldest.table.name,
+                    "purging a dropped table early, since disks are full"
+                );
+                self.made_room = Some(now);
+                tables.push(oldest);
+            }
+        }
+        commands.extend(tables.iter().map(|it| Command::Purge { what: Purged::Table(it.table.id), seen }));
+        commands
+    }
+
+    fn due_floor(&self, retention: &Retention, lacks_room: bool) -> i64 {
+        let unread = retention.trash.iter().take_while(|rows| rows.age >= self.delay);
+        let due = unread.take_while(|rows| rows.age >= self.period || lacks_room && !rows.is_sudden);
+        due.last().map_or(retention.floor, |rows| rows.until)
+    }
+}

@@ -1,0 +1,77 @@
+//! What an administrator may do with the trash. Each returns the first snapshot that has the change.
+
+use catalog::{Cause, Command, Outcome, Purged, Refusal, Trashed, View};
+use layout::Snapshot;
+use sql::{InTrash, Mistake, TrashOrder};
+
+use crate::{Error, Peer};
+
+fn not_in_trash(InTrash { name, id }: &InTrash) -> Error {
+    Error::NotInTrash(id.map_or_else(|| name.clone(), |id| format!("{name} with the id {}", id.0)))
+}
+
+/// Of several with the name, the one that went into the trash last.
+fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
+    let named = view
+        .trash()
+        .filter(|it| it.table.name == wanted.name && wanted.id.is_none_or(|id| id == it.table.id));
+    named.max_by_key(|trashed| trashed.at).ok_or_else(|| not_in_trash(wanted))
+}
+
+impl Peer {
+    pub(crate) async fn tend_trash(
+        &self,
+        asked: Snapshot,
+        view: &View,
+        order: TrashOrder,
+    ) -> Result<Snapshot, Error> {
+        let purge = |what| Command::Purge { what, seen: asked };
+        let command = match order {
+            TrashOrder::Undrop { table, new_name } => return self.undrop(asked, view, table, new_name).await,
+            TrashOrder::PurgeTable(table) => {
+                // Sent again after a lost reply, it would otherwise purge the next of that name.
+                if table.id.is_none() && view.trash().filter(|it| it.table.name == table.name).count() > 1 {
+                    return Err(Error::BadSql(format!(
+                        "the trash has several tables {0}; say which with PURGE TABLE {0} ID n, as /v1/status lists them",
+                        table.name
+                    )));
+                }
+                purge(Purged::Table(find(view, &table)?.table.id))
+            }
+            TrashOrder::PurgeExpired { table } => {
+                purge(Purged::Expired(view.table(&table).ok_or(Error::UnknownTable(table))?.id))
+            }
+            TrashOrder::PurgeAll => purge(Purged::All),
+            TrashOrder::ResumeExpiry => Command::ResumeExpiry,
+        };
+        // A refusal says that the table has gone meanwhile, from the trash or into it.
+        match self.change(asked, command).await? {
+            (_, Outcome::Refused(_)) => Err(Error::Overtaken),
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+
+    async fn undrop(
+        &self,
+        asked: Snapshot,
+        view: &View,
+        table: InTrash,
+        new_name: Option<String>,
+    ) -> Result<Snapshot, Error> {
+        let (trashed, name) = (find(view, &table)?, new_name.unwrap_or_else(|| table.name.clone()));
+        let advice = format!("use UNDROP TABLE {} AS another_name", table.name);
+        if trashed.cause == Cause::GivenUp && name == table.name {
+            return Err(Error::BadSql(format!(
+                "these rows of {name} were given up by a recovery, and may have been sent again; {advice}"
+            )));
+        }
+        match self.change(asked, Command::Undrop { table: trashed.table.id, name: name.clone() }).await? {
+            (_, Outcome::Refused(refusal @ Refusal::TableExists)) => Err(Error::Mistaken(
+                Mistake::NameTaken,
+                format!("cannot bring back {name}: {refusal}; {advice}"),
+            )),
+            (_, Outcome::Refused(_)) => Err(not_in_trash(&table)),
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Dropping tables, bringing them back, and purging the trash.
+//!
+//! A table in the trash keeps its id, its stripes and its producers, so a retry of an append is still known if the table
+//! comes back. A purge names the snapshot at which it was decided, and spares whatever went into the trash later.
+
+use std::sync::Arc;
+
+use layout::{Snapshot, Table, TableId};
+
+use super::{Decision, State};
+use crate::change::{CellChange, CommonChange};
+use crate::{Cause, Outcome, Purged, Refusal, Trashed};
+
+impl State {
+    pub(super) fn drop_table(&mut self, id: TableId, cascade: bool, to_trash: bool) -> Decision {
+        let common = &self.common;
+        let table = common.tables.get(&id).ok_or(Refusal::UnknownTable)?.clone();
+        let trashed = Trashed {
+            retention: common.retentions.get(&id).cloned(),
+            lookup: common.lookups.get(&id).copied(),
+            rollups: common.rollups.values().filter(|rollup| rollup.table == id).cloned().collect(),
+            ..Trashed::new(table.clone(), Cause::Dropped, self.snapshot)
+        };
+        self.drop_dependents(id, cascade)?;
+        self.freed_names.note(table.name.clone(), self.snapshot);
+        self.drop_rollups(|rollup| rollup.table == id)?;
+        self.change_common(CommonChange::TableDropped(id, self.snapshot));
+        self.restored.remove(&id);
+        if to_trash {
+            self.put_in_trash(trashed);
+            self.close_stripes_of(id)?;
+        } else {
+            self.forget_rows(id);
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub fn put_in_trash(&mut self, trashed: Trashed) {
+        self.change_common(CommonChange::Trashed(Box::new(trashed)));
+    }
+
+    /// The table counts as made now, so no earlier snapshot gets another answer.
+    pub(super) fn undrop(&mut self, id: TableId, name: String, asked: Snapshot) -> Decision {
+        let Trashed { table, at, retention, lookup, rollups, .. } =
+            self.common.trash.get(&id).ok_or(Refusal::UnknownTable)?.clone();
+        if asked < at {
+            return Err(Refusal::Overtaken);
+        }
+        if self.has_relation(&name) {
+            return Err(Refusal::TableExists);
+        }
+        self.change_common(CommonChange::LeftTrash(id));
+        self.change_common(CommonChange::Table(Arc::new(Table {
+            name: name.clone(),
+            ..Table::clone(&table)
+        })));
+        self.define_since(id, self.snapshot);
+        self.restored.insert(id, self.snapshot);
+        if let Some(contents) = lookup {
+            self.change_common(CommonChange::Lookup(id, contents));
+        }
+        if let Some(retention) = retention {
+            self.put_retention(id, retention)?;
+        }
+        for rollup in rollups {
+            // A default rollup is named for its table, and the next table of the old name needs that name.
+            let suffix = rollup.name.strip_prefix(&table.name).filter(|suffix| suffix.starts_with('_'));
+            let mut new_name = suffix.map_or_else(|| rollup.name.clone(), |suffix| format!("{name}{suffix}"));
+            if self.no_such_rollup(&new_name).is_err() {
+                new_name = format!("restored_{}", rollup.id.0);
+            }
+            // The rows come back even if the catalog has no room for a rollup.
+            _ = self.create_rollup(id, new_name, rollup.definition.clone());
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn purge(&mut self, what: Purged, seen: Snapshot) -> Decision {
+        self.check_no_recovery_since(seen).map_err(|_| Refusal::Overtaken)?;
+        match what {
+            Purged::Table(id) => {
+                if seen < self.common.trash.get(&id).ok_or(Refusal::UnknownTable)?.at {
+                    return Err(Refusal::Overtaken);
+                }
+                self.change_common(CommonChange::LeftTrash(id));
+                self.forget_rows(id);
+            }
+            // Each cell's detector then deletes the stripes under the floor.
+            Purged::Expired(id) => {
+                let mut retention = self.retention(id)?;
+                retention.raise_floor(retention.least_horizon_since(seen));
+                self.put_retention(id, retention)?;
+            }
+            Purged::All => {
+                let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
+                let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
+                let expired = self.common.retentions.keys().copied().map(Purged::Expired);
+                for part in Vec::from_iter(tables.chain(expired)) {
+                    self.purge(part, seen)?;
+                }
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// What was decided before a recovery may rest on entries that are lost.
+    pub(super) fn check_no_recovery_since(&self, seen: Snapshot) -> Result<(), Refusal> {
+        self.common.lost.last().is_none_or(|lost| lost.end <= seen).then_some(()).ok_or(Refusal::Outdated)
+    }
+
+    fn forget_rows(&mut self, table: TableId) {
+        self.producers.drop_table(table);
+        self.arrivals.remove(&table);
+        self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
+        for (cell, holdings) in self.holdings.clone() {
+            self.change_cell(cell, CellChange::TableDropped(table));
+            holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The trash: rows that no new query sees, and that can still be brought back.
+//!
+//! It has one record for each table that was dropped, and a few for each table whose rows have expired (see
+//! [`crate::Retention`]). The stripes are not marked. They stay in their cells, so they are repaired, moved and scrubbed
+//! like any others until they are *purged*.
+//!
+//! Each record has an age, which only [`crate::Tick`]s add to. No wall clock can make a record older.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::{Snapshot, Table, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::lookups::Contents;
+use crate::{Common, Retention, Rollup, View};
+
+/// Why a whole table is in the trash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Dropped,
+    /// It has the rows that `recover` gave up. Their producers may have sent them again.
+    GivenUp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trashed {
+    pub table: Arc<Table>,
+    pub cause: Cause,
+    /// The snapshot at which it went into the trash.
+    pub at: Snapshot,
+    /// At least this much time has passed since.
+    pub age: Duration,
+    pub retention: Option<Retention>,
+    pub(crate) lookup: Option<Contents>,
+    /// Only their definitions are kept. They are built again if the table comes back.
+    pub(crate) rollups: Vec<Arc<Rollup>>,
+}
+
+impl Trashed {
+    pub fn new(table: Arc<Table>, cause: Cause, at: Snapshot) -> Trashed {
+        Trashed { table, cause, at, age: Duration::ZERO, retention: None, lookup: None, rollups: Vec::new() }
+    }
+
+    /// About how much memory it takes on every peer.
+    pub(crate) fn bytes(&self) -> usize {
+        let rollups: usize = self.rollups.iter().map(|rollup| rollup.definition.len()).sum();
+        self.table.definition_bytes() + self.table.labels.bytes() + rollups
+    }
+}
+
+/// What to purge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purged {
+    Table(TableId),
+    /// The expired rows of a table that is in use.
+    Expired(TableId),
+    All,
+}
+
+impl Common {
+    /// Adds to the age of all that was in the trash at the snapshot `since`.
+    pub(crate) fn age_trash(&mut self, since: Snapshot, passed: Duration) {
+        for (id, _) in self.trash.clone().iter().filter(|(_, trashed)| trashed.at <= since) {
+            self.trash[id].age += passed;
+        }
+        for (id, _) in self.retentions.clone().iter().filter(|(_, retention)| !retention.trash.is_empty()) {
+            let expired = self.retentions[id].trash.iter_mut();
+            expired.filter(|rows| rows.at <= since).for_each(|rows| rows.age += passed);
+        }
+    }
+}
+
+impl View {
+    /// The tables in the trash, by id.
+    pub fn trash(&self) -> impl Iterator<Item = &Trashed> {
+        self.common.trash.values()
+    }
+
+    pub fn trashed(&self, id: TableId) -> Option<&Trashed> {
+        self.common.trash.get(&id)
+    }
+
+    /// A table that may have stripes: one in use, or one in the trash.
+    pub fn stored_table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.table_by_id(id).or_else(|| Some(&self.trashed(id)?.table))
+    }
+
+    pub fn has_trash(&self) -> bool {
+        !self.common.trash.is_empty() || self.retentions().any(|(_, retention)| retention.has_trash())
+    }
+}
