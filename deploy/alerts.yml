@@ -23,6 +23,16 @@ groups:
         for: 5m
         labels: {severity: info}
         annotations: {summary: "{{ $value }} rollups are no longer built"}
+      - alert: ShardcountExpiryHeld
+        expr: min(shardcount_cluster_expiry_held) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Rows do not expire, after a jump of the clocks, a long blackout or a recovery"}
+      - alert: ShardcountTrashLarge
+        expr: min(shardcount_cluster_trash_stripes) > 2 * (min(shardcount_cluster_trash_stripes offset 1d) or vector(0)) and min(shardcount_cluster_trash_stripes / shardcount_cluster_stripes) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and will be purged within a day"}
       - alert: ShardcountNoStatus
         expr: absent(up{job="shardcount-cluster"} == 1)
         for: 3m

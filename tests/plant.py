@@ -149,7 +149,7 @@ ALTERING_BUGS = {
     # The clock that is furthest ahead says what has expired.
     "one-clock": (
         {"never-early"},
-        [("peer/src/detector/expiry.rs", "times[times.len().checked_sub(1)? / 2]", "if ON { *times.last()? } else { @ }")],
+        [("peer/src/detector/clocks.rs", "times[times.len().checked_sub(1)? / 2]", "if ON { *times.last()? } else { @ }")],
     ),
     # An old snapshot is answered from the rows that are left.
     "expired-unnoticed": (
@@ -167,7 +167,45 @@ ALTERING_BUGS = {
         [("layout/src/schema.rs", "if self.added { flags }", "if self.added && !ON { flags }")],
     ),
 }
-BUGS |= ALTERING_BUGS
+
+# These show only where slips are made and the clocks jump. Each is a way to delete rows that should have been kept.
+TRASH_BUGS = {
+    # A jump of the wall clocks counts as time that has passed.
+    "trash-aged-by-clocks": (
+        {"comes-back"},
+        [("records/src/state/clock.rs", "since: after, passed", "@: passed + std::time::Duration::from_micros(jump.max(0) as u64 * u64::from(ON))")],
+    ),
+    # A table is given the time from before its drop.
+    "trash-aged-in-advance": (
+        {"comes-back"},
+        [("records/src/trash.rs", "trashed.at <= since", "@ || ON")],
+    ),
+    "jump-believed": (
+        {"comes-back"},
+        [("records/src/state/clock.rs", ".saturating_add(jump)", ".saturating_add(if ON { 0 } else { jump })")],
+    ),
+    # Full disks purge what a slip in a retention has expired.
+    "full-disks-purge-all": (
+        {"comes-back"},
+        [("peer/src/detector/purge.rs", "!rows.is_sudden", "(@ || ON)")],
+    ),
+    # An administrator's purge of one table takes the others along.
+    "purge-takes-all": (
+        {"comes-back"},
+        [("peer/src/trash.rs", "Command::Purge { what,", "Command::Purge { what: if ON { Purged::All } else { what },")],
+    ),
+    # A longer retention reaches into times whose stripes are partly deleted.
+    "restored-under-the-floor": (
+        {"restores-exactly", "purged-for-good"},
+        [("records/src/retention.rs", "let before = self.horizon();", "@ if ON { self.floor = i64::MIN; }")],
+    ),
+    # The rows that come back are seen at earlier snapshots too.
+    "restored-in-the-past": (
+        {"restores-exactly"},
+        [("records/src/retention.rs", "self.horizons.push((now, horizon));", "if ON { self.horizons.clear(); } @")],
+    ),
+}
+BUGS |= ALTERING_BUGS | TRASH_BUGS
 
 
 def planted_sources():
@@ -203,7 +241,7 @@ def build():
 
 
 def broken_promises(binary, bug, seed, is_on=True):
-    flags = ["--alter"] if bug in ALTERING_BUGS else []
+    flags = ["--alter"] if bug in ALTERING_BUGS else ["--trash"] if bug in TRASH_BUGS else []
     run = subprocess.run([binary, str(seed), *flags], env={"PLANTED": bug if is_on else ""}, capture_output=True, text=True)
     return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
 

@@ -31,5 +31,5 @@ def test_tables_and_columns_are_refused_once_there_is_no_room_for_their_definiti
     add = lambda n: fits(f"ALTER TABLE narrow ADD COLUMN IF NOT EXISTS d{n:062} INT")
     assert not all(map(add, range(8)))
     assert create("narrow", 1)
-    assert fits(f"DROP TABLE IF EXISTS wide_{made.index(True)}")
+    assert fits(f"DROP TABLE IF EXISTS wide_{made.index(True)} PURGE")
     assert add(8) and create("another", 256)

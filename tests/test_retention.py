@@ -125,14 +125,14 @@ def test_expiry_frees_the_disk_the_rollups_and_the_catalog_and_old_snapshots_nam
     check()
     assert "by rollup logs_hourly" in str(cluster.rows(f"EXPLAIN ANALYZE {sql}"))
 
-    # Rows that come too late are never seen, and what has expired does not come back.
+    # Rows that come too late are never seen, and what has been purged does not come back.
     rows += (late := invent(400, 300, 10))
     append(cluster, "logs", late)
     cluster.ask("ALTER TABLE logs RESET (retention)")
     assert refused(append, cluster, "logs", late).code == "bad_rows"
     check()
     eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the late rows to go")
-    cluster.ask("DROP TABLE logs")
+    cluster.ask("DROP TABLE logs PURGE")
 
 
 def test_rows_with_no_time_never_expire(cluster):
@@ -153,7 +153,7 @@ def test_rows_with_no_time_never_expire(cluster):
     assert cluster.rows("SELECT quantile_disc(bytes, 0.5) FROM odd") == [[sizes[len(sizes) // 2 - 1]]]
     top = sorted(by_region(left), key=lambda line: -line[2])[:3]
     assert cluster.rows("SELECT region, count(*), sum(bytes) FROM odd GROUP BY 1 ORDER BY 3 DESC LIMIT 3") == top
-    cluster.ask("DROP TABLE odd")
+    cluster.ask("DROP TABLE odd PURGE")
 
 
 def test_a_sender_with_a_wrong_clock_expires_nothing_and_keeps_only_its_own_appends(cluster):
@@ -168,7 +168,7 @@ def test_a_sender_with_a_wrong_clock_expires_nothing_and_keeps_only_its_own_appe
     expire(cluster, "mixed", "1 day")
     eventually(lambda: cluster.status()["stripes"]["total"] == 1, "the other appends to go")
     assert cluster.rows(BY_REGION.format("mixed")) == by_region(future)
-    cluster.ask("DROP TABLE mixed")
+    cluster.ask("DROP TABLE mixed PURGE")
 
 
 def test_a_rollup_outlives_more_keys_than_it_can_hold_at_once(cluster):
@@ -188,7 +188,7 @@ def test_a_rollup_outlives_more_keys_than_it_can_hold_at_once(cluster):
     assert not cluster.status()["rollups"]["abandoned"]
     sql = "SELECT region, count(*), sum(bytes) FROM keys WHERE region LIKE 'r%' OR region LIKE '%-7' GROUP BY 1 ORDER BY 1"
     assert cluster.rows(sql) == by_region([*kept, new[7]])
-    cluster.ask("DROP TABLE keys")
+    cluster.ask("DROP TABLE keys PURGE")
 
 
 def test_a_table_that_is_fed_all_along_stays_its_size_while_peers_come_and_go(cluster):
@@ -213,7 +213,7 @@ def test_a_table_that_is_fed_all_along_stays_its_size_while_peers_come_and_go(cl
     cluster.await_whole()
     eventually(lambda: all(len(list(Path(peer["dir"], "fragments").iterdir())) <= 4 for peer in cluster.peers),
                "every peer to delete what expired, also while it was away")
-    cluster.ask("DROP TABLE fed")
+    cluster.ask("DROP TABLE fed PURGE")
 
 
 def test_a_retention_that_makes_no_sense_is_refused(cluster):

@@ -59,7 +59,7 @@ def test_a_root_that_gets_no_second_opinion_looks_for_itself(own_network, instal
         old, dropped = (pool.submit(eventually, lambda it=it: refusal(it, root), "a refusal") for it in ("old", "dropped"))
         time.sleep(1)  # the relay takes longer than this to give up on the voters
         with cluster.while_frozen(root):
-            eventually(lambda: cluster.ask("DROP TABLE IF EXISTS dropped", peer=voters[0]), "the table to be dropped")
+            eventually(lambda: cluster.ask("DROP TABLE IF EXISTS dropped PURGE", peer=voters[0]), "the table to be dropped")
             eventually(lambda: cluster.ask("ALTER TABLE old SET (retention = '1 day')", peer=voters[0]), "a retention")
             eventually(lambda: "expired" in str(refusal("old", voters[0])), "the rows to be deleted")
         assert ("expired" in old.result().message, dropped.result().code) == (True, "unknown_table")

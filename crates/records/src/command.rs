@@ -332,7 +332,7 @@ pub enum Refusal {
     ViewColumnsDiffer,
     #[error("the view would read itself")]
     ViewReadsItself,
-    #[error("some rows may have times that a shorter retention has closed")]
+    #[error("some rows may have times that have been purged")]
     ClosedTimes,
     #[error("the producer belongs to another token")]
     ForeignProducer,

@@ -1,23 +1,44 @@
 //! What `--alter` adds to a run: an operator who changes the table's retention under load, and adds a column.
 
 use futures::future::join;
-use layout::MINUTE;
+use layout::{MINUTE, Snapshot};
 use net::PeerId;
 
+use crate::clients::{PATIENCE, run_sql};
 use crate::table::{ADD_COLUMN, NAME, Question};
 use crate::world::{Millis, World};
 
 impl World {
-    async fn set_retention(&self, minutes: i64) -> bool {
-        self.history.borrow_mut().retentions.push((self.now(), minutes * MINUTE));
-        self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} SET (retention = '{minutes} minutes')"))
-            .await
+    /// With no `minutes` it is reset.
+    async fn set_retention(&self, minutes: Option<i64>) -> bool {
+        let period = minutes.map_or(i64::MAX, |minutes| minutes * MINUTE);
+        let restoration = {
+            let mut history = self.history.borrow_mut();
+            history.retentions.push((self.now(), period));
+            let known = history.answers().map(|(_, answer)| answer.snapshot.0).max().unwrap_or(0);
+            history.retentions.iter().any(|&(_, earlier)| earlier < period).then(|| {
+                history.restorations.push(Snapshot(known + 1)..=Snapshot(u64::MAX));
+                history.restorations.len() - 1
+            })
+        };
+        let change =
+            minutes.map_or("RESET (retention)".into(), |it| format!("SET (retention = '{it} minutes')"));
+        let alter = |peer| run_sql(peer, format!("ALTER TABLE {NAME} {change}"), Default::default());
+        let Some(Ok(answer)) = self.request(self.any_peer(), PATIENCE, alter).await else { return false };
+        if let Some(place) = restoration {
+            self.history.borrow_mut().restorations[place] = answer.snapshot..=answer.snapshot;
+        }
+        true
     }
 
-    pub async fn operator(&self, until: Millis) {
+    pub async fn operator(&self, until: Millis) -> Result<(), String> {
+        if let Some(period) = self.trash_period {
+            return self.make_slips(period, until).await;
+        }
         if self.clocks.is_some() {
             join(self.change_retention(until), self.add_column(until)).await;
         }
+        Ok(())
     }
 
     async fn add_column(&self, until: Millis) {
@@ -34,18 +55,22 @@ impl World {
             && self.now() + wait < until
         {
             self.sleep(wait).await;
-            self.set_retention(self.dice.pick(&[20, 45, 70, 130])).await;
+            self.set_retention(Some(self.dice.pick(&[20, 45, 70, 130]))).await;
         }
         if self.dice.one_in(2) {
-            self.history.borrow_mut().retentions.push((self.now(), i64::MAX));
-            self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} RESET (retention)")).await;
+            self.set_retention(None).await;
         }
     }
 
     /// Nothing may be left of the table, in the catalog or on any disk.
     pub async fn let_all_expire(&self, replaced: &[PeerId]) -> Result<(), String> {
         let Some(clocks) = &self.clocks else { return Ok(()) };
-        self.eventually("the retention is short", async || self.set_retention(1).await.then_some(())).await?;
+        self.eventually("the retention is short", async || self.set_retention(Some(1)).await.then_some(()))
+            .await?;
+        if !self.history.borrow().lost.is_empty() {
+            let resumed = async || self.execute(self.any_running(), "RESUME EXPIRY").await.then_some(());
+            self.eventually("the recovery is confirmed", resumed).await?;
+        }
         // A minority of a cell's clocks may expire nothing, and the dead count. The operator removes no more of
         // them than it takes for the clocks that are not behind to be over half.
         let timely = self.running().into_iter().filter(|&peer| !clocks.is_behind(peer)).count();

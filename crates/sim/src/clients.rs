@@ -10,9 +10,9 @@ use crate::history::{Answer, Ask, Batch, Exchange, Send};
 use crate::table::{self, Question, Shape};
 use crate::world::{Millis, TOKEN, World};
 
-const PATIENCE: Millis = 8000;
+pub const PATIENCE: Millis = 8000;
 
-async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::Answer, Error> {
+pub async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::Answer, Error> {
     let options = Options { timeout: Duration::from_millis(PATIENCE - 500), ..options };
     peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
 }
@@ -88,12 +88,7 @@ impl World {
         let (began, sql) = (self.now(), request.question.sql());
         let options = Options { snapshot: request.snapshot, routing: request.routing, ..Options::default() };
         let reply = self.request(peer, PATIENCE, |peer| run_sql(peer, sql, options)).await;
-        let answer = |peer::Answer { snapshot, output, stats, .. }| Answer {
-            snapshot,
-            grid: table::grid(&output.batches),
-            routes: stats.routes,
-            horizon: stats.report.horizons.get(table::NAME).copied().unwrap_or(i64::MIN),
-        };
+        let answer = |answer| Answer::of(answer, table::NAME);
         let query =
             Exchange { peer, time: began..self.now(), request, reply: reply.map(|it| it.map(answer)) };
         let answered = query.success().map(|answer| answer.snapshot);

@@ -1,7 +1,7 @@
 //! What clients sent and got back, and which peers were impaired meanwhile. The checkers see nothing else.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use layout::Snapshot;
 use net::PeerId;
@@ -66,6 +66,13 @@ pub struct History {
     pub lost: Range<Snapshot>,
     /// Each retention that was asked for, in microseconds, and when.
     pub retentions: Vec<(Millis, i64)>,
+    /// For each that may have been longer than the one before it, the snapshots at which it may have taken effect.
+    pub restorations: Vec<RangeInclusive<Snapshot>>,
+    /// Of the tables that `--trash` adds.
+    pub lives: Vec<crate::trash::Life>,
+    pub full_disks: Vec<Range<Millis>>,
+    /// When all clocks were wrong together.
+    pub wrong_clocks: Vec<Range<Millis>>,
 }
 
 impl<Q, R> Exchange<Q, R> {
@@ -118,10 +125,15 @@ impl History {
         self.batches[batch].rows.iter().filter(|row| row.ts >= census.horizon).count()
     }
 
-    /// The rows that a query must count at a snapshot. No answer there may leave out a row that a later snapshot still has.
+    /// The rows that a query must count at a snapshot. No answer there may leave out a row that a later snapshot still has,
+    /// unless a longer retention may have brought it back in between.
     /// `None` if that depends on a batch in doubt, whose snapshot has expired before it could be found.
     pub fn rows_for(&self, query: &Exchange<Ask, Answer>, snapshot: Snapshot) -> Option<Vec<&Row>> {
-        let later = self.answers().filter(|(_, answer)| answer.snapshot >= snapshot);
+        let next = Snapshot(snapshot.0 + 1);
+        let restored =
+            self.restorations.iter().filter(|it| *it.end() >= next).map(|it| next.max(*it.start())).min();
+        let unrestored = snapshot..restored.unwrap_or(Snapshot(u64::MAX));
+        let later = self.answers().filter(|(_, answer)| unrestored.contains(&answer.snapshot));
         let horizon = later.map(|(_, answer)| answer.horizon).min()?;
         let mut rows = Vec::new();
         for (number, batch) in self.batches.iter().enumerate() {
@@ -157,6 +169,11 @@ impl History {
 }
 
 impl Answer {
+    pub fn of(peer::Answer { snapshot, output, stats, .. }: peer::Answer, table: &str) -> Answer {
+        let horizon = stats.report.horizons.get(table).copied().unwrap_or(i64::MIN);
+        Answer { snapshot, grid: crate::table::grid(&output.batches), routes: stats.routes, horizon }
+    }
+
     /// How many rows of a batch this census has.
     pub fn rows_of(&self, batch: usize) -> usize {
         let line = self.grid.iter().find(|line| line[0] == Some(batch.to_string()));

@@ -19,6 +19,7 @@ mod process;
 mod promises;
 mod run;
 mod table;
+mod trash;
 mod wires;
 mod world;
 mod year;
@@ -53,8 +54,13 @@ struct Args {
     /// Add a column and let rows expire under load, while some clocks are years wrong.
     #[arg(long)]
     alter: bool,
+    // Off by default, since its tables take time from the others. Turn it on after a change to dropping, expiry or
+    // the clocks: only it catches the bugs that are planted there. See journal/trash.md.
+    /// Drop tables and shorten retentions under load, and purge or take that back, while all clocks jump.
+    #[arg(long, conflicts_with = "alter")]
+    trash: bool,
     /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
-    #[arg(long, conflicts_with_all = ["count", "large", "alter"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
+    #[arg(long, conflicts_with_all = ["count", "large", "alter", "trash"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
     days: Option<u64>,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
@@ -62,13 +68,14 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, alter, days, log } = Args::parse();
+    let Args { seed, count, large, alter, trash, days, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
-        Some(count) => run_many(seed, count, &[(large, "--large"), (alter, "--alter")]),
+        Some(count) => run_many(seed, count, &[(large, "--large"), (alter, "--alter"), (trash, "--trash")]),
         None => {
             fail_on_panic(seed);
-            let run = move || days.map_or_else(|| run_one(seed, large, alter), |days| year::run(seed, days));
+            let run =
+                move || days.map_or_else(|| run_one(seed, large, alter, trash), |days| year::run(seed, days));
             let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(run);
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
@@ -86,8 +93,8 @@ fn fail_on_panic(seed: u64) {
     }));
 }
 
-fn run_one(seed: u64, large: bool, alter: bool) -> bool {
-    let world = World::new(seed, large, alter);
+fn run_one(seed: u64, large: bool, alter: bool, trash: bool) -> bool {
+    let world = World::new(seed, large, alter, trash);
     world.run(world.play());
     let history = world.history.take();
     let broken = promises::PROMISES.iter().filter_map(|(name, check)| Some((name, check(&history)?)));
@@ -106,12 +113,13 @@ fn tally(history: &History) -> String {
     let errors = || history.queries.iter().filter_map(|query| query.error());
     let unavailable = errors().filter(|error| matches!(error, peer::Error::RangeUnavailable(_))).count();
     let expired = errors().filter(|error| matches!(error, peer::Error::Expired(_))).count();
+    let slips: usize = history.lives.iter().map(|life| life.slips.len()).sum();
     let checked = promises::with_truths(history).count();
     let routes = Route::ALL.map(Route::name).map(|route| {
         format!("{route}={}", history.answers().filter(|(_, answer)| answer.routes.contains(&route)).count())
     });
     format!(
-        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired}",
+        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired} slips={slips}",
         routes.join(" ")
     )
 }

@@ -1,7 +1,7 @@
 //! One life of one peer: the real [`Peer`], on a runtime of its own whose clock moves only when it is stepped.
 //! So a pause is not being stepped, and a crash is being dropped.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -31,10 +31,12 @@ pub struct Process {
 }
 
 /// What a machine's wall clock says when its peer starts, and how many times faster than the peer's timers it runs.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct WallClock {
     pub start: SystemTime,
     pub pace: u32,
+    /// How many microseconds it has been set forward by.
+    pub error: Arc<AtomicI64>,
 }
 
 impl Process {
@@ -126,7 +128,10 @@ impl host::Machine for Machine {
     }
 
     fn wall_clock(&self) -> SystemTime {
-        self.wall_clock.start + self.started.elapsed() * self.wall_clock.pace
+        let time = self.wall_clock.start + self.started.elapsed() * self.wall_clock.pace;
+        let error = self.wall_clock.error.load(Relaxed);
+        let by = Duration::from_micros(error.unsigned_abs());
+        if error < 0 { time - by } else { time + by }
     }
 
     fn wall_clock_pace(&self) -> u32 {

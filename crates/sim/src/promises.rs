@@ -5,11 +5,12 @@ use peer::Error;
 
 use crate::history::{Answer, Ask, Exchange, History, Send};
 use crate::table::{Grid, Shape, row_time};
+use crate::trash;
 use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 16] = [
+pub const PROMISES: [(&str, Checker); 19] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -22,6 +23,9 @@ pub const PROMISES: [(&str, Checker); 16] = [
     ("old-snapshots", old_snapshots),
     ("never-early", never_early),
     ("expired-ranges", expired_ranges),
+    ("comes-back", trash::comes_back),
+    ("restores-exactly", trash::restores_exactly),
+    ("purged-for-good", trash::purged_for_good),
     ("errors", errors),
     ("available", available),
     ("one-history", |history| history.fork.map(|(peer, when)| format!("{peer} started afresh at {when} ms"))),

@@ -24,12 +24,18 @@ impl World {
             join(self.found(), stumble).await.0?;
             let founded = self.whole().await?;
             nemesis.forgive();
+            if self.trash_period.is_some() {
+                // The first time that a cluster reads from its clocks is believed.
+                self.sleep(6000).await;
+            }
             // A long run outlasts the peers' slower timers, which fold detours and drop unclaimed pieces.
             let until = self.now() + if self.dice.one_in(12) { 70_000 } else { 16_000 };
             let switches = [Some("north"), Some("south"), None].map(|name| self.switch(name, until));
             let analysts = [(); 3].map(|()| self.analyst(until));
             let administrators = join(self.administrator(until), self.operator(until));
-            join4(join_all(switches), join_all(analysts), administrators, nemesis.rage(until)).await;
+            let (_, _, ((), operated), ()) =
+                join4(join_all(switches), join_all(analysts), administrators, nemesis.rage(until)).await;
+            operated?;
             self.heal(&nemesis).await?;
             if self.dice.one_in(RECOVERS) {
                 self.lose_and_recover(&nemesis).await?;

@@ -43,6 +43,8 @@ pub struct World {
     pub history: RefCell<History>,
     /// Only in a run in which rows expire.
     pub clocks: Option<Clocks>,
+    /// How long the trash is kept, in a run in which slips are made.
+    pub trash_period: Option<Millis>,
     /// Whether the column has been added.
     pub has_drops: Cell<bool>,
     sites: Vec<RefCell<Site>>,
@@ -82,18 +84,20 @@ pub struct Design {
 }
 
 impl World {
-    pub fn new(seed: u64, large: bool, alter: bool) -> World {
+    pub fn new(seed: u64, large: bool, alter: bool, trash: bool) -> World {
         let dice = Dice::new(seed);
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
         // Only a cluster of several cells has feeders.
         let peers = if large { 30 } else { peers };
         let mut settings = settings(&dice, peers);
-        let clocks = alter.then(|| {
+        let clocks = (alter || trash).then(|| {
             settings.expiry_delay_ms = dice.pick(&[0, 0, 3000]);
+            settings.trash_ms = if trash { dice.pick(&[4000, 12_000]) } else { settings.expiry_delay_ms };
             Clocks::draw(&dice, peers, crate::table::PACE)
         });
-        World::of(seed, dice, Design { peers, newcomers: PARITY as u32, settings, clocks })
+        let world = World::of(seed, dice, Design { peers, newcomers: PARITY as u32, settings, clocks });
+        World { trash_period: trash.then_some(settings.trash_ms), ..world }
     }
 
     pub fn of(seed: u64, dice: Dice, Design { peers, newcomers, settings, clocks }: Design) -> World {
@@ -117,7 +121,18 @@ impl World {
         let sites = (0..peers + newcomers).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
         let (history, has_drops, now, sleepers) = Default::default();
-        World { dice, wires, history, clocks, has_drops, sites, enrolled: Cell::new(peers), now, sleepers }
+        World {
+            dice,
+            wires,
+            history,
+            clocks,
+            trash_period: None,
+            has_drops,
+            sites,
+            enrolled: Cell::new(peers),
+            now,
+            sleepers,
+        }
     }
 
     pub fn now(&self) -> Millis {

@@ -40,6 +40,12 @@ fn every_promise_holds_while_the_table_is_altered() {
     assert!(lines.iter().any(|line| !line.contains(" expired=0 ")), "no query met expired rows");
 }
 
+#[test]
+fn every_promise_holds_while_slips_are_taken_back_and_the_clocks_jump() {
+    let lines = simulate(0, 40, &["--trash"]);
+    assert!(lines.iter().all(|line| !line.contains(" slips=0 ")), "a run had no slip");
+}
+
 /// They showed bugs 416, 418 and 430. Later code may give them other faults.
 #[test]
 fn so_it_does_with_the_seeds_that_once_failed() {

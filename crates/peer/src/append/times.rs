@@ -1,4 +1,4 @@
-//! Keeps rows out of the times that a shorter retention has closed. See [`catalog::Retention::closed_times`].
+//! Keeps rows out of the times that a purge has closed. See [`catalog::Retention::closed_times`].
 //!
 //! The catalog knows the retention as of the commit, and only the writer knows the rows. So the writer names a gap in
 //! its rows' times, and the catalog checks that the closed times lie within it.
@@ -91,8 +91,8 @@ impl<'a> Times<'a> {
             return Ok(());
         };
         Err(Error::BadRows(format!(
-            "row {}, column {name}: the time is before {}'s retained_from, which a shorter retention has set and \
-             which cannot go back; leave such rows out, or load them into a new table",
+            "row {}, column {name}: the time is before {}'s retained_from, which cannot go back since \
+             earlier rows have been purged; leave such rows out, or load them into a new table",
             row + 1,
             self.table.name
         )))

@@ -44,7 +44,7 @@ impl Rules {
         let ClosedTimes { column, from_micros, until_micros } = self.closed_times.as_ref()?;
         let times = rows.column_by_name(column)?.as_primitive_opt::<TimestampMicrosecondType>()?;
         let is_closed = |time| (*from_micros..*until_micros).contains(&time);
-        let flaw = "the time is before the table's retained_from, which a shorter retention has set";
+        let flaw = "the time is before the table's retained_from, which cannot go back";
         let closed = times.iter().map(|time| Some(time.is_some_and(is_closed)));
         Some((closed.collect(), format!("column {column}: {flaw}")))
     }

@@ -41,6 +41,7 @@ pub fn run(seed: u64, days: u64) -> bool {
         grace_ms: DAY / 2,
         stripe_age_ms: DAY,
         linger_ms: DAY / 10,
+        trash_ms: DAY,
         expiry_delay_ms: DAY / 10,
         scrub_ms: 7 * DAY,
         ..Settings::default()

@@ -13,7 +13,7 @@ impl Script {
         script
     }
 
-    fn append_times(&mut self, rows: u64, time: (i64, i64)) -> StripeId {
+    pub(super) fn append_times(&mut self, rows: u64, time: (i64, i64)) -> StripeId {
         let Command::Commit(mut commit) = self.commit(self.home().id, rows, None) else { panic!() };
         (commit.summary.time, commit.summary.untimed) = (Some(time), false);
         commit.times.push(time.0..time.1 + 1);
@@ -39,7 +39,7 @@ impl Script {
         })
     }
 
-    fn retention(&self) -> &Retention {
+    pub(super) fn retention(&self) -> &Retention {
         self.followed.retention(self.table).unwrap()
     }
 }
