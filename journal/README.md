@@ -19,6 +19,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Whose file is this, and what status may say](ownership.md)
 - [Adding a column](added-columns.md)
 - [Retention](retention.md)
+- [The trash, and clocks that jump](trash.md)
 - [A simulated year](a-year.md)
 
 ## Appends

@@ -37,8 +37,11 @@ Only the catalog deletes a stripe, and members follow as above.
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `DROP TABLE` | all its stripes | An administrator asked for it |
-| `DeleteExpired` | stripes under a table's floor | When the entry is applied, the floor must be at or under the horizon, and each stripe wholly under the floor. [retention.md](retention.md) says what may move a horizon |
+| `DROP TABLE ... PURGE` | all its stripes | An administrator asked for it. A plain `DROP TABLE` deletes only rollups' builds |
+| `PURGE` | a table in the trash, or the floor's distance to the horizon | An administrator asked for it. It spares what went into the trash after the snapshot at which it was asked for, and is refused if a recovery came in between |
+| `Purge`, by age | a table in the trash | Committed ticks have counted the whole period for this very stay in the trash, by monotonic clocks, and no recovery waits to be confirmed ([trash.md](trash.md)) |
+| `Purge`, for room | the oldest dropped table with stripes in the cell | An administrator dropped it, and so many peers have just said that their disks are full that the cell can take no append. A failing or silent disk does not count |
+| `DeleteExpired` | stripes under a table's floor | When the entry is applied, the floor must be at or under the horizon, and each stripe wholly under the floor. No rows may have come back since it was decided. The floor passes only rows that have been in the trash for the whole period, or, for room, rows that expired because time passed. [retention.md](retention.md) says what may move a horizon |
 | the end of a move | nothing but the old members' seats | Each new member has reported a synced fragment for this very move. One that keeps its slot is not waited for if it is down or failing, but it gives nothing up |
 | `recover` | appends after the kept snapshot | An operator asked for it, and is told what is kept ([lost-log.md](lost-log.md)) |
 

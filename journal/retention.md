@@ -1,5 +1,7 @@
 # Retention
 
+Since this was written, the 30 seconds between the two steps have become a day, and a horizon can go back: see [trash.md](trash.md).
+
 ## The problem
 
 Nothing was ever deleted, and a switch has a small disk. Deleting is easy. Keeping every answer exact meanwhile is not:
