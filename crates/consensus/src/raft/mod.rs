@@ -11,6 +11,7 @@ mod oust;
 pub(crate) mod quorum;
 pub(crate) mod replica;
 pub(crate) mod room;
+mod stored;
 pub(crate) mod transport;
 pub(crate) mod upkeep;
 mod voter;
@@ -19,7 +20,6 @@ pub(crate) mod votes;
 use std::fmt;
 
 use bytes::Bytes;
-use format::files;
 use layout::log::Process;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ pub struct Batch {
 
 impl Batch {
     pub(crate) fn of(process: Process, proposals: &[impl Serialize]) -> Batch {
-        Batch { process, proposals: files::encode(&proposals).into() }
+        Batch { process, proposals: format::encode(&proposals).into() }
     }
 }
 

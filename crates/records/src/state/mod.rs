@@ -18,6 +18,7 @@ mod sql_views;
 #[cfg(test)]
 mod tests;
 mod trash;
+mod upgrade;
 
 use std::sync::Arc;
 
