@@ -63,7 +63,7 @@ def test_only_an_administrator_may(cluster, role):
 def test_a_purge_is_refused_in_a_transaction_which_could_not_take_it_back(cluster):
     create(cluster, "rolled", 1)
     host, port = cluster.peers[0]["postgres"].rsplit(":", 1)
-    with psycopg.connect(host=host, port=port, user="any", password=cluster.token, autocommit=True) as session:
+    with psycopg.connect(host=host, port=port, dbname="shardcount", user="any", password=cluster.token, autocommit=True) as session:
         session.execute("DROP TABLE rolled")
         with pytest.raises(psycopg.errors.ActiveSqlTransaction), session.transaction():
             session.execute("PURGE TABLE rolled")

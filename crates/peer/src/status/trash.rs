@@ -19,7 +19,7 @@ pub struct TrashEntry {
     pub age_seconds: u64,
 }
 
-/// One cell's stripes and rows that a purge would delete.
+/// One cell's stripes and rows that a purge would delete, for each table that may have rows in its trash.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Tally(BTreeMap<TableId, (u64, u64)>);
 
@@ -27,10 +27,13 @@ impl Tally {
     pub fn of(view: &View) -> Tally {
         let mut tally = Tally::default();
         for stripe in view.all_stripes() {
-            let has_expired = view.retention(stripe.table).is_some_and(|it| stripe.lies_before(it.horizon()));
+            let retention = view.retention(stripe.table);
+            let has_expired = retention.is_some_and(|it| stripe.lies_before(it.horizon()));
             if has_expired || view.trashed(stripe.table).is_some() {
                 let (stripes, rows) = tally.0.entry(stripe.table).or_default();
                 (*stripes, *rows) = (*stripes + 1, *rows + stripe.summary.rows);
+            } else if retention.is_some_and(|it| stripe.has_rows_between(it.floor, it.horizon())) {
+                tally.0.entry(stripe.table).or_default();
             }
         }
         tally
@@ -57,8 +60,12 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
         };
         entry(&trashed.table, cause, trashed.age)
     });
-    let expired =
-        view.retentions().filter(|(_, retention)| retention.has_trash()).filter_map(|(table, retention)| {
+    let expired = view
+        .retentions()
+        .filter(|(table, retention)| {
+            retention.has_trash() && cells.clone().any(|cell| cell.0.contains_key(table))
+        })
+        .filter_map(|(table, retention)| {
             let age = retention.trash.first().map(|rows| rows.age).unwrap_or_default();
             Some(entry(view.table_by_id(table)?, "expired", age))
         });

@@ -39,8 +39,9 @@ pub fn comes_back(history: &History) -> Option<String> {
         is_calm
             && match &sight.reply {
                 Ok(answer) => {
-                    answer.horizon
-                        > last_costly(Kind::ShortRetention).map_or(i64::MIN, |slip| row_time(slip.time.end))
+                    let kept_from =
+                        last_costly(Kind::ShortRetention).map_or(i64::MIN, |slip| row_time(slip.time.end));
+                    life.rows.iter().any(|row| (kept_from..answer.horizon).contains(&row.ts))
                 }
                 Err(Error::UnknownTable(_)) => last_costly(Kind::Drop).is_none(),
                 Err(_) => true,
