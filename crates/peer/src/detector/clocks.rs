@@ -14,8 +14,9 @@ use net::PeerId;
 const MOST_DELAY: Duration = Duration::from_secs(2);
 /// Less than the hour of a wrong time zone, and more than a restart of all peers takes.
 const MOST_LEAD: Duration = Duration::from_mins(30);
-/// Between ticks. If all peers stop, the time since the last tick is not counted.
-const USUAL_GAP: Duration = Duration::from_mins(1);
+/// Between ticks. If all peers stop, the time since the last tick is not counted. In a shorter gap, clocks that are being
+/// slewed by a twelfth would gain less than `MOST_DELAY`.
+const USUAL_GAP: Duration = Duration::from_secs(30);
 /// While nothing can expire, ticks only show later whether the clocks have jumped.
 const IDLE_GAP: Duration = Duration::from_mins(5);
 /// After a start, so that the trash grows older even if the peers never run for long.
@@ -111,12 +112,16 @@ impl Reading {
 
     /// `least_age` is the age at which the trash is purged.
     pub fn tick(&self, view: &View, least_age: Duration) -> Option<Tick> {
+        let can_expire = view.retentions().any(|(_, retention)| retention.period.is_some());
         let gap = match view.has_trash() {
             true => (least_age / LEAST_TICKS).min(if self.is_first { FIRST_GAP } else { USUAL_GAP }),
-            false if view.retentions().any(|(_, retention)| retention.period.is_some()) => USUAL_GAP,
+            false if can_expire => USUAL_GAP,
             false => IDLE_GAP,
         };
-        self.tick_after(gap, view.cell())
+        let tick = self.tick_after(gap, view.cell())?;
+        // A restart of a second would otherwise delay a later retention by as long as the ticks had rested.
+        let had_rested = self.is_first && !can_expire && (0..=self.micros(IDLE_GAP)).contains(&tick.jump);
+        Some(if had_rested { Tick { jump: 0, ..tick } } else { tick })
     }
 
     fn tick_after(&self, gap: Duration, cell: CellId) -> Option<Tick> {
@@ -167,11 +172,16 @@ mod tests {
         assert_eq!(time_of(&Vec::from_iter(&peers), peers.iter(), clock), Bounds::default());
     }
 
-    /// A minute after a tick at the time 0.
+    /// One minute after a tick at the time 0.
     fn reading(least: Option<i64>, most: Option<i64>) -> Reading {
         let clock = Clock::default();
-        let mut reading =
-            Reading { clock, agreed: Bounds { least, most }, passed: USUAL_GAP, is_first: false, pace: 1 };
+        let mut reading = Reading {
+            clock,
+            agreed: Bounds { least, most },
+            passed: Duration::from_mins(1),
+            is_first: false,
+            pace: 1,
+        };
         reading.clock.time = Some(0);
         reading
     }
