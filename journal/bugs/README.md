@@ -223,6 +223,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
 | [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |
+| [505](505-sound-record-taken-for-damage.md) | The store took a sound record that it could not decode for damage | Fixed |
 | [510](510-wrong-time-server.md) | Ten seconds of a wrong time server erase a table | Fixed |
 | [511](511-slip-in-a-retention.md) | A slip in a retention cannot be taken back | Fixed |
-| [505](505-sound-record-taken-for-damage.md) | The store took a sound record that it could not decode for damage | Fixed |

@@ -5,7 +5,7 @@ use layout::{MINUTE, Snapshot};
 use net::PeerId;
 
 use crate::clients::{PATIENCE, run_sql};
-use crate::table::{ADD_COLUMN, NAME, Question};
+use crate::table::{ADD_COLUMN, NAME, PACE, Question};
 use crate::world::{Millis, World};
 
 impl World {
@@ -71,6 +71,10 @@ impl World {
             let resumed = async || self.execute(self.any_running(), "RESUME EXPIRY").await.then_some(());
             self.eventually("the recovery is confirmed", resumed).await?;
         }
+        // Time that nobody could count, as in a blackout, delays expiry by its length. That is never more than the run's.
+        let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
+        self.sleep((status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE)).min(self.now()))
+            .await;
         // A minority of a cell's clocks may expire nothing, and the dead count. The operator removes no more of
         // them than it takes for the clocks that are not behind to be over half.
         let timely = self.running().into_iter().filter(|&peer| !clocks.is_behind(peer)).count();

@@ -17,8 +17,6 @@ const MOST_LEAD: Duration = Duration::from_mins(30);
 /// Between ticks. If all peers stop, the time since the last tick is not counted. In a shorter gap, clocks that are being
 /// slewed by a twelfth would gain less than `MOST_DELAY`.
 const USUAL_GAP: Duration = Duration::from_secs(30);
-/// While nothing can expire, ticks only show later whether the clocks have jumped.
-const IDLE_GAP: Duration = Duration::from_mins(5);
 /// After a start, so that the trash grows older even if the peers never run for long.
 const FIRST_GAP: Duration = Duration::from_secs(5);
 /// So many ticks at least fall into the time for which the trash is kept.
@@ -112,16 +110,8 @@ impl Reading {
 
     /// `least_age` is the age at which the trash is purged.
     pub fn tick(&self, view: &View, least_age: Duration) -> Option<Tick> {
-        let can_expire = view.retentions().any(|(_, retention)| retention.period.is_some());
-        let gap = match view.has_trash() {
-            true => (least_age / LEAST_TICKS).min(if self.is_first { FIRST_GAP } else { USUAL_GAP }),
-            false if can_expire => USUAL_GAP,
-            false => IDLE_GAP,
-        };
-        let tick = self.tick_after(gap, view.cell())?;
-        // A restart of a second would otherwise delay a later retention by as long as the ticks had rested.
-        let had_rested = self.is_first && !can_expire && (0..=self.micros(IDLE_GAP)).contains(&tick.jump);
-        Some(if had_rested { Tick { jump: 0, ..tick } } else { tick })
+        let for_the_trash = (least_age / LEAST_TICKS).min(if self.is_first { FIRST_GAP } else { USUAL_GAP });
+        self.tick_after(if view.has_trash() { for_the_trash } else { USUAL_GAP }, view.cell())
     }
 
     fn tick_after(&self, gap: Duration, cell: CellId) -> Option<Tick> {
@@ -188,7 +178,8 @@ mod tests {
 
     #[test]
     fn the_clocks_have_jumped_only_if_most_of_them_have() {
-        let jump = |least, most| reading(least, most).tick_after(IDLE_GAP, CellId(0)).map(|tick| tick.jump);
+        let jump =
+            |least, most| reading(least, most).tick_after(9 * USUAL_GAP, CellId(0)).map(|tick| tick.jump);
         assert_eq!(jump(Some(MINUTE + 9), Some(MINUTE + 99)), None);
         assert_eq!(jump(Some(-HOUR), Some(HOUR)), None, "some are silent, and some wrong either way");
         assert_eq!(jump(None, None), None);
