@@ -46,7 +46,8 @@ fn starve(peers: &[&Peer]) -> impl Sized + use<> {
 
 #[tokio::test]
 async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
-    let cluster = Cluster::with_settings(14, Settings { expiry_delay_ms: 0, ..Settings::default() }).await;
+    let cluster =
+        Cluster::with_settings(14, Settings { trash_ms: 0, expiry_delay_ms: 0, ..Settings::default() }).await;
     let members = loaded(&cluster).await;
     let (root, _starved, dealt) = (members[13], starve(&members[..4]), Arc::new(Notify::new()));
     for member in &members {
