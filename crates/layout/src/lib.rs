@@ -1,6 +1,6 @@
 //! How rows become symbols: schemas, families, zones, lines and slots.
 //!
-//! It knows nothing of disks, peers or queries.
+//! It knows nothing of disks, peers or queries. It also has the names that higher crates share, in `ids` and `log`.
 
 mod balance;
 mod diagonal;

@@ -51,11 +51,6 @@ pub enum NetError {
 }
 
 impl NetError {
-    /// Whether the handler surely never saw the request. After any other error it may have run.
-    pub fn never_arrived(self) -> bool {
-        matches!(self, Self::Unreachable(_) | Self::NotServed(_))
-    }
-
     pub(crate) fn refused(peer: PeerId, refusal: Refusal) -> Self {
         match refusal {
             Refusal::NotServed => Self::NotServed(peer),

@@ -141,13 +141,6 @@ impl Selection {
         })
     }
 
-    /// The 64 lines from `line` on, as a word.
-    #[inline]
-    pub fn word_at(&self, line: usize) -> u64 {
-        let word = |index| u128::from(self.words.get(index).copied().unwrap_or(0));
-        ((word(line / 64 + 1) << 64 | word(line / 64)) >> (line % 64)) as u64
-    }
-
     /// The first selected line from `line` on.
     #[inline]
     pub fn next_from(&self, line: usize) -> Option<usize> {

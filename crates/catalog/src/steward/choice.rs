@@ -1,7 +1,7 @@
 //! Which peers should be the voters: 13 that answer, in as many failure domains as there are.
 //!
 //! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
-//! fewer than 13. Nothing here does I/O: `steward` takes the steps.
+//! fewer than 13. Nothing here does I/O: `chores` takes the steps.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -27,3 +27,20 @@ pub(crate) fn signed_id(entry: &Entry) -> Option<EntryId> {
 pub(crate) fn id_after(last: EntryId, next: &Entry) -> EntryId {
     signed_id(next).unwrap_or(entry_id(next.log_id, last.process))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn our_ids_have_the_bytes_and_the_order_of_openraft_s() {
+        let ids = [(1, 9, 500), (1, 300, 2), (2, 0, 1), (2, 0, 1 << 40)]
+            .map(|(term, node_id, index)| LogId::new(LeaderId { term, node_id }, index));
+        let ours = |id| entry_id(id, Process(7));
+        for id in ids {
+            assert_eq!(log_id(ours(id)), id);
+            assert_eq!(postcard::to_stdvec(&ours(id)), postcard::to_stdvec(&(id, Process(7))));
+            assert!(ids.iter().all(|&other| ours(id).cmp(&ours(other)) == id.cmp(&other)));
+        }
+    }
+}
