@@ -37,6 +37,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The catalog: commits, the latest snapshot, and the feed](catalog.md)
 - [Voters that come back](voters.md)
 - [The log holds effects](logged-effects.md)
+- [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Two recoveries at once](two-recoveries.md)
 

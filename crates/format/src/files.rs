@@ -1,7 +1,7 @@
 //! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
-//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
+//! file, which is safe because no voter trusts its own disk to be new (see `consensus::seat::rejoin`). The log tells them apart.
 
 use std::borrow::Borrow;
 use std::io::{self, ErrorKind};
