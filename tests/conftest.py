@@ -8,15 +8,12 @@ import pytest
 
 from cluster import Cluster
 
-# Each takes a minute or more. Files run side by side, and one of these begun last would keep the run going alone.
-LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters",
-              "test_bad_disks_and_paused_voters", "test_founding_with_host", "test_after_recover", "test_dead_disk", "test_hostile_appends",
-              "test_spares_used_up", "test_scrub", "test_repair_never_starts", "test_full_reserve", "test_feeders_cut_off", "test_revoked_peers",
-              "test_repair_on_a_busy_machine", "test_drain_after_a_change_of_cell", "test_commands_after_revoke"}
+failures = []
 
 
-def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.path.stem not in LONG_FILES)
+def pytest_runtest_logreport(report):
+    if report.failed:
+        failures.append(report.nodeid)
 
 
 @pytest.fixture(scope="session")
@@ -28,8 +25,8 @@ def binary():
 
 @contextlib.contextmanager
 def running(binary, directory, **options):
-    """A cluster in which no peer may panic, whose logs are shown if a test fails, and whose files are removed in any case."""
-    panics = []
+    """A cluster in which no peer may panic, and whose logs are shown and whose files are kept if a test fails."""
+    panics, earlier_failures = [], len(failures)
     try:
         with Cluster(binary, directory, **options) as started:
             yield started
@@ -38,8 +35,10 @@ def running(binary, directory, **options):
             lines = log.read_text().splitlines()
             panics += [f"{log.stem}: {line} {then}" for line, then in zip(lines, lines[1:]) if " panicked at " in line]
             print(*(f"{log.stem}: {line}" for line in lines[-10:]), sep="\n")
-        shutil.rmtree(directory)
+        print(f"the cluster's files: {directory}")
     assert not panics
+    if len(failures) == earlier_failures:
+        shutil.rmtree(directory)
 
 
 @pytest.fixture(scope="module")

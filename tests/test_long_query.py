@@ -12,6 +12,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from cluster import eventually
 
 SECONDS = float(os.environ.get("LONG_QUERY_SECONDS", 0))
@@ -135,6 +137,7 @@ class Trial:
         return seconds, deaths, scanned / len(numbers)
 
 
+@pytest.mark.own_cores(CORES)
 def test_a_long_query_outlasts_its_peers_without_starting_over(start_cluster):
     cluster = start_cluster(peers=PEERS, flags=["--grace-seconds", 3, "--stripe-rows", STRIPE_ROWS, "--threads", 1])
     cluster.ask("CREATE TABLE t (note VARCHAR, remark VARCHAR, n BIGINT, spare BIGINT)")

@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from cluster import PATIENCE, eventually
 from installation import within
 from known_issues import open_bug
@@ -37,6 +39,7 @@ def busy_program(core):
             process.kill()
 
 
+@pytest.mark.own_cores(2)
 @open_bug(427, every_time=False)
 def test_an_emptied_peer_is_refilled_in_time_beside_busy_programs(start_cluster):
     # One thread is what a peer takes on a machine of one core.

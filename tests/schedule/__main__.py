@@ -1,0 +1,83 @@
+"""python -m schedule rust | black-box [PYTEST'S ARGUMENTS] | record, with tests/ on PYTHONPATH. tests/run calls it."""
+import os
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from . import jobs, pool, record
+from .budget import Budget, Need
+
+# The part of the cores that the jobs may keep busy on average. journal/quick-ci.md has the measurements.
+LOAD = float(os.environ.get("TEST_LOAD", 0.6))
+SUITES = ["rust", "black-box"]
+LOG_LINES = 300
+
+
+def measurements(suite: str) -> Path:
+    return jobs.ROOT / "target" / f"costs-{suite}.tsv"
+
+
+def run(suite: str, arguments: list[str]) -> bool:
+    scratch, began = Path(tempfile.mkdtemp(prefix="tests-")), time.monotonic()
+    todo = jobs.rust() if suite == "rust" else jobs.black_box(arguments, scratch)
+    recorded = record.read(record.FILE)
+    needs = {job.name: Need(recorded.get(job.name, record.UNKNOWN), job.own_cores) for job in todo}
+    todo.sort(key=lambda job: -needs[job.name].cost.seconds)
+    budget = Budget(os.sched_getaffinity(0), LOAD, (psutil.virtual_memory().available >> 20) // 2, needs)
+    print(f"{len(todo)} jobs, {len(needs.keys() - recorded.keys())} of them without a record; logs are in {scratch}", flush=True)
+
+    outcomes: Counter[str] = Counter(passed=0, failed=0)
+    costs, failures = {}, []
+    for result in pool.run(todo, budget, scratch):
+        outcomes.update(+result.outcomes)
+        costs[result.job.name] = result.cost
+        show(result, time.monotonic() - began)
+        if result.outcomes["failed"]:
+            failures.append(result)
+        else:
+            shutil.rmtree(result.directory, ignore_errors=True)
+
+    measurements(suite).parent.mkdir(exist_ok=True)
+    record.write(measurements(suite), costs)
+    for result in failures:
+        print(f"FAILED {result.job.name}: its log and files are in {result.directory}")
+    if not failures:
+        shutil.rmtree(scratch, ignore_errors=True)
+    if suite == "black-box":
+        print(f"tests of open bugs: {outcomes['xfailed']} showed their bug, {outcomes['xpassed']} did not")
+    print(f"{outcomes['passed']} passed, {outcomes['failed']} failed, {outcomes['skipped']} skipped")
+    return not failures
+
+
+def show(result: pool.Result, at: float) -> None:
+    counts = ", ".join(f"{count} {kind}" for kind, count in result.outcomes.items() if count)
+    verdict = "FAILED" if result.outcomes["failed"] else "ok"
+    print(f"{at:4.0f} s  {verdict} {result.job.name} ({counts}; {result.cost.seconds:.0f} s, {result.cost.cpu_seconds:.0f} s of CPU)", flush=True)
+    if result.outcomes["failed"]:
+        lines = [line[:1000] for line in (result.directory / "log").read_text(errors="replace").splitlines() if " PASSED " not in line]
+        if len(lines) > LOG_LINES:
+            lines[LOG_LINES // 2 : -LOG_LINES // 2] = ["[...]"]
+        print(*(f"    | {line}" for line in lines), sep="\n", flush=True)
+
+
+def refresh_record() -> None:
+    """Takes over the costs of the last run. Jobs that it left out keep their lines, as long as their files exist."""
+    costs = {name: cost for name, cost in record.read(record.FILE).items() if any((top / name.split("::")[0]).exists() for top in (jobs.ROOT, jobs.TESTS))}
+    for file in filter(Path.exists, map(measurements, SUITES)):
+        costs |= record.read(file)
+    record.write(record.FILE, costs)
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["record"]:
+            refresh_record()
+        case [suite, *arguments] if suite in SUITES:
+            sys.exit(0 if run(suite, arguments) else 1)
+        case _:
+            sys.exit(__doc__)
