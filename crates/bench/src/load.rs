@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use client::{Attempts, Batch, Client};
+use client::{Attempts, Batch, Client, Failure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -23,7 +23,16 @@ const DOUBTS_AT_ONCE: usize = 64;
 
 pub async fn create_tables(client: &Client, schema: &str) -> Result<(), Error> {
     for statement in script::trimmed_statements(schema) {
-        client.sql(statement).await.map_err(Error::Schema)?;
+        let created = match client.sql(statement).await {
+            // Versions from before the key `once` refuse a request that has it, and do nothing.
+            Err(Failure::Refused { status: 400, message, .. })
+                if message.contains("unknown field `once`") =>
+            {
+                client.post_once("/v1/sql", &serde_json::json!({ "sql": statement })).await.map(drop)
+            }
+            answer => answer.map(drop),
+        };
+        created.map_err(Error::Schema)?;
     }
     Ok(())
 }

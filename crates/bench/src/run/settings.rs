@@ -80,6 +80,8 @@ pub struct Settings {
     /// Queries an hour
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Load")]
     pub rate: u32,
+    // Off by default, since the main job is an open loop. Turn it on to time each query with no other beside it, as
+    // against other engines. That is another workload, and no gain. See journal/scanning.md.
     /// Instead of the open loop, ask each query this many times over a week, one at a time
     #[arg(long, value_name = "TIMES", conflicts_with_all = ["queries", "duration", "rate"], help_heading = "Load")]
     pub one_at_a_time: Option<usize>,
@@ -91,13 +93,15 @@ pub struct Settings {
     /// Widen every query's time range to whole hours
     #[arg(long, help_heading = "Load")]
     pub whole_hours: bool,
-    // This and the next two are off by default. `query::Options` says why, and when to turn them on.
+    // This and the next are off by default. `query::Options` says why, and when to turn them on.
     /// Have every query pass over the rollups
     #[arg(long, help_heading = "Load")]
     pub no_rollups: bool,
     /// Have every query wait for slow holders
     #[arg(long, help_heading = "Load")]
     pub no_hedges: bool,
+    // Off by default, so that each query takes its cheapest route. Set it to test or time another. It gains nothing.
+    // See journal/routes.md.
     /// Force this route wherever it can serve
     #[arg(long, value_parser = ["coded", "two_phase", "rebuilt"], help_heading = "Load")]
     pub route: Option<String>,
@@ -113,6 +117,8 @@ pub struct Settings {
     /// How long clients and producers bear a peer's silence. They ping it three times as often
     #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u64).range(10..), help_heading = "Load")]
     pub silence_ms: u64,
+    // Off by default, since it only makes a run longer. Set it to see what heartbeats and feeds cost in a large
+    // cluster. It gains nothing. See journal/fleet.md.
     /// First measure what the peers take while nothing is asked of them, for this long
     #[arg(long, value_name = "SECONDS", help_heading = "Load")]
     pub idle: Option<u64>,
@@ -131,6 +137,8 @@ pub struct Settings {
     /// How long a killed peer stays away, and the longest time between deaths. With 0 none dies
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "rough", help_heading = "Faults")]
     pub outage: u32,
+    // Off by default, since repair competes with the queries that are timed. Set it, with --await-repair, to time a
+    // repair. It gains nothing. See journal/fleet.md.
     /// Kill the last peer, or all peers of the last machine, and empty their disks
     #[arg(long, value_name = "WHAT", help_heading = "Faults")]
     pub lose: Option<Loss>,
@@ -153,6 +161,8 @@ pub struct Settings {
     /// How long to wait for seals and rollups after loading
     #[arg(long, value_name = "SECONDS", default_value_t = 300, help_heading = "Limits")]
     pub settle_limit: u64,
+    // Off by default, since a run that is cut short cannot be compared with a whole one. Set it where machines' time
+    // is scarce and the cluster may collapse. What it saves was not measured. See journal/results.md.
     /// Ask no more once this many queries are open or have failed
     #[arg(long, value_name = "QUERIES", help_heading = "Limits")]
     pub give_up: Option<usize>,
