@@ -1,0 +1,37 @@
+//! How a peer finds the cluster, and the settings that a cluster is founded with.
+
+use net::PeerId;
+use records::{CellId, Settings};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub domain: String,
+    /// The cell that this peer's disk has fragments of.
+    pub cell: Option<CellId>,
+    /// Peers to ask for the cluster. The first of them founds it, once every one of them has said that it
+    /// knows of none. So the first must list at least 13, and should list 14 or more: while one of them keeps
+    /// its disk, no second cluster can be founded. Any other peer needs only one that is alive.
+    pub seeds: Vec<(PeerId, String)>,
+    pub founding: Founding,
+    pub settings: Settings,
+}
+
+/// What the first seed does when no seed knows of a cluster. They may all have lost their disks, while it lives on elsewhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Founding {
+    /// For simulations and tests.
+    AtOnce,
+    /// Only if its directory holds the [permit](Founding::permit) for the cluster of this number, which is then used up.
+    /// It is kept with the data, so that whatever takes the data away leaves no permit behind.
+    WithPermit(u64),
+    #[default]
+    Never,
+}
+
+impl Founding {
+    /// The name of an empty file.
+    pub fn permit(cluster: u64) -> String {
+        format!("permit-to-found-{cluster}")
+    }
+}

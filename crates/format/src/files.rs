@@ -1,0 +1,268 @@
+//! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
+//!
+//! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
+//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
+
+use std::borrow::Borrow;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::{Disk, File};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Kind, Undecodable, encode, encode_after, record, v22};
+
+const DIRECTORY: &str = "catalog";
+/// Far above the state of 9,000 peers and 300,000 stripes.
+pub const MOST_BYTES: u64 = 1 << 31;
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// The pause after a failed write that nobody waits for.
+pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
+
+pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
+}
+
+/// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
+pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let read = || match disk.open(&format!("{DIRECTORY}/{name}")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
+    };
+    let try_disk = || {
+        let (trial, block) = (format!("{DIRECTORY}/{name}.trial"), [1; 512]);
+        let file = disk.create(&trial)?;
+        disk.remove(&trial)?;
+        file.write_at(&block, 0).and_then(|()| file.sync())?;
+        file.forget_cached();
+        file.read(block.len(), 0)
+    };
+    read().or_else(|_| {
+        try_disk()?;
+        read().or_else(|error| {
+            if error.kind() == ErrorKind::PermissionDenied || host::is_shortage(&error) {
+                return Err(error);
+            }
+            try_disk()?;
+            tracing::warn!(%error, "{DIRECTORY}/{name} cannot be read, and counts as lost");
+            Ok(Vec::new())
+        })
+    })
+}
+
+/// The sound records at the start of a file. One that is missing, or for ever unreadable, has none.
+pub fn read<T: DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>) -> io::Result<Vec<T>> {
+    Ok(parse(&read_bytes(disk, kind.name)?, kind)?.records)
+}
+
+/// The sound records at the start of a file.
+pub struct Parsed<T> {
+    /// In the present version's types.
+    pub records: Vec<T>,
+    /// Where they end.
+    pub end: usize,
+    /// The version in which they were written.
+    pub version: u32,
+}
+
+pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Parsed<T>> {
+    // Another file's records might decode to something that never was. So might those of a file that was emptied
+    // while it was being written, and has no header. Early versions have no name.
+    let header = record::split(bytes).and_then(|(header, rest)| {
+        let (version, name) = postcard::take_from_bytes::<u32>(header).ok()?;
+        (name.is_empty() || name == encode(&kind.name)).then_some((version, rest))
+    });
+    let mut records = Vec::new();
+    let Some((version, mut rest)) = header else {
+        return Ok(Parsed { records, end: 0, version: kind.version });
+    };
+    if !(v22::VERSION..=kind.version).contains(&version) {
+        return Err(refusal(kind.name, Undecodable::Version(version)));
+    }
+    while let Some((payload, after)) = record::split(rest) {
+        records.push(kind.decode(version, payload).map_err(|why| refusal(kind.name, why))?);
+        rest = after;
+    }
+    Ok(Parsed { records, end: bytes.len() - rest.len(), version })
+}
+
+/// The error for a file that is sound, and so must not be written over.
+pub fn refusal(name: &str, why: Undecodable) -> io::Error {
+    io::Error::other(why.in_file(&format!("{DIRECTORY}/{name}")))
+}
+
+/// The length and checksum of what this process has written to a file.
+#[derive(Clone, Default)]
+pub struct Written {
+    pub len: u64,
+    checksum: Xxh3Default,
+}
+
+impl Written {
+    fn of(bytes: &[u8]) -> Written {
+        let mut written = Written::default();
+        written.add(bytes);
+        written
+    }
+
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.len += bytes.len() as u64;
+        self.checksum.update(bytes);
+    }
+
+    /// Whether the file of this name no longer begins with just that. It reads all of it.
+    pub fn is_lost(&self, disk: &dyn Disk, name: &str) -> bool {
+        has_changed(disk, name, |file| {
+            let mut found = Written::default();
+            while found.len < self.len {
+                found.add(&file.read(CHUNK_BYTES.min((self.len - found.len) as usize), found.len)?);
+            }
+            Ok(found.checksum.digest() == self.checksum.digest())
+        })
+    }
+}
+
+/// Whether the file of this name is gone, cut or not `as_left`. An open file does not show that. Other errors say nothing.
+pub fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(&dyn File) -> io::Result<bool>) -> bool {
+    match disk.open(&format!("{DIRECTORY}/{name}")).and_then(|file| as_left(&*file)) {
+        Ok(as_left) => !as_left,
+        Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
+    }
+}
+
+pub fn warn_of_change(name: &str) {
+    tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
+}
+
+/// Writes a file of one record anew if it has changed.
+pub fn mend<T: Serialize>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
+    if Written::of(&contents(kind, [record])).is_lost(disk, kind.name) {
+        warn_of_change(kind.name);
+        replace(disk, kind, [record])?;
+    }
+    Ok(())
+}
+
+/// Removes every file, and the one of this name only when the others are gone for good.
+pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
+    let remove = |name: &str| disk.remove(&format!("{DIRECTORY}/{name}"));
+    disk.list(DIRECTORY)?.iter().filter(|name| *name != last).try_for_each(|name| remove(name))?;
+    disk.sync_dir(DIRECTORY)?;
+    remove(last)?;
+    disk.sync_dir(DIRECTORY)
+}
+
+fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    push_record(&mut bytes, &(kind.version, kind.name));
+    records.into_iter().for_each(|record| push_record(&mut bytes, record.borrow()));
+    bytes
+}
+
+/// Replaces a file, atomically and durably, and leaves it open.
+pub fn replace<T: Serialize>(
+    disk: &dyn Disk,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
+) -> io::Result<(Arc<dyn File>, Written)> {
+    replace_in_chunks(disk, kind, records, &|| {})
+}
+
+pub fn replace_in_chunks<T: Serialize>(
+    disk: &dyn Disk,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
+    before_chunk: &dyn Fn(),
+) -> io::Result<(Arc<dyn File>, Written)> {
+    let (name, bytes) = (kind.name, contents(kind, records));
+    let draft = format!("{DIRECTORY}/{name}.new");
+    let file = disk.create(&draft)?;
+    let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());
+    // A draft that is left would keep the disk full for everybody.
+    chunks
+        .try_for_each(|(offset, chunk)| file.write_at(chunk, offset))
+        .and_then(|()| file.sync())
+        .inspect_err(|_| _ = disk.remove(&draft))?;
+    disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
+    disk.sync_dir(DIRECTORY)?;
+    Ok((file, Written::of(&bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    use host::LocalDisk;
+
+    use super::*;
+
+    const VERSION: u32 = v22::VERSION;
+
+    fn kind<T: DeserializeOwned>(name: &'static str) -> Kind<T> {
+        Kind::first(name, VERSION)
+    }
+
+    #[test]
+    fn a_file_under_another_name_counts_as_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(dir.path());
+        replace(&disk, kind::<u32>("tokens"), [7u32]).unwrap();
+        assert_eq!(read::<u32>(&disk, kind("tokens")).unwrap(), [7]);
+        disk.rename("catalog/tokens", "catalog/roster").unwrap();
+        assert!(read::<u32>(&disk, kind("roster")).unwrap().is_empty());
+    }
+
+    /// A link to itself cannot be opened, and a directory in the trial's place stands for a disk that fails.
+    #[test]
+    fn an_unreadable_file_counts_as_lost_only_on_a_disk_that_works() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let disk = LocalDisk::new(dir.path());
+        disk.sync_dir(DIRECTORY)?;
+        std::os::unix::fs::symlink("log", dir.path().join("catalog/log"))?;
+        assert!(read::<u32>(&disk, kind("log"))?.is_empty());
+        disk.sync_dir("catalog/log.trial")?;
+        assert!(read::<u32>(&disk, kind("log")).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_without_a_header_counts_as_lost_but_another_version_is_an_error() {
+        fn read_after(first: impl Serialize) -> io::Result<Vec<u32>> {
+            let (dir, mut bytes) = (tempfile::tempdir()?, Vec::new());
+            let disk = LocalDisk::new(dir.path());
+            push_record(&mut bytes, &first);
+            push_record(&mut bytes, &7u32);
+            disk.create("catalog/log")?.write_at(&bytes, 0)?;
+            read(&disk, kind("log"))
+        }
+        assert!(read_after((1u32, 5u64)).unwrap().is_empty());
+        assert!(read_after(1u32).is_err());
+        assert!(read_after((VERSION + 1, "log")).is_err());
+    }
+
+    #[test]
+    fn a_change_in_any_chunk_is_noticed_and_a_longer_file_is_none() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let disk = LocalDisk::new(dir.path());
+        let (file, written) = replace(&disk, kind::<Vec<u8>>("log"), [vec![1u8; 2 * CHUNK_BYTES]])?;
+        file.write_at(b"a later record", written.len)?;
+        for place in [0, CHUNK_BYTES as u64, written.len - 1] {
+            assert!(!written.is_lost(&disk, "log"));
+            let byte = file.read(1, place)?;
+            file.write_at(&[!byte[0]], place)?;
+            assert!(written.is_lost(&disk, "log"), "at {place}");
+            file.write_at(&byte, place)?;
+        }
+        file.set_len(written.len - 1)?;
+        assert!(written.is_lost(&disk, "log"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_sound_record_of_another_shape_is_not_taken_for_a_torn_end() {
+        let bytes = contents(kind::<u8>("roster"), [7u8]);
+        assert_eq!(parse::<u8>(&bytes, kind("roster")).unwrap().records, [7]);
+        assert!(parse::<(u8, u8)>(&bytes, kind("roster")).is_err());
+    }
+}

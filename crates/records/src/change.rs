@@ -1,0 +1,239 @@
+//! The effects of commands. Voters decide, and everyone applies the same changes by the same code, so a
+//! view cannot drift from the state it follows.
+
+use std::sync::Arc;
+
+use layout::{
+    ColumnId, Digest, Entry, GroupId, Slot, SlotSet, Snapshot, SqlView, StripeId, Summary, Table, TableId,
+};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::dates::Dates;
+use crate::lookups::Contents;
+use crate::rollups::Chain;
+use crate::view::{Common, Holdings};
+use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Common(CommonChange),
+    Cell(CellId, CellChange),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CommonChange {
+    Table(Arc<Table>),
+    TableDropped(TableId, Snapshot),
+    Labels {
+        table: TableId,
+        column: ColumnId,
+        labels: Vec<String>,
+    },
+    Lookup(TableId, Contents),
+    SqlView(Arc<SqlView>),
+    /// It is dropped, or about to be replaced, at this snapshot.
+    SqlViewEnded(TableId, Snapshot),
+    Dates(TableId, Dates),
+    Rollup(Arc<Rollup>),
+    RollupDropped(RollupId),
+    Peer(Arc<PeerInfo>),
+    PeerRemoved(PeerId),
+    Access(crate::AccessChange),
+    Retention(TableId, Box<crate::Retention>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellChange {
+    Group(Box<Group>),
+    GroupDropped(GroupId),
+    /// Adds an append to a stripe, which its first append creates.
+    Appended {
+        stripe: StripeId,
+        table: TableId,
+        group: GroupId,
+        entry: Entry,
+        summary: Summary,
+    },
+    Closed(StripeId),
+    Sealed(StripeId, SlotSet),
+    Moving(StripeId, Option<GroupId>),
+    Arrived(StripeId, SlotSet),
+    Moved(StripeId),
+    /// The peer has held this slot, and none that it was given since.
+    Held(StripeId, PeerId, Slot),
+    Rechained(Rechain),
+    ChainsInherited {
+        from: GroupId,
+        by: GroupId,
+    },
+    TableDropped(TableId),
+    /// All its rows have expired.
+    Deleted(StripeId),
+}
+
+impl Change {
+    pub fn concerns(&self, cell: CellId) -> bool {
+        !matches!(self, Change::Cell(other, _) if *other != cell)
+    }
+}
+
+impl View {
+    pub fn apply(&mut self, change: &Change) {
+        assert!(change.concerns(self.cell), "a change of another cell");
+        match change {
+            Change::Common(change) => self.common.apply(change),
+            Change::Cell(_, change) => self.holdings.apply(change),
+        }
+    }
+}
+
+impl Common {
+    pub fn apply(&mut self, change: &CommonChange) {
+        match change {
+            CommonChange::Table(table) => drop(self.tables.insert(table.id, table.clone())),
+            CommonChange::TableDropped(table, at) => {
+                let dropped = self.tables.remove(table).expect("only known tables are dropped");
+                let dates = self.dates.remove(table).expect("every table has dates");
+                self.past.keep_table(&dropped, dates, *at);
+                self.lookups.remove(table);
+                self.retentions.remove(table);
+            }
+            CommonChange::Retention(table, retention) => {
+                drop(self.retentions.insert(*table, *retention.clone()))
+            }
+            CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
+            CommonChange::Labels { table, column, labels } => {
+                let table = Arc::make_mut(&mut self.tables[table]);
+                for label in labels {
+                    table.labels.admit(*column, label);
+                }
+            }
+            CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
+            CommonChange::SqlViewEnded(id, at) => {
+                let view = self.sql_views.remove(id).expect("only known views end");
+                let dates = self.dates.remove(id).expect("every view has dates");
+                self.past.keep_view(view, dates, *at);
+            }
+            CommonChange::Dates(id, dates) => drop(self.dates.insert(*id, dates.clone())),
+            CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),
+            CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
+            CommonChange::Peer(peer) => {
+                self.cells.entry(peer.cell).or_default().insert(peer.id);
+                if self.peers.insert(peer.id, peer.clone()).is_none_or(|old| old.domain != peer.domain) {
+                    self.lines = Arc::default();
+                }
+            }
+            CommonChange::Access(change) => self.access.apply(change),
+            CommonChange::PeerRemoved(id) => {
+                let peer = self.peers.remove(id).expect("only known peers are removed");
+                self.cells[&peer.cell].remove(id);
+                self.access.note_removed(*id);
+                self.lines = Arc::default();
+            }
+        }
+    }
+}
+
+impl Holdings {
+    pub fn apply(&mut self, change: &CellChange) {
+        match *change {
+            CellChange::Group(ref group) => drop(self.groups.insert(group.id, Group::clone(group))),
+            CellChange::GroupDropped(group) => drop(self.groups.remove(&group)),
+            CellChange::Appended { stripe, table, group, entry, ref summary } => {
+                self.append(stripe, table, group, entry, summary);
+            }
+            CellChange::Closed(stripe) => self.stripe(stripe).closed = true,
+            CellChange::Sealed(stripe, slots) => self.stripe(stripe).set_sealed(slots),
+            CellChange::Moving(stripe, target) => self.start_move(stripe, target),
+            CellChange::Arrived(stripe, slots) => self.stripe(stripe).arrived = slots,
+            CellChange::Moved(stripe) => self.end_move(stripe),
+            CellChange::Held(stripe, peer, slot) => {
+                let past = &mut self.stripe(stripe).past;
+                past.retain(|&(holder, _)| holder != peer);
+                past.push((peer, slot));
+            }
+            CellChange::ChainsInherited { from, by } => {
+                let heir = |(rollup, chain): (_, Chain)| {
+                    (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })
+                };
+                self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();
+            }
+            CellChange::Rechained(Rechain { group, rollup, ref replace, ref build, .. }) => {
+                let mut builds = self.chains.remove(&rollup).map_or_else(Vec::new, |chain| chain.builds);
+                builds.splice(replace.clone(), build.clone());
+                if !builds.is_empty() {
+                    self.chains.insert(rollup, Chain { home: group, builds });
+                }
+            }
+            CellChange::Deleted(stripe) => drop(self.stripes.remove(&stripe)),
+            CellChange::TableDropped(table) => {
+                let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);
+                self.stripes = kept.map(|(&id, stripe)| (id, stripe.clone())).collect();
+            }
+        }
+    }
+
+    fn stripe(&mut self, id: StripeId) -> &mut Stripe {
+        Arc::make_mut(&mut self.stripes[&id])
+    }
+
+    fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
+        let stripe = Arc::make_mut(self.stripes.entry(id).or_insert_with(|| {
+            // The members that a detour leaves out may have been sent pieces by an earlier attempt.
+            let used = &self.groups[&group];
+            let displaced = crate::seats(&self.groups[&used.home()].members)
+                .filter(|(peer, _)| !used.members.contains(peer));
+            Arc::new(Stripe {
+                id,
+                table,
+                group,
+                moving_to: None,
+                moves: 0,
+                closed: false,
+                summary: *summary,
+                first: entry.snapshot,
+                last: entry.snapshot,
+                appends: 0,
+                digest: Digest::EMPTY,
+                sealed: SlotSet::default(),
+                arrived: SlotSet::default(),
+                past: displaced.collect(),
+                entries: Some(Box::default()),
+            })
+        }));
+        assert!(!stripe.closed, "an append to a closed stripe");
+        if stripe.appends > 0 {
+            stripe.summary.merge(summary);
+        }
+        stripe.appends += 1;
+        stripe.last = entry.snapshot;
+        stripe.digest = stripe.digest.then(entry);
+        stripe.entries.as_mut().expect("an open stripe has entries").push_back((entry, stripe.digest));
+    }
+
+    fn end_move(&mut self, id: StripeId) {
+        let stripe = self.stripe(id);
+        let now = stripe.moving_to.take().expect("only a move that has begun ends");
+        // A slot that has not arrived has the same member as before, who may yet need the entries to seal.
+        let sealed = std::mem::take(&mut stripe.arrived).union(stripe.sealed);
+        stripe.set_sealed(sealed);
+        stripe.group = now;
+    }
+
+    fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {
+        let from = self.groups[&self.stripes[&id].group].members;
+        let to = target.map_or(from, |target| self.groups[&target].members);
+        let stripe = self.stripe(id);
+        stripe.moving_to = target;
+        stripe.moves += 1;
+        stripe.arrived = SlotSet::default();
+        for (leaving, coming) in crate::seats(&from).zip(crate::seats(&to)).filter(|(a, b)| a != b) {
+            for seat in [leaving, coming] {
+                if !stripe.past.contains(&seat) {
+                    stripe.past.push(seat);
+                }
+            }
+        }
+    }
+}
