@@ -90,6 +90,7 @@ def test_a_resumed_load_adds_no_row_twice(cluster, client, tmp_path):
     assert summary(cluster, "resumed") == SUMMARY
 
 
+@pytest.mark.own_cores(4)
 def test_bench_checks_every_answer_calm_and_then_rough(binary, tmp_path):
     frozen, dragged = ["--slow", "frozen", "--outage", 3], ["--slow", "disk,link", "--slow-percent", 10, "--outage", 0]
     for flags in ([], ["--rough", *frozen], ["--rough", *dragged]):

@@ -1,6 +1,8 @@
 """A peer on a slow link or disk is done without while that can be, and is waited for when it cannot."""
 import time
 
+import pytest
+
 from cluster import eventually
 from test_repair import Table
 
@@ -9,6 +11,7 @@ FLAGS = ["--drag", "--stripe-rows", 600]
 EXTREMES = "SELECT max(at), max(n), max(note) FROM t"
 
 
+@pytest.mark.own_cores(2)
 def test_queries_go_round_a_slow_link_or_disk_until_it_recovers(start_cluster):
     cluster = start_cluster(flags=FLAGS)
     Table(cluster).fill(20)

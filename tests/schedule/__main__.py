@@ -1,4 +1,4 @@
-"""python -m schedule rust | black-box [PYTEST'S ARGUMENTS] | record, with tests/ on PYTHONPATH. tests/run calls it."""
+"""python -m schedule all | rust | black-box [PYTEST'S ARGUMENTS] | record, with tests/ on PYTHONPATH. tests/run calls it."""
 import os
 import shutil
 import sys
@@ -14,19 +14,15 @@ from .budget import Budget, Need
 
 # The part of the cores that the jobs may keep busy on average. journal/quick-ci.md has the measurements.
 LOAD = float(os.environ.get("TEST_LOAD", 0.6))
-SUITES = ["rust", "black-box"]
+LAST_COSTS = jobs.ROOT / "target/costs.tsv"
 LOG_LINES = 300
-
-
-def measurements(suite: str) -> Path:
-    return jobs.ROOT / "target" / f"costs-{suite}.tsv"
 
 
 def run(suite: str, arguments: list[str]) -> bool:
     scratch, began = Path(tempfile.mkdtemp(prefix="tests-")), time.monotonic()
-    todo = jobs.rust() if suite == "rust" else jobs.black_box(arguments, scratch)
+    todo = (jobs.rust() if suite != "black-box" else []) + (jobs.black_box(arguments, scratch) if suite != "rust" else [])
     recorded = record.read(record.FILE)
-    needs = {job.name: Need(recorded.get(job.name, record.UNKNOWN), job.own_cores) for job in todo}
+    needs = {job.name: Need(recorded.get(job.name, record.UNKNOWN), job.own_cores, job.background) for job in todo}
     todo.sort(key=lambda job: -needs[job.name].cost.seconds)
     budget = Budget(os.sched_getaffinity(0), LOAD, (psutil.virtual_memory().available >> 20) // 2, needs)
     print(f"{len(todo)} jobs, {len(needs.keys() - recorded.keys())} of them without a record; logs are in {scratch}", flush=True)
@@ -42,20 +38,19 @@ def run(suite: str, arguments: list[str]) -> bool:
         else:
             shutil.rmtree(result.directory, ignore_errors=True)
 
-    measurements(suite).parent.mkdir(exist_ok=True)
-    record.write(measurements(suite), costs)
+    LAST_COSTS.parent.mkdir(exist_ok=True)
+    record.write(LAST_COSTS, costs)
     for result in failures:
         print(f"FAILED {result.job.name}: its log and files are in {result.directory}")
     if not failures:
         shutil.rmtree(scratch, ignore_errors=True)
-    if suite == "black-box":
-        print(f"tests of open bugs: {outcomes['xfailed']} showed their bug, {outcomes['xpassed']} did not")
+    print(f"tests of open bugs: {outcomes['xfailed']} showed their bug, {outcomes['xpassed']} did not")
     print(f"{outcomes['passed']} passed, {outcomes['failed']} failed, {outcomes['skipped']} skipped")
     return not failures
 
 
 def show(result: pool.Result, at: float) -> None:
-    counts = ", ".join(f"{count} {kind}" for kind, count in result.outcomes.items() if count)
+    counts = ", ".join(f"{count} {kind}" for kind, count in result.outcomes.items() if count) or "no tests"
     verdict = "FAILED" if result.outcomes["failed"] else "ok"
     print(f"{at:4.0f} s  {verdict} {result.job.name} ({counts}; {result.cost.seconds:.0f} s, {result.cost.cpu_seconds:.0f} s of CPU)", flush=True)
     if result.outcomes["failed"]:
@@ -68,16 +63,14 @@ def show(result: pool.Result, at: float) -> None:
 def refresh_record() -> None:
     """Takes over the costs of the last run. Jobs that it left out keep their lines, as long as their files exist."""
     costs = {name: cost for name, cost in record.read(record.FILE).items() if any((top / name.split("::")[0]).exists() for top in (jobs.ROOT, jobs.TESTS))}
-    for file in filter(Path.exists, map(measurements, SUITES)):
-        costs |= record.read(file)
-    record.write(record.FILE, costs)
+    record.write(record.FILE, costs | record.read(LAST_COSTS))
 
 
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["record"]:
             refresh_record()
-        case [suite, *arguments] if suite in SUITES:
+        case [("all" | "rust" | "black-box") as suite, *arguments]:
             sys.exit(0 if run(suite, arguments) else 1)
         case _:
             sys.exit(__doc__)

@@ -2,6 +2,7 @@
 
 Most jobs share cores, and mostly wait. Their mean use may add up to only a part of those cores, which leaves room for bursts.
 Jobs that need cores to themselves take turns on a quarter of the machine, which the others get once no such job waits.
+Background jobs run on all cores at the lowest priority, and count as none.
 A job that is too large for the budget runs alone, so every job runs on any machine.
 """
 from dataclasses import dataclass
@@ -16,10 +17,11 @@ LEAST_CORES = 0.3
 class Need:
     cost: Cost
     own_cores: int = 0
+    background: bool = False
 
     @property
     def mean_cores(self) -> float:
-        return max(LEAST_CORES, self.cost.cpu_seconds / self.cost.seconds)
+        return 0 if self.background else max(LEAST_CORES, self.cost.cpu_seconds / self.cost.seconds)
 
 
 class Budget:
@@ -34,9 +36,10 @@ class Budget:
     def take(self, name: str) -> set[int]:
         """The job's cores, or none if it must wait."""
         need = self.needs[name]
-        if self.running and need.cost.mib + sum(self.needs[other].cost.mib for other in self.running) > self.mib:
+        others = [self.needs[other] for other in self.running]
+        if any(not other.background for other in others) and sum(it.cost.mib for it in [need, *others]) > self.mib:
             return set()
-        cores = self.own(need) if need.own_cores else self.shared(need)
+        cores = self.cores if need.background else self.own(need) if need.own_cores else self.shared(need)
         if cores:
             self.running[name] = cores
             self.waiting_for_own.discard(name)

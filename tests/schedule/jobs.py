@@ -23,7 +23,13 @@ class Job:
     name: str
     argv: list[str]
     cwd: Path = ROOT
+    variables: dict[str, str] = field(default_factory=dict)
     own_cores: int = 0
+
+    @property
+    def background(self) -> bool:
+        """The simulation has its own clock, so it can live on the processor time that the other jobs leave."""
+        return self.name.startswith("crates/sim/")
 
     def prepare(self, directory: Path) -> list[str]:
         """The command, whose output will go to `log` in this directory."""
@@ -59,8 +65,8 @@ def rust() -> list[Job]:
     jobs = []
     for message in map(json.loads, built.stdout.splitlines()):
         if message.get("executable") and message["profile"]["test"]:
-            source = Path(message["target"]["src_path"]).relative_to(ROOT)
-            jobs.append(Job(str(source), [message["executable"]], cwd=Path(message["manifest_path"]).parent))
+            source, crate = Path(message["target"]["src_path"]).relative_to(ROOT), Path(message["manifest_path"]).parent
+            jobs.append(Job(str(source), [message["executable"]], cwd=crate, variables={"CARGO": "cargo", "CARGO_MANIFEST_DIR": str(crate)}))
     assert jobs, "cargo has named no binary of tests"
     return [*jobs, Job("doctests", [*CARGO_TEST, "--offline", "--doc", "--no-fail-fast"])]
 

@@ -30,13 +30,19 @@ def keep(job: Job, cores: set[int], directory: Path, report: Connection) -> None
     # Linux's autogroups share a core evenly between sessions, so a job with many busy threads cannot starve its neighbours.
     os.setsid()
     os.sched_setaffinity(0, cores)
+    if job.background:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        with contextlib.suppress(OSError):  # not every kernel has autogroups
+            Path("/proc/self/autogroup").write_text("19")
     # With a loopback of its own, a job cannot meet another's ports. That takes root.
     with contextlib.suppress(PermissionError):
         enter(NETWORK)
 
+    environment = os.environ | job.variables
+    environment.pop("PYTHONPATH", None)  # it would hide the modules of the tools that tests run
     began = time.monotonic()
     with (directory / "log").open("w") as log:
-        process = subprocess.Popen(job.prepare(directory), cwd=job.cwd, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        process = subprocess.Popen(job.prepare(directory), cwd=job.cwd, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
     while (ended := os.wait())[0] != process.pid:
         pass
     seconds = time.monotonic() - began

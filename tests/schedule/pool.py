@@ -16,6 +16,10 @@ from .record import Cost
 
 # pytest ends a test that hangs by itself, and shows its stacks. This is for Rust tests, and for a pytest that cannot exit.
 LONGEST_SILENCE = TEST_SECONDS + 30
+# On two cores, one test of the simulation may take an hour beside the other jobs.
+BACKGROUND_PATIENCE = 8
+# Or all the first clusters would start in one instant.
+SECONDS_BETWEEN_STARTS = 0.1
 
 
 @dataclass
@@ -37,9 +41,10 @@ class Running:
         sender.close()
 
     def end_if_silent(self) -> None:
-        if time.time() - self.log.stat().st_mtime > LONGEST_SILENCE:
+        limit = LONGEST_SILENCE * (BACKGROUND_PATIENCE if self.job.background else 1)
+        if time.time() - self.log.stat().st_mtime > limit:
             with self.log.open("a") as log:
-                print(f"\nended after {LONGEST_SILENCE} s without output", file=log)
+                print(f"\nended after {limit} s without output", file=log)
             self.keeper.terminate()
 
     def result(self) -> Result:
@@ -59,6 +64,7 @@ def run(jobs: list[Job], budget: Budget, scratch: Path) -> Iterator[Result]:
         for number, job in list(waiting.items()):
             if cores := budget.take(job.name):
                 running.append(Running(waiting.pop(number), cores, scratch / str(number)))
+                time.sleep(SECONDS_BETWEEN_STARTS)
         ready = wait([it.report for it in running], timeout=1)
         for ended in [it for it in running if it.report in ready]:
             running.remove(ended)
