@@ -10,6 +10,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 ## Coding and storing
 
+- [Stored data that opens in every later version](stored-formats.md)
 - [The code](code.md)
 - [The layout](layout.md)
 - [The column format](column-format.md)
@@ -114,3 +115,4 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)
+- [Switches that are off by default, and gain no speed](switches.md)
