@@ -23,6 +23,16 @@ groups:
         for: 5m
         labels: {severity: info}
         annotations: {summary: "{{ $value }} rollups are no longer built"}
+      - alert: ShardcountExpiryHeld
+        expr: min(shardcount_cluster_expiry_held) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Rows do not expire, after a jump of the clocks, a long blackout or a recovery"}
+      - alert: ShardcountTrashLarge
+        expr: min(shardcount_cluster_trash_stripes) > 2 * (min(shardcount_cluster_trash_stripes offset 1d) or vector(0)) and min(shardcount_cluster_trash_stripes / shardcount_cluster_stripes) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and will be purged within a day"}
       - alert: ShardcountNoStatus
         expr: absent(up{job="shardcount-cluster"} == 1)
         for: 3m
@@ -86,11 +96,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
       - alert: ShardcountRecordsDropped
-        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|refused"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
       - alert: ShardcountRecordsRejected
-        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|no_rate"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|no_rate|no_baseline"}[10m]) > 0
         for: 30m
         labels: {severity: info}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} cannot use what it is sent: {{ $labels.reason }}"}

@@ -8,6 +8,7 @@ mod config;
 mod define;
 mod detector;
 mod error;
+mod escrow;
 mod explain;
 mod membership;
 mod metrics;
@@ -18,6 +19,7 @@ mod running;
 pub mod scram;
 mod statement;
 mod status;
+mod trash;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +41,7 @@ pub use append::{Ack, Admission};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
+pub use escrow::Escrow;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
@@ -119,6 +122,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_escrows();
         peer.start_upkeep();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
@@ -133,6 +137,11 @@ impl Peer {
 
     pub fn id(&self) -> net::PeerId {
         self.0.config.id
+    }
+
+    /// Its disk stamps each file as this peer's, and opens no other peer's.
+    pub fn host(&self) -> &Host {
+        &self.0.host
     }
 
     /// See [`Net::superseded`].
