@@ -114,6 +114,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Simulating the cluster](simulation.md)
 - [Checking the promises from outside](faults.md)
 - [Runs of the promise check](promise-checks.md)
+- [A quick CI](quick-ci.md)
 - [The baseline](baseline.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)
