@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use format::files;
+use format::{Kind, files, v22};
 use host::Host;
 use layout::Snapshot;
 use records::Access;
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::views::Views;
 
-const FILE: &str = "tokens";
+const FILE: Kind<Tokens> = Kind { name: "tokens", version: 23, upgrade: v22::carried::<v22::Tokens, _> };
 
 /// The tokens as of one snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,5 +65,16 @@ impl TokenFile {
                 sleep(files::WRITE_AGAIN).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+        format::shape::check_upgrade::<v22::Tokens, _>(v22::VERSION, FILE);
     }
 }

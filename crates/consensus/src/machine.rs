@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::ops::Range;
 use std::time::Duration;
 
+use format::{Undecodable, v22};
 use layout::Snapshot;
 use layout::log::ClusterId;
 use net::PeerId;
@@ -36,6 +37,12 @@ pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sy
 
     /// How often a voter writes its files anew, so that rot in them does not last.
     fn rewrite_period(&self) -> Duration;
+
+    /// The state in a checkpoint of version 22.
+    fn from_22(state: v22::State) -> Result<Self, Undecodable>;
+
+    /// A proposal in a log of version 22. It must do to a converted state exactly what it did to the old one.
+    fn proposal_from_22(proposal: v22::Proposal) -> Result<Self::Proposal, Undecodable>;
 }
 
 /// Joins its proposals end to end.
@@ -74,4 +81,8 @@ impl StateMachine for Tape {
     fn rewrite_period(&self) -> Duration {
         Duration::MAX
     }
+
+    fn from_22(_: v22::State) -> Result<Tape, Undecodable> { Err(Undecodable::Version(v22::VERSION)) }
+
+    fn proposal_from_22(_: v22::Proposal) -> Result<String, Undecodable> { Err(Undecodable::Version(v22::VERSION)) }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use consensus::{Link, RETRY, Roster};
-use format::files;
+use format::{Kind, files, v22};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::machine::{Seat, Voter};
 use crate::routes::Routes;
 
-const FILE: &str = "panels";
+const FILE: Kind<Panels> = Kind { name: "panels", version: 23, upgrade: v22::carried::<v22::Panels, _> };
 pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// As long as status waits for any other peer.
 const RESERVE_LIMIT: Duration = Duration::from_secs(1);
@@ -181,7 +181,7 @@ impl Arbiters {
         let store = move || {
             let _storing = storing;
             if stored.lock().as_ref().is_none_or(|stored| stored.edition < panels.edition) {
-                files::replace(&*disk, FILE, [&panels])?;
+                files::replace(&*disk, FILE, [&*panels])?;
                 *stored.lock() = Some(panels);
             }
             Ok(true)
@@ -312,5 +312,16 @@ impl Arbiters {
             }
             return Some(panels);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+        format::shape::check_upgrade::<v22::Panels, _>(v22::VERSION, FILE);
     }
 }

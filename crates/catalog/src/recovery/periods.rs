@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::files;
+use format::{Kind, files, v22};
 use futures::future::join_all;
 use layout::log::{EntryId, TermEnds};
 use layout::{Snapshot, TableId};
@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::Recovery;
 
-const FILE: &str = "periods";
+const FILE: Kind<Periods> = Kind { name: "periods", version: 23, upgrade: v22::carried::<v22::Periods, _> };
 const ASK_LIMIT: Duration = Duration::from_secs(3);
 
 /// As of one snapshot. A table in which nothing expires has `Duration::MAX`, unless it never had a retention.
@@ -94,6 +94,13 @@ impl Recovery {
         }
     }
 
+    /// Fails if the file is another version's, which must not be written over. A file that cannot be read counts as lost.
+    pub async fn check_saved_periods(&self) -> std::io::Result<()> {
+        let disk = self.link.host.disk().clone();
+        let check = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
+        self.link.host.blocking(check).await.map(drop)
+    }
+
     async fn saved_periods(&self) -> Periods {
         let disk = self.link.host.disk().clone();
         self.link.host.blocking(move || files::read(&*disk, FILE).ok()?.pop()).await.unwrap_or_default()
@@ -151,6 +158,12 @@ impl Noted {
 mod tests {
     use super::*;
     use layout::log::{Leader, Process};
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+        format::shape::check_upgrade::<v22::Periods, _>(v22::VERSION, FILE);
+    }
 
     #[test]
     fn a_floor_counts_only_if_its_history_surely_has_the_kept_entry() {

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use format::files::{self, Written};
+use format::files::{self, Parsed, Written};
 use host::{Disk, File, Host};
 use layout::log::EntryId;
 use openraft::entry::RaftEntry;
@@ -21,12 +21,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
 use super::ids::{id_after, log_id, signed_id};
-use super::image::{Image, Storage};
+use super::image::{Checkpoint, Image, Storage};
 use super::replica::Machine;
-use super::{Entry, LogId, Types, Vote};
+use super::stored::LOG;
+use super::{Batch, Entry, LogId, Types, Vote};
 use crate::StateMachine;
 
-const FILE: &str = "log";
 const MOST_QUEUED: usize = 256;
 /// Raft keeps some hundred entries that a checkpoint covers, whatever their size. Past this, only half as much is kept.
 const MOST_BYTES: usize = 16 << 20;
@@ -34,7 +34,7 @@ const MOST_BYTES: usize = 16 << 20;
 const MESSAGE_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
-enum Record {
+pub(super) enum Record {
     Vote(Vote),
     Entry(Entry),
     /// Drops the entries from this index on.
@@ -47,8 +47,8 @@ enum Record {
 
 /// Whether the file is missing, or has lost records that were synced.
 pub(crate) fn is_damaged(disk: &dyn Disk) -> io::Result<bool> {
-    let bytes = files::read_bytes(disk, FILE)?;
-    let (records, end) = files::parse::<Record>(&bytes, FILE)?;
+    let bytes = files::read_bytes(disk, LOG.name)?;
+    let Parsed { records, end, .. } = files::parse(&bytes, LOG)?;
     let is_synced_up_to = |place: usize| {
         let mut record = Vec::new();
         files::push_record(&mut record, &Record::Synced(place as u64));
@@ -58,9 +58,15 @@ pub(crate) fn is_damaged(disk: &dyn Disk) -> io::Result<bool> {
     Ok(records.is_empty() || (end..bytes.len()).any(is_synced_up_to))
 }
 
-pub(crate) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
+/// The proposals come in the present version, whichever the file has.
+pub(crate) fn load<S: StateMachine>(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
     let (mut vote, mut entries) = (None, Vec::<Entry>::new());
-    for record in files::read(disk, FILE)? {
+    let Parsed { records, version, .. } = files::parse(&files::read_bytes(disk, LOG.name)?, LOG)?;
+    for mut record in records {
+        if let Record::Entry(Entry { payload: EntryPayload::Normal(batch), .. }) = &mut record {
+            let proposals = Checkpoint::<S>::PROPOSALS.decode(version, &batch.proposals);
+            *batch = Batch::of(batch.process, &proposals.map_err(|why| files::refusal(LOG.name, why))?);
+        }
         match record {
             Record::Vote(newer) => vote = Some(newer),
             Record::Truncate(index) => entries.retain(|entry| entry.log_id.index < index),
@@ -79,7 +85,7 @@ pub(crate) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
 /// The last entry that the file knows to be committed.
 pub(crate) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
     let committed = |record| if let Record::Committed(id) = record { Some(id) } else { None };
-    Ok(files::read(disk, FILE)?.into_iter().filter_map(committed).max())
+    Ok(files::read(disk, LOG)?.into_iter().filter_map(committed).max())
 }
 
 fn bytes_of(entry: &Entry) -> usize {
@@ -254,13 +260,13 @@ impl Log {
     /// Does that if the file is not as it was left. It is read beside the writer, so that no commit waits for it.
     pub async fn mend(&self, host: &Host) -> io::Result<()> {
         let (disk, Tail { file, written, .. }) = (host.disk().clone(), self.tail.lock().clone());
-        let is_lost = host.blocking(move || written.is_lost(&*disk, FILE)).await;
+        let is_lost = host.blocking(move || written.is_lost(&*disk, LOG.name)).await;
         // The writer makes its own check, and ends any rewrite that would explain what was found.
         let (done, checked) = Types::oneshot();
         self.write(false, IOFlushed::signal(done), |_| Vec::new()).await?;
         checked.await.map_err(io::Error::other)??;
         if is_lost && Arc::ptr_eq(&file, &self.tail.lock().file) {
-            files::warn_of_change(FILE);
+            files::warn_of_change(LOG.name);
             self.rewrite().await?;
         }
         Ok(())
@@ -290,7 +296,7 @@ struct Tail {
 
 impl Tail {
     fn replacing(disk: &dyn Disk, records: Vec<Record>) -> io::Result<Tail> {
-        let (file, written) = files::replace(disk, FILE, records)?;
+        let (file, written) = files::replace(disk, LOG, records)?;
         Ok(Tail { file, written, is_synced: true })
     }
 
@@ -312,7 +318,7 @@ impl Tail {
             }
             self.file.sync()?;
         }
-        let has_changed = files::has_changed(disk, FILE, |file| Ok(file.len()? == self.written.len));
+        let has_changed = files::has_changed(disk, LOG.name, |file| Ok(file.len()? == self.written.len));
         Ok((!has_changed && !was_cut).then_some(self))
     }
 }
@@ -361,7 +367,7 @@ impl Writer {
             if let Some(tail) = self.host.blocking(move || tail.append(&*disk, &records)).await? {
                 return Ok(tail);
             }
-            files::warn_of_change(FILE);
+            files::warn_of_change(LOG.name);
             // The log is of no use without its checkpoint, which may have gone the same way.
             machine.mend().await?;
             // The contents have all that is queued, too.
@@ -480,8 +486,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = LocalDisk::new(dir.path());
         assert!(is_damaged(&disk).unwrap(), "it is missing");
-        let (file, _) = files::replace(&disk, FILE, [Record::Vote(Vote::new(1, 0))]).unwrap();
-        let mut bytes = files::read_bytes(&disk, FILE).unwrap();
+        let (file, _) = files::replace(&disk, LOG, [Record::Vote(Vote::new(1, 0))]).unwrap();
+        let mut bytes = files::read_bytes(&disk, LOG.name).unwrap();
         let synced = bytes.len();
         for record in [Record::Synced(synced as u64), Record::Truncate(1), Record::Truncate(2)] {
             files::push_record(&mut bytes, &record);

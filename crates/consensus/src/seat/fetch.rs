@@ -57,7 +57,7 @@ impl<S: StateMachine> Seat<S> {
     pub(crate) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {
         let (parcel, bytes) = if fetch.offset == 0 {
             let image = self.own_image().await.ok()??;
-            (fetch.parcel, self.link.host.blocking(move || files::encode(&image).into()).await)
+            (fetch.parcel, self.link.host.blocking(move || format::encode(&image).into()).await)
         } else {
             self.parcels.0.lock().remove(&from).filter(|&(parcel, _)| parcel == fetch.parcel)?
         };

@@ -16,6 +16,7 @@ mod rollups;
 mod sql_views;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::sync::Arc;
 
