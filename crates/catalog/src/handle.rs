@@ -92,11 +92,12 @@ impl Catalog {
             reader: reader.clone(),
             outbox: outbox.clone(),
             tokens: tokens.clone(),
+            note: Default::default(),
             recovering: Default::default(),
             recent_tokens: Default::default(),
         });
 
-        recovery.check_saved_periods().await?;
+        recovery.check_saved_note().await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));
@@ -182,6 +183,11 @@ impl Catalog {
     /// The tokens by this peer's view or, until it has one, by its disk. `None` if that is empty.
     pub fn tokens(&self) -> Option<Access> {
         self.0.tokens.latest().map(|tokens| tokens.access)
+    }
+
+    /// Call this before deleting a stripe on the word of `view`, so that a `recover` which gives that word up hears of it.
+    pub async fn note_deletions(&self, view: &View) {
+        self.0.recovery.await_note_of(view).await;
     }
 
     /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.

@@ -21,7 +21,7 @@ pub use machine::StateMachine;
 pub use raft::image::{Checkpoint, Image};
 pub use raft::ledger::Ledger;
 pub use raft::members::{MemberChange, Progress, Seating};
-pub use raft::quorum::FEWEST_VOTERS;
+pub use raft::quorum::{FEWEST_VOTERS, quorum};
 pub use raft::replica::Replica;
 pub use raft::{LogId, Voter};
 pub use seat::rejoin::without_those_left_behind;

@@ -98,6 +98,17 @@ impl Directory {
         }
     }
 
+    /// How many of the first zones no snapshot sees. They are at snapshot 0, at which nothing is committed.
+    pub fn hidden_zones(&self) -> usize {
+        if self.is_empty() || self.snapshots.get(0) != 0 { 0 } else { self.zones_at(Snapshot(0)) }
+    }
+
+    /// Hides the first appends, in the copy of a stripe whose later appends `recover` gave up. No digest changes.
+    pub fn hide(&mut self, appends: usize) {
+        let zones = self.appends().take(appends).last().map_or(0, |last| last.end);
+        self.snapshots = repeat_n(0, zones).chain(self.snapshots.iter().skip(zones)).collect();
+    }
+
     #[inline(always)]
     pub fn zone(&self, zone: usize) -> Zone {
         let (rows, end) = (self.rows.get(zone) as usize, self.line_ends.get(zone) as usize);

@@ -11,7 +11,7 @@ use arrow::array::{AsArray, RecordBatch};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Table, TextKey};
+use crate::{ColumnId, Digest, Table, TextKey};
 
 pub const MAX_LABELS: usize = 2048;
 pub(crate) const MAX_LABEL_BYTES: usize = 120;
@@ -26,6 +26,8 @@ pub struct Dictionary {
     texts: Vec<Arc<str>>,
     ids: HashMap<Arc<str>, u32, FixedState>,
     bytes: usize,
+    /// Of the texts, in order.
+    digest: Digest,
 }
 
 impl Dictionary {
@@ -45,6 +47,15 @@ impl Dictionary {
         self.texts.is_empty()
     }
 
+    pub(crate) fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The digest that it had with so many labels.
+    pub(crate) fn digest_of_first(&self, count: usize) -> Option<Digest> {
+        Some(self.texts.get(..count)?.iter().fold(Digest::EMPTY, |digest, text| digest.mix_bytes(text.as_bytes())))
+    }
+
     /// Addresses and the empty string have tags of their own, and never become labels.
     fn would_admit(&self, text: &str) -> bool {
         self.len() < MAX_LABELS
@@ -54,6 +65,7 @@ impl Dictionary {
 
     fn push(&mut self, text: Arc<str>) {
         self.bytes += text.len();
+        self.digest = self.digest.mix_bytes(text.as_bytes());
         self.ids.insert(text.clone(), self.texts.len() as u32);
         self.texts.push(text);
     }
@@ -81,6 +93,10 @@ impl Labels {
     pub fn of(&self, column: ColumnId) -> &Dictionary {
         static EMPTY: LazyLock<Dictionary> = LazyLock::new(Dictionary::default);
         self.0.get(&column).map_or(&*EMPTY, |dictionary| dictionary)
+    }
+
+    pub(crate) fn dictionaries(&self) -> impl Iterator<Item = (ColumnId, &Dictionary)> {
+        self.0.iter().map(|(&column, dictionary)| (column, &**dictionary))
     }
 
     /// About how much memory they take.

@@ -5,6 +5,7 @@
 mod balance;
 mod diagonal;
 mod directory;
+mod edition;
 mod encode;
 mod families;
 mod heap;
@@ -29,6 +30,7 @@ pub use diagonal::{Diagonal, MAX_FAMILIES};
 pub use directory::{
     Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, WORDS_TO_A_LINE, Zone,
 };
+pub use edition::Edition;
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};

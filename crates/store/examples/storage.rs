@@ -61,7 +61,7 @@ async fn store_slot(pieces: Vec<Piece>, report: bool) -> Result<(Whole, u64)> {
     let puts = pieces
         .into_iter()
         .zip(&entries)
-        .map(|(piece, entry)| store.put(Staged { append: entry.append, table, group, born, piece }));
+        .map(|(piece, entry)| store.put(Staged { append: entry.append, table, group, born, provenance: None, piece }));
     let mut laps = vec![("", Instant::now())];
     stream::iter(puts).buffer_unordered(16).for_each(async |put| put.expect("the disk has room")).await;
     laps.push(("put, 16 at a time", Instant::now()));

@@ -170,7 +170,7 @@ impl Fragment {
             Source::Sealed(sealed) if sealed.name != name => Err(FragmentError::Stale),
             Source::Sealed(sealed) => self
                 .shared
-                .read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()? })),
+                .read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()?, edition: file.edition() })),
         }
     }
 

@@ -44,6 +44,8 @@ impl Held {
 #[derive(Default)]
 pub struct Index {
     pub staged: BTreeMap<AppendId, Arc<Record>>,
+    /// Pieces that can no longer commit, but whose commit `recover` may have given up.
+    pub withheld: BTreeMap<AppendId, Arc<Record>>,
     pub stripes: BTreeMap<StripeId, Held>,
     /// Those that have been entered in `stripes` since upkeep last asked.
     pub newcomers: BTreeSet<StripeId>,
@@ -87,8 +89,7 @@ impl Index {
             return;
         };
         for entry in entries {
-            let record =
-                self.staged.remove(&entry.append).or_else(|| open.waiting.lock().remove(&entry.append));
+            let record = self.take_loose(entry.append).or_else(|| open.waiting.lock().remove(&entry.append));
             let Some(record) = record.filter(|record| record.slot == open.slot) else { break };
             let missed = record.missed.get().copied();
             open.push(entry, record);
@@ -101,14 +102,29 @@ impl Index {
     /// See [`crate::Store::keep_for`].
     pub fn keep_for(&mut self, stripe: StripeId, append: AppendId) {
         if let Some(open) = self.pieces_for(stripe, append) {
-            open.waiting.lock().extend(self.staged.remove_entry(&append));
+            open.waiting.lock().extend(self.take_loose(append).map(|record| (append, record)));
         }
+    }
+
+    /// A piece that is in no stripe.
+    pub fn loose(&self, append: AppendId) -> Option<&Arc<Record>> {
+        self.staged.get(&append).or_else(|| self.withheld.get(&append))
+    }
+
+    fn take_loose(&mut self, append: AppendId) -> Option<Arc<Record>> {
+        self.staged.remove(&append).or_else(|| self.withheld.remove(&append))
+    }
+
+    /// Stages again the pieces that a stripe has after its first `appends`. Only a `recover` leaves it with any.
+    pub fn stage_surplus(&mut self, stripe: StripeId, appends: usize) {
+        let records = self.stripes.get(&stripe).and_then(Held::pieces).map(|open| open.records());
+        self.staged.extend(records.into_iter().flatten().skip(appends).map(|record| (record.append, record)));
     }
 
     /// The stripe's pieces, unless it has a file. If nothing is here of it yet, a staged piece of `append` begins it.
     fn pieces_for(&mut self, stripe: StripeId, append: AppendId) -> Option<Arc<Open>> {
         if !self.stripes.contains_key(&stripe) {
-            let open = Open::new(stripe, self.staged.get(&append)?.slot, self.next_generation());
+            let open = Open::new(stripe, self.loose(append)?.slot, self.next_generation());
             self.stripes.insert(stripe, Held::Open(Arc::new(open)));
             self.newcomers.insert(stripe);
         }
@@ -118,6 +134,9 @@ impl Index {
     /// Replaces or removes what is held of a stripe, and returns what the caches should forget.
     pub fn set(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Generation> {
         self.note_deaths();
+        if let Some(Held::Sealed(sealed)) = &held {
+            self.stage_surplus(stripe, sealed.name.appends as usize);
+        }
         let before = match held {
             Some(held) => {
                 self.newcomers.insert(stripe);
@@ -158,7 +177,7 @@ impl Index {
 
     /// Every record that the log must keep.
     pub fn records(&self) -> Vec<Arc<Record>> {
-        let mut records: Vec<_> = self.staged.values().cloned().collect();
+        let mut records: Vec<_> = self.staged.values().chain(self.withheld.values()).cloned().collect();
         for open in self.stripes.values().filter_map(Held::pieces) {
             records.extend(open.records());
             records.extend(open.waiting.lock().values().cloned());

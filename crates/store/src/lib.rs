@@ -8,16 +8,20 @@
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
 
 mod caches;
+mod definitions;
 pub mod envelope;
 mod fragment;
+mod given_up;
 mod index;
 mod log;
+mod notes;
 mod open;
 mod owned;
 mod publish;
 mod room;
 mod sealed;
 mod segment;
+mod spent;
 mod staging;
 mod verify;
 mod whole;
@@ -26,14 +30,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use format::Kind;
+use format::{Kind, Undecodable};
 use host::Host;
-use layout::{AppendId, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId};
+use layout::{AppendId, Edition, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
 pub use fragment::Fragment;
+pub use given_up::{FoundFragment, FoundPiece, Inventory};
+pub use spent::Spent;
+pub use definitions::Definition;
 pub use owned::{OwnedDisk, Owner};
 pub use room::{check_room_for_derived, spare_bytes};
 pub use staging::Parcel;
@@ -45,7 +52,17 @@ use crate::index::{Held, Index};
 use crate::log::Log;
 use crate::staging::Queue;
 
-const PIECE: Kind<Staged> = Kind::first("piece", 2);
+const PIECE: Kind<Staged> = Kind {
+    name: "piece",
+    version: 3,
+    upgrade: |version, payload| match version {
+        2 => {
+            let (append, table, group, born, piece) = format::decode(payload)?;
+            Ok(Staged { append, table, group, born, provenance: None, piece })
+        }
+        _ => Err(Undecodable::Version(version)),
+    },
+};
 
 /// A piece of an append that may yet be committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,8 +72,21 @@ pub struct Staged<P = Piece> {
     pub group: GroupId,
     /// The snapshot that its sender knew. It can never commit once its group's floor is above this.
     pub born: Snapshot,
+    /// `None` in version 2.
+    pub provenance: Option<Provenance>,
     pub piece: P,
 }
+
+/// What it takes to make sense of a piece if the catalog loses its commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Provenance {
+    pub batch: BatchId,
+    pub edition: Arc<Edition>,
+}
+
+/// The same in all attempts at one append, and in a producer's retries of it until the next `recover`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId(pub u64);
 
 /// Why a fragment cannot be read here. In each case, ask another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

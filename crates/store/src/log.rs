@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use crate::envelope::Unreadable;
 use crate::room::{Purpose, check_room};
 use crate::segment::{DIR, Place, Segment};
-use crate::{FragmentError, Staged, StoreError};
+use crate::{BatchId, FragmentError, Staged, StoreError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 
@@ -27,6 +27,7 @@ pub struct Record {
     pub append: AppendId,
     pub group: GroupId,
     pub born: Snapshot,
+    pub batch: Option<BatchId>,
     pub slot: Slot,
     pub lines: usize,
     pub zones: usize,
@@ -39,16 +40,12 @@ pub struct Record {
 
 impl Record {
     /// A record that is not written yet.
-    pub fn new(
-        append: AppendId,
-        group: GroupId,
-        born: Snapshot,
-        slot: Slot,
-        directory: &Directory,
-    ) -> Arc<Record> {
+    pub fn new<P>(staged: &Staged<P>, slot: Slot, directory: &Directory) -> Arc<Record> {
+        let Staged { append, group, born, .. } = *staged;
+        let batch = staged.provenance.as_ref().map(|it| it.batch);
         let (lines, zones) = (directory.lines(), directory.len());
         let (places, missed) = Default::default();
-        Arc::new(Record { append, group, born, slot, lines, zones, places, missed })
+        Arc::new(Record { append, group, born, batch, slot, lines, zones, places, missed })
     }
 
     pub fn add_copy(&self, copy: &Record) {
@@ -144,9 +141,9 @@ impl Log {
             let mut scan = || {
                 let file = self.host.disk().open(&segment.path())?;
                 contents.len = file.len()?;
-                segment.scan(&file, contents.len, |place, Staged { append, group, born, piece, .. }| {
-                    if known.insert(append) {
-                        let record = Record::new(append, group, born, piece.slot, &piece.directory);
+                segment.scan(&file, contents.len, |place, staged| {
+                    if known.insert(staged.append) {
+                        let record = Record::new(&staged, staged.piece.slot, &staged.piece.directory);
                         contents.slots.insert(record.slot);
                         record.places.lock().push(place);
                         found(record);

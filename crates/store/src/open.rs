@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use layout::{
-    AppendId, Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH,
+    AppendId, Digest, Directory, Edition, Entry, Lane, Part, Slot, Snapshot, StripeId, StripeName, WIDTH,
 };
 use pack::{Growing, Packed};
 use parking_lot::Mutex;
 
-use crate::FragmentError;
+use crate::{FragmentError, Staged, Whole};
 use crate::index::Generation;
 use crate::log::Record;
 use crate::whole::{Manifest, check_of};
@@ -72,6 +72,11 @@ impl Open {
         self.members.lock().iter().map(|member| member.record.clone()).collect()
     }
 
+    pub fn entries(&self) -> Vec<(Entry, Arc<Record>)> {
+        let entry = |it: &Member| (Entry { append: it.record.append, snapshot: it.snapshot }, it.record.clone());
+        self.members.lock().iter().map(entry).collect()
+    }
+
     pub fn prefix(&self, name: &StripeName) -> Result<Extent, FragmentError> {
         let members = self.members.lock();
         let last = members.get((name.appends as usize).wrapping_sub(1)).ok_or(FragmentError::Missing)?;
@@ -83,23 +88,49 @@ impl Open {
         let members = self.members.lock().get(joined.digests.len()..appends).unwrap_or_default().to_vec();
         for member in members {
             let staged = member.record.read()?;
-            joined.add(&staged.piece, member.snapshot)?;
+            joined.add(&staged, member.snapshot)?;
         }
         Ok(())
     }
 
     pub fn manifest(&self, joined: &Joined, name: StripeName) -> Manifest {
         let appends = name.appends as usize;
-        let mut digests = [Digest::EMPTY; WIDTH];
-        for piece in &joined.digests[..appends] {
-            digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
-        }
         let members = self.members.lock();
         Manifest {
             name,
-            digests,
+            digests: fold([Digest::EMPTY; WIDTH], &joined.digests[..appends]),
+            edition: joined.edition(appends),
             checks: members[..appends].iter().map(|member| check_of(member.digest)).collect(),
         }
+    }
+}
+
+fn fold(mut digests: [Digest; WIDTH], pieces: &[[Digest; WIDTH]]) -> [Digest; WIDTH] {
+    for piece in pieces {
+        digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
+    }
+    digests
+}
+
+impl Whole {
+    /// The fragment as it would have been sealed with these appends after its own.
+    pub(crate) fn followed_by(self, pieces: &[(Entry, Arc<Record>)]) -> Result<Whole, FragmentError> {
+        let Whole { mut manifest, slot, directory, lanes } = self;
+        let mut joined = Joined { directory, editions: vec![(0, manifest.edition)], ..Joined::default() };
+        for (lane, symbols) in lanes {
+            joined.lanes.entry(lane).or_default().extend(0, |values| values.extend(symbols.to_vec()));
+        }
+        for (entry, record) in pieces {
+            joined.add(&record.read()?, entry.snapshot)?;
+            manifest.name.appends += 1;
+            manifest.name.digest = manifest.name.digest.then(*entry);
+            manifest.checks.push(check_of(manifest.name.digest));
+        }
+        manifest.digests = fold(manifest.digests, &joined.digests);
+        manifest.edition = joined.edition(pieces.len());
+        let zones = joined.directory.len();
+        let lanes = joined.lanes().into_iter().map(|lane| (lane, joined.lane(lane, zones))).collect();
+        Ok(Whole { manifest, slot, directory: joined.directory, lanes })
     }
 }
 
@@ -110,13 +141,20 @@ pub struct Joined {
     /// A lane stops after the last piece in which it is not all zeros.
     lanes: BTreeMap<Lane, Growing>,
     digests: Vec<[Digest; WIDTH]>,
+    /// Each with the number of appends from which on it is needed.
+    editions: Vec<(usize, Option<Edition>)>,
     /// What the last reader was given. The several reads of one query name the same prefix.
     shown: Arc<Directory>,
     packed: BTreeMap<Lane, Packed>,
 }
 
 impl Joined {
-    fn add(&mut self, piece: &Piece, snapshot: Snapshot) -> Result<(), FragmentError> {
+    fn edition(&self, appends: usize) -> Option<Edition> {
+        self.editions.iter().rfind(|(since, _)| *since <= appends)?.1.clone()
+    }
+
+    fn add(&mut self, staged: &Staged, snapshot: Snapshot) -> Result<(), FragmentError> {
+        let Staged { piece, provenance, .. } = staged;
         let mut lanes = Vec::with_capacity(self.lanes.len());
         for run in piece.lanes.runs() {
             let run = run.ok().filter(|(lane, symbols)| symbols.count() == piece.directory.lane_len(*lane));
@@ -138,6 +176,14 @@ impl Joined {
             self.lanes.entry(*lane).or_default().extend(start, |values| symbols.append_to(values));
         }
         self.digests.push(piece.digests);
+        let before = self.editions.last().map(|(_, edition)| edition);
+        let edition = provenance.as_ref().and_then(|own| match before {
+            Some(before) => Some(before.clone()?.union(&own.edition)),
+            None => Some(Edition::clone(&own.edition)),
+        });
+        if before != Some(&edition) {
+            self.editions.push((self.digests.len(), edition));
+        }
         Ok(())
     }
 

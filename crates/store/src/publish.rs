@@ -104,7 +104,7 @@ impl Store {
         };
         // Not in the background: until it is done, the stripe costs log space, memory and catalog state.
         let bytes = self.0.host.compute(Priority::Normal, encode).await?;
-        self.publish(name.id, bytes, Purpose::Upkeep).await
+        self.publish(*name, bytes, Purpose::Upkeep).await
     }
 
     /// Whether a fragment is worth fetching. One that the peer should have already may go into the reserve, as the
@@ -120,7 +120,7 @@ impl Store {
 
     /// Publishes a copied or rebuilt fragment in place of whatever is here of its stripe.
     pub async fn install(&self, mut whole: Whole) -> Result<(), StoreError> {
-        let stripe = whole.manifest.name.id;
+        let name = whole.manifest.name;
         let encode = move || {
             whole.is_authentic().then(|| {
                 // Rebuilt lanes were packed for speed.
@@ -132,10 +132,11 @@ impl Store {
             })
         };
         let bytes = self.0.host.compute(Priority::Background, encode).await.ok_or(StoreError::WrongDigest)?;
-        self.publish(stripe, bytes, Purpose::Repair).await
+        self.publish(name, bytes, Purpose::Repair).await
     }
 
-    async fn publish(&self, stripe: StripeId, bytes: Vec<u8>, purpose: Purpose) -> Result<(), StoreError> {
+    async fn publish(&self, name: StripeName, bytes: Vec<u8>, purpose: Purpose) -> Result<(), StoreError> {
+        let StripeName { id: stripe, appends, .. } = name;
         self.check(move |shared| {
             let _alone = shared.publishing.lock();
             let disk = &**shared.host.disk();
@@ -151,6 +152,7 @@ impl Store {
                 purpose.write(disk, &*file, &bytes, 0)?;
                 file.sync()?;
                 let file = SealedFile::read(file).map_err(FragmentError::from)?;
+                shared.note_spent(stripe, appends as usize);
                 disk.rename(UNFINISHED, &name.path(stripe))?;
                 Ok::<_, StoreError>(file)
             };
@@ -192,6 +194,7 @@ impl Store {
         let shared = self.0.clone();
         let remove = move || {
             let _alone = shared.publishing.lock();
+            shared.note_spent(stripe, usize::MAX);
             shared.set(stripe, None);
             let removed = [FileName::Spare, FileName::Usual]
                 .map(|name| remove_if_there(&**shared.host.disk(), &name.path(stripe)));

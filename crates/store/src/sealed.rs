@@ -12,9 +12,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use format::Kind;
+use format::{Kind, Undecodable};
 use host::File;
-use layout::{Digest, Directory, Lane, Slot, StoredDirectory, StripeName, WIDTH};
+use layout::{Digest, Directory, Edition, Lane, Slot, StoredDirectory, StripeName, WIDTH};
 use pack::{Outline, Packed, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,7 +29,15 @@ use crate::{FragmentError, Whole};
 const READ_BYTES: usize = 3 << 10;
 
 /// Its version is that of the sections too.
-const HEADER: Kind<Header> = Kind::first("fragment", 2);
+const HEADER: Kind<Header> = Kind {
+    name: "fragment",
+    version: 3,
+    upgrade: |version, payload| match version {
+        // It lacks only the last field.
+        2 => format::decode(&format::encode_after(payload.to_vec(), &None::<Edition>)),
+        _ => Err(Undecodable::Version(version)),
+    },
+};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Section {
@@ -50,6 +58,7 @@ struct Header {
     directory: Section,
     checks: Section,
     lanes: Vec<(Lane, Section)>,
+    edition: Option<Edition>,
 }
 
 pub fn encode(whole: &Whole) -> Vec<u8> {
@@ -76,6 +85,7 @@ pub fn encode(whole: &Whole) -> Vec<u8> {
             &whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>(),
         ),
         lanes: lanes.map(|(lane, symbols)| (*lane, section(&symbols.to_bytes()))).collect(),
+        edition: whole.manifest.edition.clone(),
     };
     [envelope::wrap(HEADER, &header), body].concat()
 }
@@ -177,6 +187,10 @@ impl SealedFile {
         self.header.digests
     }
 
+    pub fn edition(&self) -> Option<Edition> {
+        self.header.edition.clone()
+    }
+
     pub fn directory(&self) -> Result<Directory, FragmentError> {
         let bytes = self.section(self.header.directory)?;
         let stored: StoredDirectory = format::decode(&bytes).or(Err(FragmentError::Undecodable))?;
@@ -234,6 +248,8 @@ mod tests {
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(crate::PIECE);
         format::shape::check(HEADER);
+        format::shape::check(crate::spent::SPENT.kind);
+        format::shape::check(crate::definitions::DEFINITIONS.kind);
         format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", HEADER.version));
     }
 }

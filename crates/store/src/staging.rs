@@ -93,14 +93,13 @@ impl Store {
     /// They share one sync, and fail or succeed together.
     pub async fn put_all(&self, pieces: Vec<Staged<impl Into<Parcel>>>) -> Result<(), StoreError> {
         let mut records = Vec::with_capacity(pieces.len());
-        for Staged { append, table, group, born, piece } in pieces {
+        for Staged { append, table, group, born, provenance, piece } in pieces {
             let Parcel(piece) = piece.into();
             // Once logged, a piece that does not decode would stop this peer at every start.
             let (slot, directory, _, _): (_, _, &[u8], [Digest; WIDTH]) =
                 format::decode(&piece).or(Err(FragmentError::Corrupt))?;
-            let bytes =
-                envelope::wrap_parts(PIECE, &Staged { append, table, group, born, piece: () }, &piece);
-            records.push((Record::new(append, group, born, slot, &directory), bytes));
+            let staged = Staged { append, table, group, born, provenance, piece: () };
+            records.push((Record::new(&staged, slot, &directory), envelope::wrap_parts(PIECE, &staged, &piece)));
         }
         if records.is_empty() {
             return Ok(());

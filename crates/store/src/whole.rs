@@ -1,6 +1,6 @@
 //! A fragment in memory, on its way to a sealed file.
 
-use layout::{Digest, Directory, Lane, Slot, StripeName, WIDTH};
+use layout::{Digest, Directory, Edition, Lane, Slot, StripeName, WIDTH};
 use pack::Packed;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ pub struct Manifest {
     pub digests: [Digest; WIDTH],
     /// Half of the digest in the name of each prefix of the stripe.
     pub checks: Vec<u32>,
+    /// `None` if some of its pieces are of version 2.
+    pub edition: Option<Edition>,
 }
 
 pub fn check_of(digest: Digest) -> u32 {

@@ -2,10 +2,12 @@
 //!
 //! - `recover` takes the steps, and `search` looks for the logs.
 //! - `claim` lets one of several recoveries win.
-//! - `periods` keeps what every peer must remember of retention, in case the end of the log is given up.
+//! - `tail` says how much of a log is kept beyond the entries that are known to be committed.
+//! - `note` keeps what every peer must remember of deletions, in case the end of the log is given up.
 
 mod claim;
-mod periods;
+mod note;
+mod tail;
 mod recover;
 mod search;
 
@@ -35,6 +37,8 @@ pub(crate) struct Recovery {
     pub reader: Arc<Reader>,
     pub outbox: Arc<Outbox>,
     pub tokens: Arc<TokenFile>,
+    /// As it is on this peer's disk.
+    pub note: tokio::sync::watch::Sender<note::Note>,
     /// Held while a recovery runs on this peer.
     pub recovering: Mutex<()>,
     /// The tokens in the best log, and when it was copied.
@@ -43,7 +47,8 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub fn start(self: &Arc<Self>) {
-        self.link.spawn(self.clone().keep_periods());
-        self.link.serve(self, Recovery::answer_tell_periods);
+        self.link.spawn(self.clone().keep_note());
+        self.link.serve(self, Recovery::tell_floors);
+        self.link.serve(self, Recovery::tell_cuts);
     }
 }

@@ -13,11 +13,12 @@ use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, with
 use layout::Snapshot;
 use layout::log::EntryId;
 use net::PeerId;
-use records::{Access, Command, State};
+use records::{Access, Command, Cuts, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::Recovery;
+use super::tail::shared_tail;
 use crate::arbiters::Claim;
 use crate::latest::Witnesses;
 use crate::machine::Replicated;
@@ -35,7 +36,7 @@ const MOST_COPIES: usize = 3;
 pub struct Recovered {
     /// The peer whose log was taken.
     pub source: PeerId,
-    /// Appends acknowledged after this snapshot, if there were any, are lost.
+    /// Appends acknowledged after this snapshot, if there were any, go to the trash.
     pub kept: Snapshot,
     /// The first snapshot after those that were given up.
     pub resumed: Snapshot,
@@ -65,9 +66,10 @@ pub enum RecoverError {
     DidNotStart,
 }
 
-/// The entries that some peer knows to be committed.
+/// The entries that some peer knows to be committed, and the last that may be.
 fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
-    heard.values().flat_map(|it| &it.ledger).flat_map(|it| it.mark.into_iter().chain([it.committed]))
+    let ledgers = heard.values().flat_map(|it| &it.ledger);
+    ledgers.flat_map(|it| it.mark.into_iter().chain([it.committed])).chain(shared_tail(heard))
 }
 
 impl Recovery {
@@ -89,7 +91,8 @@ impl Recovery {
             .seat
             .survey_members(self.routes.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
-        let (mut source, mut state, mut last_kept) = self.best_state(&heard).await?;
+        let cuts = self.noted_cuts(heard.keys().copied()).await;
+        let (mut source, mut state, mut last_kept) = self.best_state(&heard, &cuts).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
         let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
@@ -109,7 +112,7 @@ impl Recovery {
         let mut copies = 1..=MOST_COPIES;
         let later = loop {
             let later = self.survey_after(&claim, &panels, &heard).await;
-            match self.best_state(&later).await {
+            match self.best_state(&later, &cuts).await {
                 Ok(newer) if newer.1.snapshot > state.snapshot => {
                     ((source, state, last_kept), heard) = (newer, later.clone());
                 }
@@ -123,16 +126,15 @@ impl Recovery {
             }
             break later;
         };
-        let (kept, noted) = (state.snapshot, self.noted_since(last_kept, later.keys().copied()).await);
+        let (kept, floors) = (state.snapshot, self.noted_floors(&state, last_kept, later.keys().copied()).await);
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
         let (_, ledger, vote) = best(&heard).ok_or(RecoverError::NoLog)?;
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
-        state.skip(index - kept.0);
-        noted.lengthened(&state).into_iter().for_each(|table| state.hold_retention(table));
-        noted.floors(&state).into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
+        state.recover(last_kept, index - kept.0);
+        floors.into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
@@ -172,9 +174,9 @@ impl Recovery {
         Ok(self.seat.survey_members(self.routes.seeds().chain(roster.former.keys().copied())).await)
     }
 
-    /// The best log that can be copied, as far as any peer knows it to be committed, whose it is, and its last entry.
-    /// A token stays revoked if this peer knows more than that log.
-    pub(crate) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State, EntryId), RecoverError> {
+    /// The best log that can be copied, as far as it is kept, whose it is, and its last entry. It ends at any of the `cuts`
+    /// that it has, since the members have let go of what came after. A token stays revoked if this peer knows more than that log.
+    pub(crate) async fn best_state(&self, heard: &Heard, cuts: &Cuts) -> Result<(PeerId, State, EntryId), RecoverError> {
         let (mut source, mut image) = self.best_image(heard).await?;
         // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
         let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
@@ -185,8 +187,17 @@ impl Recovery {
             (source, image) = self.best_image(rest).await?;
         }
         let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
+        let has = |cut: &EntryId| {
+            image.ids().any(|id| id == *cut) || image.checkpoint.term_ends.has(image.checkpoint.id(), *cut)
+        };
+        let cut = cuts.entries.iter().copied().filter(has).min_by_key(|cut| cut.index);
+        image.entries.retain(|entry| cut.is_none_or(|cut| entry.log_id.index <= cut.index));
         let replayed = self.link.host.blocking(move || image.committed_state(&marks));
-        let (Replicated(mut state), last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
+        let (Replicated(mut state), mut last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
+        if let Some(cut) = cut.filter(|cut| cut.index < last.index) {
+            state.cut_back(Snapshot(cut.index), cuts);
+            last = cut;
+        }
         if let Some(newer) = self.tokens.latest().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }

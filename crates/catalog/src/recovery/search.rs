@@ -15,7 +15,7 @@ use super::{RecoverError, Recovery};
 use crate::arbiters::{ASK_LIMIT, Motion};
 
 /// If thousands were dialled at once, some that are up would not answer in time.
-const MOST_AT_ONCE: usize = 256;
+pub(super) const MOST_AT_ONCE: usize = 256;
 
 struct Search {
     heard: Heard,
@@ -35,7 +35,7 @@ impl Recovery {
         self.widen(&mut search, peers).await;
         let end = |search: &Search| best(&search.heard).map(|(_, ledger, _)| ledger.last);
         loop {
-            let (before, (_, state, _)) = (end(&search), self.best_state(&search.heard).await?);
+            let (before, (_, state, _)) = (end(&search), self.best_state(&search.heard, &records::Cuts::default()).await?);
             self.widen(&mut search, self.listed_in(&state.common)).await;
             if end(&search) == before {
                 return Ok((search.heard, state));

@@ -34,8 +34,6 @@ pub(crate) struct Views {
     view: watch::Sender<Arc<View>>,
     /// Locked while the view changes, so that the two agree.
     pub history: Mutex<History>,
-    /// No table's period has changed after this snapshot. It is set before the view is shown.
-    periods_since: Mutex<Snapshot>,
     /// Set for good once the view and another's have different histories.
     pub forked: CancellationToken,
 }
@@ -47,10 +45,6 @@ impl Views {
 
     pub fn watch(&self) -> watch::Receiver<Arc<View>> {
         self.view.subscribe()
-    }
-
-    pub fn periods_since(&self) -> Snapshot {
-        *self.periods_since.lock()
     }
 
     pub async fn reaches(&self, snapshot: Snapshot) -> Arc<View> {
@@ -79,14 +73,12 @@ impl Views {
             Update::Whole(view) if old.cell() != cell && view.snapshot() >= old.snapshot() => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot());
-                *self.periods_since.lock() = view.snapshot();
                 view
             }
             _ if old.cell() != cell => return,
             Update::Whole(view) if view.snapshot() > old.snapshot() => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot());
-                *self.periods_since.lock() = view.snapshot();
                 view
             }
             Update::Changes { since, to, ends, changes }
@@ -98,11 +90,6 @@ impl Views {
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
                         net.learn(peer.id, &peer.address);
-                    }
-                    if let Change::Common(CommonChange::Retention(table, new)) = &change
-                        && view.retention(*table).is_none_or(|old| old.in_force() != new.in_force())
-                    {
-                        *self.periods_since.lock() = snapshot;
                     }
                     view.apply(&change);
                     history.push(snapshot, change, HISTORY);

@@ -20,7 +20,7 @@ use crate::VOTERS;
 pub const FEWEST_VOTERS: usize = VOTERS - LOSSES;
 
 /// The fewest of `voters` such that any two sets of so many share more than 4, or else all.
-pub(crate) fn quorum(voters: usize) -> usize {
+pub fn quorum(voters: usize) -> usize {
     voters.min((voters + LOSSES) / 2 + 1)
 }
 

@@ -184,8 +184,8 @@ impl Share {
                 candidates
             }
         };
-        let visible = directory.zones_at(self.scan.snapshot).min(zones);
-        let numbers = candidates.ones().take_while(|&number| number < visible);
+        let (hidden, visible) = (directory.hidden_zones(), directory.zones_at(self.scan.snapshot).min(zones));
+        let numbers = candidates.ones().skip_while(|&number| number < hidden).take_while(|&number| number < visible);
         let numbers = numbers.filter(|&number| self.is_wanted(stripe, directory, number, wanted));
         numbers.map(|number| directory.zone(number)).collect()
     }
@@ -245,6 +245,7 @@ impl Share {
         for odd in odd.into_iter().map(lines_of).collect::<Vec<_>>() {
             if most_are_wanted { lines.clear_range(odd) } else { lines.set_range(odd) }
         }
+        lines.clear_range(0..directory.lines_before(directory.hidden_zones().min(zones)));
         lines
     }
 }

@@ -149,7 +149,7 @@ impl Rig {
         let (Encoded { pieces, summary }, append) = (encode(&self.table, batch).unwrap(), AppendId(born.0));
         let pieces = pieces.into_iter().filter(|piece| !deaf.contains(&piece.slot));
         let puts = pieces
-            .map(|piece| self.member(piece.slot).store.put(Staged { append, table, group, born, piece }));
+            .map(|piece| self.member(piece.slot).store.put(Staged { append, table, group, born, provenance: None, piece }));
         futures::future::try_join_all(puts).await.unwrap();
         let commit = Commit {
             table,

@@ -33,7 +33,7 @@ impl Sample {
             let piece = encode(&table, batch).unwrap().pieces[usize::from(slot)].clone();
             let append = AppendId(id * 1000 + index);
             entries.push(Entry { append, snapshot: Snapshot(5 + index / 2) });
-            staged.push(Staged { append, table: table.id, group: GroupId(1), born: Snapshot(index), piece });
+            staged.push(Staged { append, table: table.id, group: GroupId(1), born: Snapshot(index), provenance: None, piece });
         }
         Sample { id: StripeId(id), entries, staged }
     }

@@ -59,11 +59,11 @@ async fn a_sound_section_that_does_not_decode_stops_the_peer_and_is_not_condemne
 
 #[tokio::test]
 async fn a_piece_that_would_not_decode_is_never_logged() {
-    let Staged { append, table, group, born, piece } = Sample::new(1, 11, &[12]).staged.remove(0);
+    let Staged { append, table, group, born, piece, .. } = Sample::new(1, 11, &[12]).staged.remove(0);
     let (disk, whole) = (MemoryDisk::new(), Parcel::from(piece).bytes().to_vec());
     for bytes in [whole[..whole.len() - 1].to_vec(), [&whole[..], &[0]].concat()] {
         let piece: Parcel = format::decode(&format::encode(&bytes)).unwrap();
-        let put = open(&disk).await.put(Staged { append, table, group, born, piece }).await;
+        let put = open(&disk).await.put(Staged { append, table, group, born, provenance: None, piece }).await;
         assert_eq!((put, disk.bytes_under("log")), (Err(FragmentError::Corrupt.into()), 0));
     }
 }

@@ -107,7 +107,7 @@ async fn a_bad_sector_beside_a_dropped_piece_of_another_slot_is_repaired() {
     let view = holder.fresh_view().await.unwrap();
     let (stripe, piece) = (view.all_stripes().next().unwrap(), sent.lock().values().last().unwrap().clone());
     let staged =
-        Staged { append: AppendId(1), table: stripe.table, group: home.id, born: view.snapshot(), piece };
+        Staged { append: AppendId(1), table: stripe.table, group: home.id, born: view.snapshot(), provenance: None, piece };
     let put = Put(vec![Piece { staged, producer: None }]);
     cluster.peers[home.members[1].0 as usize].net().call(holder.id(), put).await.unwrap();
     assert!(holder.holds(stripe, Slot(0)) && holder.0.store.slots().len() == 2);
@@ -149,7 +149,7 @@ async fn a_fragment_waits_for_a_failed_attempt_at_its_rows_to_be_erased() {
     let other = Command::FormGroup { members: with_spare(5), purpose: Purpose::Home, newest: Some(home.id) };
     let group = cluster.decide(other).await;
     let (born, piece) = (cluster.peers[0].0.catalog.view().snapshot(), sent.lock()[&Slot(5)].clone());
-    let staged = Staged { append: AppendId(1), table: cluster.table.id, group, born, piece };
+    let staged = Staged { append: AppendId(1), table: cluster.table.id, group, born, provenance: None, piece };
     let put = Put(vec![Piece { staged, producer: None }]);
     cluster.peers[members[0].0 as usize].net().call(spare, put).await.unwrap();
     assert_eq!(cluster.slots_on_disks(&sent), [1; 15]);

@@ -1,0 +1,195 @@
+//! What every peer notes of the catalog's orders to delete: each table's floor, and where each recovery cut the log.
+//!
+//! A recovery may go on from a log that lacks such an order, and the deleted stripes would then be listed for good. So it
+//! asks the peers what they have noted. The note lies outside `catalog/`, since it must last as long as the fragments do.
+//!
+//! A wrong floor or cut would take rows away. So a floor counts only if the history in which it was noted shares the last
+//! kept entry, or that entry's writer. A cut counts only for a log that has the very entry at which it was made.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Kind, files, v22};
+use futures::{StreamExt, stream};
+use layout::log::{EntryId, TermEnds};
+use layout::{Snapshot, TableId};
+use net::{PeerId, Request};
+use records::{Cuts, Floor, State, View};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::Recovery;
+
+const FILE: Kind<Note> = Kind::first(files::RECOVERY_NOTE, 23);
+/// Catalog 22 had the floors here. They serve a recovery that is run before the upgraded peers have had a view.
+const OLD_FILE: Kind<v22::Periods> = Kind::first("periods", v22::VERSION);
+const ASK_LIMIT: Duration = Duration::from_secs(3);
+/// A disk that is too full for the note must still be able to delete.
+const WRITE_LIMIT: Duration = Duration::from_secs(3);
+
+/// As of one snapshot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Note {
+    snapshot: Snapshot,
+    /// The entries that led to the floors, if there are any.
+    history: Option<(EntryId, TermEnds)>,
+    floors: BTreeMap<TableId, Floor>,
+    cuts: Cuts,
+}
+
+impl Note {
+    fn of(view: &View) -> Note {
+        let floors = view.floors();
+        let history = view.last().filter(|_| !floors.is_empty()).map(|last| (last, view.term_ends().clone()));
+        Note { snapshot: view.snapshot(), history, floors, cuts: view.cuts() }
+    }
+
+    fn of_old(v22::Periods { snapshot, history, floors, .. }: v22::Periods) -> Option<Note> {
+        let (snapshot, history, floors) = format::carry((snapshot, history, floors)).ok()?;
+        Some(Note { snapshot, history, floors, cuts: Cuts::default() })
+    }
+
+    fn is_behind(&self, view: &View) -> bool {
+        view.snapshot() > self.snapshot && (view.floors() != self.floors || view.cuts() != self.cuts)
+    }
+
+    fn floors_after(self, kept: EntryId) -> BTreeMap<TableId, Floor> {
+        let shares_history = self.history.is_some_and(|(last, ends)| ends.has(last, kept))
+            || self.cuts.entries.iter().any(|cut| cut.writer() == kept.writer());
+        if shares_history && self.snapshot.0 > kept.index { self.floors } else { BTreeMap::new() }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TellFloors {
+    kept: EntryId,
+}
+
+impl Request for TellFloors {
+    type Reply = Vec<(TableId, Floor)>;
+    const NAME: &'static str = "catalog.tell_floors";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TellCuts;
+
+impl Request for TellCuts {
+    type Reply = Cuts;
+    const NAME: &'static str = "catalog.tell_cuts";
+}
+
+impl Recovery {
+    pub async fn keep_note(self: Arc<Self>) {
+        self.note.send_replace(self.read(FILE).await.unwrap_or_default());
+        let mut views = self.views.watch();
+        loop {
+            let news = views.wait_for(|view| self.note.borrow().is_behind(view));
+            let Ok(note) = news.await.map(|view| Note::of(&view)) else { return };
+            let disk = self.link.host.disk().clone();
+            match self.link.host.blocking(move || files::replace(&*disk, FILE, [&note]).map(|_| note)).await {
+                Ok(note) => drop(self.note.send_replace(note)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot note how far rows have been deleted");
+                    sleep(files::WRITE_AGAIN).await;
+                }
+            }
+        }
+    }
+
+    /// See [`crate::Catalog::note_deletions`].
+    pub async fn await_note_of(&self, view: &View) {
+        _ = timeout(WRITE_LIMIT, self.note.subscribe().wait_for(|note| !note.is_behind(view))).await;
+    }
+
+    /// Fails if the file is another version's, which must not be written over. A file that cannot be read counts as lost.
+    pub async fn check_saved_note(&self) -> std::io::Result<()> {
+        let disk = self.link.host.disk().clone();
+        let check = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
+        self.link.host.blocking(check).await.map(drop)
+    }
+
+    async fn read<T: serde::de::DeserializeOwned + Send + 'static>(&self, file: Kind<T>) -> Option<T> {
+        let disk = self.link.host.disk().clone();
+        self.link.host.blocking(move || files::read(&*disk, file).ok()?.pop()).await
+    }
+
+    /// By its disk, and by its view.
+    async fn own_notes(&self) -> impl Iterator<Item = Note> {
+        let saved = match self.read(FILE).await {
+            None => self.read(OLD_FILE).await.and_then(Note::of_old),
+            saved => saved,
+        };
+        saved.into_iter().chain([Note::of(&self.views.view())])
+    }
+
+    pub async fn tell_floors(self: Arc<Self>, _: PeerId, asked: TellFloors) -> Option<Vec<(TableId, Floor)>> {
+        Some(self.own_notes().await.flat_map(|note| note.floors_after(asked.kept)).collect())
+    }
+
+    pub async fn tell_cuts(self: Arc<Self>, _: PeerId, _: TellCuts) -> Option<Cuts> {
+        Some(self.own_notes().await.map(|note| note.cuts).fold(Cuts::default(), Cuts::union))
+    }
+
+    /// Asks `peers`, and all others that the search for logs has reached.
+    async fn ask_all<R: Request + Clone + Sync>(&self, peers: impl Iterator<Item = PeerId>, request: R) -> Vec<R::Reply> {
+        let connected = self.link.net.connected().into_iter().map(|(peer, _)| peer);
+        let ask = |peer| self.link.within(ASK_LIMIT, self.link.call(peer, request.clone()));
+        let replies = stream::iter(BTreeSet::from_iter(peers.chain(connected))).map(ask);
+        let replies: Vec<_> = replies.buffer_unordered(super::search::MOST_AT_ONCE).collect().await;
+        replies.into_iter().flatten().flatten().collect()
+    }
+
+    pub async fn noted_cuts(&self, peers: impl Iterator<Item = PeerId>) -> Cuts {
+        self.ask_all(peers, TellCuts).await.into_iter().fold(Cuts::default(), Cuts::union)
+    }
+
+    /// The furthest floor that was noted after the entry `last`, for each table that has its time column in that `state`.
+    pub async fn noted_floors(
+        &self,
+        state: &State,
+        last: EntryId,
+        peers: impl Iterator<Item = PeerId>,
+    ) -> BTreeMap<TableId, Floor> {
+        let mut floors = self.ask_all(peers, TellFloors { kept: last }).await.concat();
+        floors.retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
+        floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
+        floors.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layout::log::{Leader, Process};
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+    }
+
+    #[test]
+    fn a_floor_counts_only_if_its_history_surely_has_the_kept_entry() {
+        let entry = |term, index, process| EntryId {
+            leader: Leader { term, peer: 0 },
+            index,
+            process: Process(process),
+        };
+        let (mut ends, last) = (TermEnds::default(), entry(3, 30, 3));
+        ends.advance(entry(1, 10, 1), entry(2, 11, 2));
+        ends.advance(entry(2, 20, 2), entry(3, 21, 3));
+        let floors = BTreeMap::from([(TableId(1), Floor { time: 5, expired_by: Duration::ZERO })]);
+        let note = Note { snapshot: Snapshot(30), history: Some((last, ends)), floors, ..Note::default() };
+        let counts = |kept| !note.clone().floors_after(kept).is_empty();
+        assert!(counts(entry(2, 15, 2)) && counts(entry(3, 25, 3)));
+        assert!(!counts(entry(2, 25, 2)), "the kept log went on where the note's had another leader");
+        assert!(!counts(entry(3, 25, 4)), "the same voter won the same term after a restore");
+        assert!(!counts(entry(1, 5, 1)), "the note does not go back so far");
+        assert!(!counts(entry(3, 31, 3)), "the note is older");
+
+        let cuts = Cuts { entries: [entry(1, 8, 1)].into_iter().collect(), ..Cuts::default() };
+        let counts = |kept| !Note { cuts: cuts.clone(), ..note.clone() }.floors_after(kept).is_empty();
+        assert!(counts(entry(1, 5, 1)), "a second recovery goes back to before the first");
+        assert!(!counts(entry(1, 5, 9)));
+    }
+}

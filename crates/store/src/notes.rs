@@ -1,0 +1,58 @@
+//! Small files beside the fragments, of one record each, which only a `recover` makes use of.
+//!
+//! All members of a group keep the same notes, and one copy is enough. So a note that cannot be read counts as absent.
+
+use format::Kind;
+use host::Disk;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::envelope::{self, Unreadable};
+use crate::room::Purpose;
+use crate::{Store, StoreError};
+
+/// A directory of notes.
+pub struct Notes<T> {
+    pub dir: &'static str,
+    pub kind: Kind<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Notes<T> {
+    /// Replaces the note in one step. Only one caller may write to a directory at a time.
+    pub fn write(&self, disk: &dyn Disk, name: &str, note: &T) -> Result<(), StoreError> {
+        let (dir, draft) = (self.dir, format!("{}/unfinished", self.dir));
+        let write = || {
+            let file = disk.create(&draft)?;
+            Purpose::Upkeep.write(disk, &*file, &envelope::wrap(self.kind, note), 0)?;
+            file.sync()?;
+            disk.rename(&draft, &format!("{dir}/{name}"))?;
+            Ok(disk.sync_dir(dir)?)
+        };
+        write().inspect_err(|_| _ = disk.remove(&draft))
+    }
+
+    pub fn read(&self, disk: &dyn Disk, name: &str) -> Result<T, Unreadable> {
+        let file = disk.open(&format!("{}/{name}", self.dir))?;
+        envelope::open(self.kind, &*file, 0, envelope::measure(&*file, 0, file.len()?)?)
+    }
+
+    pub fn all(&self, disk: &dyn Disk) -> Vec<T> {
+        let names = disk.list(self.dir).unwrap_or_default();
+        names.iter().filter_map(|name| self.read(disk, name).ok()).collect()
+    }
+
+    /// The paths of those that are damaged or not `needed`.
+    pub fn obsolete(&self, disk: &dyn Disk, needed: impl Fn(&T) -> bool) -> Vec<String> {
+        let mut names = disk.list(self.dir).unwrap_or_default();
+        names.retain(|name| self.read(disk, name).map_or_else(|why| why == Unreadable::Damaged, |it| !needed(&it)));
+        names.iter().map(|name| format!("{}/{name}", self.dir)).collect()
+    }
+}
+
+impl Store {
+    /// Takes paths from [`Store::obsolete_definitions`] and [`Store::obsolete_spent`].
+    pub async fn remove_notes(&self, paths: Vec<String>) {
+        let disk = self.0.host.disk().clone();
+        self.0.host.blocking(move || paths.iter().for_each(|path| _ = disk.remove(path))).await;
+    }
+}

@@ -1,0 +1,56 @@
+//! Which of the log's pieces have been sealed or deleted already.
+//!
+//! A dead piece stays in its segment for a while, and a restart stages it again. As a rule the catalog then dooms it. After
+//! a `recover` the catalog cannot tell it from a piece whose commit was given up, and its rows would be restored twice.
+//! So each stripe's pieces are listed before they die. Without the list no row is lost, and so nothing fails for want of it.
+
+use std::collections::BTreeSet;
+
+use format::Kind;
+use layout::{Entry, StripeId};
+use serde::{Deserialize, Serialize};
+
+use crate::index::Held;
+use crate::notes::Notes;
+use crate::segment::Segment;
+use crate::{BatchId, Shared, Store};
+
+pub(crate) const SPENT: Notes<Spent> = Notes { dir: "spent", kind: Kind::first("spent", 1) };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spent {
+    pub stripe: StripeId,
+    /// The stripe's first appends, in order.
+    pub appends: Vec<(Entry, Option<BatchId>)>,
+    /// The numbers of the segments that had their pieces.
+    pub segments: BTreeSet<u64>,
+}
+
+impl Shared {
+    /// Call it under the lock for publishing, before the stripe's first `appends` pieces leave the index.
+    pub(crate) fn note_spent(&self, stripe: StripeId, appends: usize) {
+        let entries = self.index.lock().stripes.get(&stripe).and_then(Held::pieces).map(|open| open.entries());
+        let mut spent = Spent { stripe, appends: Vec::new(), segments: BTreeSet::new() };
+        for (entry, record) in entries.into_iter().flatten().take(appends) {
+            spent.appends.push((entry, record.batch));
+            spent.segments.extend(record.places().iter().map(|place| place.segment.number));
+        }
+        if !spent.appends.is_empty()
+            && let Err(error) = SPENT.write(&**self.host.disk(), &stripe.to_string(), &spent)
+        {
+            tracing::debug!(%stripe, %error, "cannot list the pieces of a stripe");
+        }
+    }
+}
+
+impl Store {
+    /// The lists whose pieces have left the log.
+    pub async fn obsolete_spent(&self) -> Vec<String> {
+        let disk = self.0.host.disk().clone();
+        let find = move || {
+            let Ok(segments) = Segment::list(&*disk) else { return Vec::new() };
+            SPENT.obsolete(&*disk, |spent| segments.iter().any(|it| spent.segments.contains(&it.number)))
+        };
+        self.0.host.blocking(find).await
+    }
+}
