@@ -57,7 +57,8 @@ impl Table {
             columns: columns.len() as u16,
             of_columns: digest_of(columns),
             labels: dictionaries().map(|(column, labels)| (column, labels.len() as u16)).collect(),
-            of_labels: dictionaries().fold(Digest::EMPTY, |digest, (_, labels)| digest.mix(labels.digest().0)),
+            of_labels: dictionaries()
+                .fold(Digest::EMPTY, |digest, (_, labels)| digest.mix(labels.digest().0)),
         }
     }
 

@@ -53,7 +53,12 @@ impl Dictionary {
 
     /// The digest that it had with so many labels.
     pub(crate) fn digest_of_first(&self, count: usize) -> Option<Digest> {
-        Some(self.texts.get(..count)?.iter().fold(Digest::EMPTY, |digest, text| digest.mix_bytes(text.as_bytes())))
+        Some(
+            self.texts
+                .get(..count)?
+                .iter()
+                .fold(Digest::EMPTY, |digest, text| digest.mix_bytes(text.as_bytes())),
+        )
     }
 
     /// Addresses and the empty string have tags of their own, and never become labels.

@@ -51,6 +51,7 @@ pub enum CommonChange {
         passed: Duration,
     },
     Clock(crate::Clock),
+    Salvage(Option<Box<crate::Salvage>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +81,8 @@ pub enum CellChange {
     TableDropped(TableId),
     /// All its rows have expired.
     Deleted(StripeId),
+    Salvaged(Arc<Stripe>, Option<Arc<crate::Tail>>),
+    SalvageEnded,
 }
 
 impl Change {
@@ -115,6 +118,7 @@ impl Common {
             CommonChange::Trashed(trashed) => drop(self.trash.insert(trashed.table.id, *trashed.clone())),
             CommonChange::LeftTrash(table) => drop(self.trash.remove(table)),
             CommonChange::TrashAged { since, passed } => self.age_trash(*since, *passed),
+            CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
@@ -180,6 +184,12 @@ impl Holdings {
                     self.chains.insert(rollup, Chain { home: group, builds });
                 }
             }
+            CellChange::Salvaged(ref stripe, ref tail) => {
+                self.salvaged.insert(tail.as_ref().map_or(stripe.id, |tail| tail.kept.id));
+                self.tails.extend(tail.clone().map(|tail| (stripe.id, tail)));
+                self.stripes.insert(stripe.id, stripe.clone());
+            }
+            CellChange::SalvageEnded => (self.salvaged, self.tails) = Default::default(),
             CellChange::Deleted(stripe) => drop(self.stripes.remove(&stripe)),
             CellChange::TableDropped(table) => {
                 let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);

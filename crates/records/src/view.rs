@@ -32,6 +32,11 @@ pub struct Common {
     pub access: crate::Access,
     /// The snapshots that each `recover` passed over, oldest first.
     pub lost: Vec<Range<Snapshot>>,
+    /// The last entry that each kept.
+    #[serde(default)]
+    pub cuts: Vec<layout::log::EntryId>,
+    #[serde(default)]
+    pub salvage: Option<crate::Salvage>,
     #[serde(default)]
     pub trash: OrdMap<TableId, crate::Trashed>,
     #[serde(default)]
@@ -47,6 +52,15 @@ pub struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
     pub stripes: OrdMap<StripeId, Arc<Stripe>>,
     pub chains: OrdMap<RollupId, Chain>,
+    /// See [`crate::Cuts::stripes`]. They are those of the last salvage.
+    #[serde(default)]
+    pub cut: OrdSet<(layout::StripeName, Snapshot)>,
+    /// See [`View::has_salvaged`].
+    #[serde(default)]
+    pub salvaged: OrdSet<StripeId>,
+    /// By their copies, while the salvage is open.
+    #[serde(default)]
+    pub tails: OrdMap<StripeId, Arc<crate::Tail>>,
 }
 
 /// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.
@@ -167,7 +181,7 @@ impl View {
     }
 
     /// All who have been given a slot of the stripe.
-    pub(crate) fn holders(&self, stripe: &Stripe) -> Vec<(PeerId, Slot)> {
+    pub fn holders(&self, stripe: &Stripe) -> Vec<(PeerId, Slot)> {
         seats(&self.holdings.groups[&stripe.group].members).chain(stripe.past.iter().copied()).collect()
     }
 

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::notes::Notes;
 use crate::{Store, StoreError};
 
-pub(crate) const DEFINITIONS: Notes<Definition> = Notes { dir: "definitions", kind: Kind::first("definition", 1) };
+pub(crate) const DEFINITIONS: Notes<Definition> =
+    Notes { dir: "definitions", kind: Kind::first("definition", 1) };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Definition {
@@ -37,7 +38,10 @@ impl Store {
         self.0.host.blocking(move || DEFINITIONS.all(&*disk)).await
     }
 
-    pub async fn obsolete_definitions(&self, needed: impl Fn(&Definition) -> bool + Send + 'static) -> Vec<String> {
+    pub async fn obsolete_definitions(
+        &self,
+        needed: impl Fn(&Definition) -> bool + Send + 'static,
+    ) -> Vec<String> {
         let disk = self.0.host.disk().clone();
         self.0.host.blocking(move || DEFINITIONS.obsolete(&*disk, needed)).await
     }

@@ -108,7 +108,12 @@ impl Store {
     /// The later appends come from its file if it was sealed with them, and else from the loose pieces of `tail`.
     ///
     /// The tail cannot be stored alone, since a file has the other slots' digests only for all its appends together.
-    pub async fn copy_with_tail(&self, kept: StripeName, tail: &[Entry], name: StripeName) -> Result<(), StoreError> {
+    pub async fn copy_with_tail(
+        &self,
+        kept: StripeName,
+        tail: &[Entry],
+        name: StripeName,
+    ) -> Result<(), StoreError> {
         let fragment = self.fragment(&kept)?.as_stored();
         let tail = if fragment.name().appends == name.appends { &[] } else { tail };
         let loose = |entry: &Entry| Some((*entry, self.0.index.lock().loose(entry.append)?.clone()));

@@ -32,17 +32,19 @@ use std::sync::Arc;
 
 use format::{Kind, Undecodable};
 use host::Host;
-use layout::{AppendId, Edition, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId};
+use layout::{
+    AppendId, Edition, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
+pub use definitions::Definition;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
-pub use spent::Spent;
-pub use definitions::Definition;
 pub use owned::{OwnedDisk, Owner};
 pub use room::{check_room_for_derived, spare_bytes};
+pub use spent::Spent;
 pub use staging::Parcel;
 pub use whole::{Manifest, Whole};
 

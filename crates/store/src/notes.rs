@@ -44,7 +44,9 @@ impl<T: Serialize + DeserializeOwned> Notes<T> {
     /// The paths of those that are damaged or not `needed`.
     pub fn obsolete(&self, disk: &dyn Disk, needed: impl Fn(&T) -> bool) -> Vec<String> {
         let mut names = disk.list(self.dir).unwrap_or_default();
-        names.retain(|name| self.read(disk, name).map_or_else(|why| why == Unreadable::Damaged, |it| !needed(&it)));
+        names.retain(|name| {
+            self.read(disk, name).map_or_else(|why| why == Unreadable::Damaged, |it| !needed(&it))
+        });
         names.iter().map(|name| format!("{}/{name}", self.dir)).collect()
     }
 }

@@ -13,10 +13,10 @@ use layout::{
 use pack::{Growing, Packed};
 use parking_lot::Mutex;
 
-use crate::{FragmentError, Staged, Whole};
 use crate::index::Generation;
 use crate::log::Record;
 use crate::whole::{Manifest, check_of};
+use crate::{FragmentError, Staged, Whole};
 
 /// How much of a stripe a name covers.
 #[derive(Clone, Copy, Default)]
@@ -73,7 +73,8 @@ impl Open {
     }
 
     pub fn entries(&self) -> Vec<(Entry, Arc<Record>)> {
-        let entry = |it: &Member| (Entry { append: it.record.append, snapshot: it.snapshot }, it.record.clone());
+        let entry =
+            |it: &Member| (Entry { append: it.record.append, snapshot: it.snapshot }, it.record.clone());
         self.members.lock().iter().map(entry).collect()
     }
 
@@ -122,8 +123,7 @@ impl Whole {
         }
         for (entry, record) in pieces {
             joined.add(&record.read()?, entry.snapshot)?;
-            manifest.name.appends += 1;
-            manifest.name.digest = manifest.name.digest.then(*entry);
+            manifest.name = manifest.name.then(*entry);
             manifest.checks.push(check_of(manifest.name.digest));
         }
         manifest.digests = fold(manifest.digests, &joined.digests);

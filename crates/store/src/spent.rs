@@ -29,7 +29,8 @@ pub struct Spent {
 impl Shared {
     /// Call it under the lock for publishing, before the stripe's first `appends` pieces leave the index.
     pub(crate) fn note_spent(&self, stripe: StripeId, appends: usize) {
-        let entries = self.index.lock().stripes.get(&stripe).and_then(Held::pieces).map(|open| open.entries());
+        let entries =
+            self.index.lock().stripes.get(&stripe).and_then(Held::pieces).map(|open| open.entries());
         let mut spent = Spent { stripe, appends: Vec::new(), segments: BTreeSet::new() };
         for (entry, record) in entries.into_iter().flatten().take(appends) {
             spent.appends.push((entry, record.batch));

@@ -99,7 +99,8 @@ impl Store {
             let (slot, directory, _, _): (_, _, &[u8], [Digest; WIDTH]) =
                 format::decode(&piece).or(Err(FragmentError::Corrupt))?;
             let staged = Staged { append, table, group, born, provenance, piece: () };
-            records.push((Record::new(&staged, slot, &directory), envelope::wrap_parts(PIECE, &staged, &piece)));
+            records
+                .push((Record::new(&staged, slot, &directory), envelope::wrap_parts(PIECE, &staged, &piece)));
         }
         if records.is_empty() {
             return Ok(());

@@ -33,7 +33,7 @@ pub struct Whole {
 impl Whole {
     /// Whether the symbols and the directory are those that the encoder made.
     pub(crate) fn is_authentic(&self) -> bool {
-        let Manifest { name, digests, checks } = &self.manifest;
+        let Manifest { name, digests, checks, .. } = &self.manifest;
         let lanes = self.lanes.iter().map(|(lane, symbols)| (*lane, symbols));
         self.lanes.is_sorted_by(|a, b| a.0 < b.0)
             && self.lanes.iter().all(|(lane, symbols)| symbols.len() == self.directory.lane_len(*lane))

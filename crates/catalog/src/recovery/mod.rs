@@ -7,9 +7,9 @@
 
 mod claim;
 mod note;
-mod tail;
 mod recover;
 mod search;
+mod tail;
 
 use std::sync::Arc;
 

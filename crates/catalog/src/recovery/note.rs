@@ -132,7 +132,11 @@ impl Recovery {
     }
 
     /// Asks `peers`, and all others that the search for logs has reached.
-    async fn ask_all<R: Request + Clone + Sync>(&self, peers: impl Iterator<Item = PeerId>, request: R) -> Vec<R::Reply> {
+    async fn ask_all<R: Request + Clone + Sync>(
+        &self,
+        peers: impl Iterator<Item = PeerId>,
+        request: R,
+    ) -> Vec<R::Reply> {
         let connected = self.link.net.connected().into_iter().map(|(peer, _)| peer);
         let ask = |peer| self.link.within(ASK_LIMIT, self.link.call(peer, request.clone()));
         let replies = stream::iter(BTreeSet::from_iter(peers.chain(connected))).map(ask);
@@ -152,7 +156,8 @@ impl Recovery {
         peers: impl Iterator<Item = PeerId>,
     ) -> BTreeMap<TableId, Floor> {
         let mut floors = self.ask_all(peers, TellFloors { kept: last }).await.concat();
-        floors.retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
+        floors
+            .retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
         floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
         floors.into_iter().collect()
     }

@@ -126,7 +126,8 @@ impl Recovery {
             }
             break later;
         };
-        let (kept, floors) = (state.snapshot, self.noted_floors(&state, last_kept, later.keys().copied()).await);
+        let (kept, floors) =
+            (state.snapshot, self.noted_floors(&state, last_kept, later.keys().copied()).await);
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
@@ -176,7 +177,11 @@ impl Recovery {
 
     /// The best log that can be copied, as far as it is kept, whose it is, and its last entry. It ends at any of the `cuts`
     /// that it has, since the members have let go of what came after. A token stays revoked if this peer knows more than that log.
-    pub(crate) async fn best_state(&self, heard: &Heard, cuts: &Cuts) -> Result<(PeerId, State, EntryId), RecoverError> {
+    pub(crate) async fn best_state(
+        &self,
+        heard: &Heard,
+        cuts: &Cuts,
+    ) -> Result<(PeerId, State, EntryId), RecoverError> {
         let (mut source, mut image) = self.best_image(heard).await?;
         // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
         let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();

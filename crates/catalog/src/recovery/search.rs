@@ -35,7 +35,8 @@ impl Recovery {
         self.widen(&mut search, peers).await;
         let end = |search: &Search| best(&search.heard).map(|(_, ledger, _)| ledger.last);
         loop {
-            let (before, (_, state, _)) = (end(&search), self.best_state(&search.heard, &records::Cuts::default()).await?);
+            let (before, (_, state, _)) =
+                (end(&search), self.best_state(&search.heard, &records::Cuts::default()).await?);
             self.widen(&mut search, self.listed_in(&state.common)).await;
             if end(&search) == before {
                 return Ok((search.heard, state));

@@ -18,7 +18,8 @@ pub(super) fn shared_tail(heard: &Heard) -> Option<LogId> {
         return None;
     }
     let among = |voters: &BTreeSet<PeerId>| {
-        let sound = voters.iter().filter_map(|voter| heard.get(voter)?.ledger.as_ref()).filter(|it| !it.damaged);
+        let sound =
+            voters.iter().filter_map(|voter| heard.get(voter)?.ledger.as_ref()).filter(|it| !it.damaged);
         shared(sound.map(|it| it.last).collect(), voters.len())
     };
     longest.voters.iter().map(among).min()?

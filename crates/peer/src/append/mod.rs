@@ -166,9 +166,10 @@ impl Peer {
         let times = Times::of(table, &rows);
         let runs = self.runs_of_times(table, &rows).await;
         let digest = if producer.is_some() { self.digest(&rows).await } else { 0 };
-        let (pieces, summary) = self.encode(table, rows).await?;
+        let (pieces, summary, edition) = self.encode(table, rows).await?;
+        let provenance = self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at)));
 
-        let mut delivery = Delivery::new(self, table.id, &producer, pieces);
+        let mut delivery = Delivery::new(self, table.id, &producer, pieces, provenance);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.

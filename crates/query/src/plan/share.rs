@@ -185,7 +185,8 @@ impl Share {
             }
         };
         let (hidden, visible) = (directory.hidden_zones(), directory.zones_at(self.scan.snapshot).min(zones));
-        let numbers = candidates.ones().skip_while(|&number| number < hidden).take_while(|&number| number < visible);
+        let numbers =
+            candidates.ones().skip_while(|&number| number < hidden).take_while(|&number| number < visible);
         let numbers = numbers.filter(|&number| self.is_wanted(stripe, directory, number, wanted));
         numbers.map(|number| directory.zone(number)).collect()
     }

@@ -49,11 +49,18 @@ impl State {
             is_recovered: false,
             ..clock
         }));
+        for (table, retention) in self.common.retentions.clone() {
+            self.put_retention(table, crate::Retention { is_held: false, ..retention })?;
+        }
         Ok(Outcome::Done)
     }
 
     /// Follows [`Self::skip`]. See [`crate::Hold::Recover`].
     pub fn hold_after_recovery(&mut self) {
         self.common.clock = Clock { is_recovered: true, held_at: self.snapshot, ..self.common.clock };
+        // Any period may have been longer, so a row behind a horizon is refused, and not taken for expired.
+        for table in self.common.retentions.clone().keys() {
+            self.common.retentions[table].is_held = self.common.retentions[table].period.is_some();
+        }
     }
 }

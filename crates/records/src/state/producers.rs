@@ -102,6 +102,14 @@ impl Producers {
         names.len() as u64
     }
 
+    /// Forgets those whose latest commit is after `cut`, so that a retry of it is stored again.
+    pub fn forget_after(&mut self, cut: Snapshot) {
+        for (table, before) in self.0.clone() {
+            let later = before.by_name.iter().filter(|(_, producer)| producer.snapshot > cut);
+            later.for_each(|(name, _)| self.0[&table].remove(name));
+        }
+    }
+
     /// Whether the record of a commit that was proposed at `born` may have been made, and forgotten again.
     pub fn may_have_forgotten(&self, table: TableId, born: Snapshot) -> bool {
         self.0.get(&table).is_some_and(|of_table| born < of_table.forgot_at)

@@ -55,6 +55,7 @@ impl Peer {
     async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
         let turns = pieces.iter().filter_map(|piece| self.0.writer.turns.take(piece.staged.append));
         let _turns: Vec<_> = turns.collect();
+        pieces.iter().for_each(|piece| self.0.definitions.want(&piece.staged, writer));
         let places = Vec::from_iter(pieces.iter().map(|piece| (piece.staged.group, piece.staged.table)));
         let clear =
             async |piece: &Piece| match self.can_use_piece(piece.staged.group, piece.staged.table).await {

@@ -1,0 +1,152 @@
+//! Salvage: bringing the rows that `recover` gave up into the trash.
+//!
+//! The recovered catalog has never heard of those rows, but they are on the members' disks. While a [`Salvage`] is open, no
+//! member deletes anything that the lost entries may have named. One peer of each cell looks through the disks and proposes
+//! its [`Finds`]. They become ordinary closed stripes of a new table in the trash, and never of the table that they were
+//! appended to. A salvage lasts as long as anything else in the trash, so peers that were off may add to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use layout::log::EntryId;
+use layout::{AppendId, Entry, Slot, Snapshot, StripeId, StripeName, Summary, Table, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, Floor, Members, View};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The first snapshot after the last recovery.
+    pub since: Snapshot,
+    /// At least this much time has passed since.
+    pub age: Duration,
+    /// The serial numbers that lost entries may have given to stripes.
+    pub(crate) serials: Vec<Range<u64>>,
+    /// Each table that was made for the trash, with the one that its rows were appended to.
+    pub(crate) tables: OrdMap<TableId, TableId>,
+    /// When each cell last reported, and what it left.
+    pub(crate) cells: OrdMap<CellId, (Snapshot, Remainder)>,
+}
+
+/// What a search has not brought into the trash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remainder {
+    /// Whether it found more than fits into one command.
+    pub has_more: bool,
+    pub silent_peers: u64,
+    /// No peer that answered has the columns and labels that they were encoded with.
+    pub undecodable_rows: u64,
+    /// They are in sealed stripes of which fewer than ten fragments were found, or too few peers answer to give them a group.
+    pub unreadable_rows: u64,
+}
+
+/// The outcome of one search of a cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finds {
+    pub cell: CellId,
+    /// The snapshot of the proposer's view. They are refused if the cell has reported since, so no row is added twice.
+    pub seen: Snapshot,
+    /// Definitions that decode the rows, under the ids that they had.
+    pub tables: Vec<Arc<Table>>,
+    pub finds: Vec<Find>,
+    pub remainder: Remainder,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Find {
+    /// A place in [`Finds::tables`].
+    pub table: usize,
+    /// At least ten of them have the rows.
+    pub members: Members,
+    /// Others who have had a slot of the rows.
+    pub past: Vec<(PeerId, Slot)>,
+    pub rows: Found,
+}
+
+/// `entries` are the given-up appends, for the members that had not sealed them yet. They are empty if nobody knows them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    /// A stripe that began and was sealed in the lost end. It keeps its id.
+    Stripe { name: StripeName, summary: Summary, entries: Vec<Entry> },
+    /// A kept stripe that was sealed with more appends. Its members copy it: see [`Tail`].
+    Tail { name: StripeName, summary: Summary, entries: Vec<Entry> },
+    /// Pieces that were in no sealed stripe. No disk says whether they were committed.
+    Appends(Vec<(AppendId, Summary)>),
+}
+
+/// What a salvaged stripe is a copy of: a kept stripe, which is hidden in the copy, and the appends that followed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tail {
+    pub kept: StripeName,
+    pub entries: Vec<Entry>,
+}
+
+/// Where recoveries have cut the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts {
+    /// The last entry that each kept.
+    pub entries: BTreeSet<EntryId>,
+    /// Stripes that were open then, as they were kept, with the snapshots of their last appends.
+    pub stripes: BTreeSet<(StripeName, Snapshot)>,
+}
+
+impl Cuts {
+    #[must_use]
+    pub fn union(mut self, mut other: Cuts) -> Cuts {
+        self.entries.append(&mut other.entries);
+        self.stripes.extend(other.stripes);
+        self
+    }
+}
+
+impl Salvage {
+    /// `None` until the cell has been searched since the last recovery.
+    pub fn remainder(&self, cell: CellId) -> Option<Remainder> {
+        Some(self.cells.get(&cell)?.1)
+    }
+}
+
+impl View {
+    pub fn salvage(&self) -> Option<&Salvage> {
+        self.common.salvage.as_ref()
+    }
+
+    /// How many of the stripe's appends were kept, if any others that a member has of it are still to be salvaged.
+    pub fn salvages_after(&self, id: StripeId) -> Option<u32> {
+        let salvage = self.salvage().filter(|_| CellId::of_stripe(id) == self.cell)?;
+        let kept = match self.stripe(id) {
+            Some(stripe) => {
+                self.holdings.cut.contains(&(stripe.name(), stripe.last)).then_some(stripe.appends)
+            }
+            None => salvage.serials.iter().any(|lost| lost.contains(&CellId::serial_of(id))).then_some(0),
+        };
+        kept.filter(|_| !self.has_salvaged(id))
+    }
+
+    /// Whether the open salvage has taken what was given up of this stripe.
+    pub fn has_salvaged(&self, id: StripeId) -> bool {
+        self.holdings.salvaged.contains(&id)
+    }
+
+    pub fn tail(&self, copy: StripeId) -> Option<&Tail> {
+        self.holdings.tails.get(&copy).map(Arc::as_ref)
+    }
+
+    pub fn cuts(&self) -> Cuts {
+        Cuts {
+            entries: self.common.cuts.iter().copied().collect(),
+            stripes: self.holdings.cut.iter().copied().collect(),
+        }
+    }
+
+    /// Of the tables from which anything may have been deleted.
+    pub fn floors(&self) -> BTreeMap<TableId, Floor> {
+        let trashed = self.trash().filter_map(|it| Some((it.table.id, it.retention.as_ref()?)));
+        let deleted = self.retentions().chain(trashed).filter(|(_, it)| it.floor > i64::MIN);
+        deleted.map(|(table, it)| (table, Floor { time: it.floor, expired_by: it.expired_by })).collect()
+    }
+}
