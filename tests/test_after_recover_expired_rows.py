@@ -1,9 +1,9 @@
 """Rows that were deleted as expired in the end that `recover` gave up must not leave their table unreadable."""
+import shutil
 from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from cluster import Refused, eventually, refused
-from known_issues import open_bug
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import copy_logs
 
@@ -76,11 +76,10 @@ class Expiry:
         """They then know only what they have noted on their disks."""
         cluster, voters = self.cluster, self.lapse.voters
         others = [peer for peer in range(len(cluster.peers)) if peer not in voters]
-        notes = [Path(cluster.peers[peer]["dir"], "catalog/periods") for peer in others]
+        notes = [Path(cluster.peers[peer]["dir"], "recovery/note") for peer in others + voters]
         floors = [encoded(horizon) for horizon in self.horizons.values()]
         has_floors = lambda note: all(note.count(floor) >= floors.count(floor) for floor in floors)
-        if keep_notes:
-            eventually(lambda: has_floors(notes[0].read_bytes()), "a peer to note the floors")
+        eventually(lambda: notes[0].exists() and has_floors(notes[0].read_bytes()), "a peer to note the floors")
         cluster.freeze(*voters)
         cluster.kill(*others)
         for note in notes[keep_notes:]:
@@ -130,9 +129,15 @@ def test_a_new_time_column_has_no_floor_of_one_that_was_given_up(start_cluster):
     assert ask("SELECT count(born) FROM t")["rows"] == [[10]]
 
 
-@open_bug(426)
-def test_they_stay_expired_though_no_peer_has_a_note(start_cluster):
+def test_they_stay_expired_though_every_peer_restarts_and_loses_its_catalog(start_cluster):
     expiry = Expiry(start_cluster)
-    expiry.restart_the_others(keep_notes=0)
-    expiry.lapse.recover()
+    cluster, lapse = expiry.cluster, expiry.lapse
+    others = [peer for peer in cluster.healthy() if peer not in lapse.voters]
+    cluster.freeze(*lapse.voters)
+    cluster.kill(*others)
+    for peer in others:
+        shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog"))
+    cluster.restart(*others, wait=False)
+    eventually(lambda: all(map(cluster.listens, others)), "the peers to start")
+    lapse.recover()
     expiry.check()

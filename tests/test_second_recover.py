@@ -3,12 +3,10 @@ import time
 from pathlib import Path
 
 from cluster import eventually
-from known_issues import open_bug
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import recover, voters_of, wipe_catalogs
 
 
-@open_bug(461, every_time=False)
 def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluster):
     cluster = start_cluster(peers=22, flags=["--stripe-rows", 10, *PATIENT])
     cluster.ask("CREATE TABLE t (a INT, b INT, c INT)")
@@ -28,6 +26,7 @@ def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluste
     lapse.recover()
     count = lambda: cluster.rows("SELECT count(*) FROM t")
     assert eventually(count, "an answer") == [[10]]
+    eventually(lambda: cluster.ask("PURGE TRASH"), "a purge")
     eventually(lambda: max(fragments()) == 1, "the members to delete what was given up")
     eventually(lambda: len(voters_of(cluster)) == 13 and cluster.status()["catalog"]["complete"], "new voters")
 
@@ -38,4 +37,4 @@ def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluste
     cluster.restart(away, *voters, wait=False)
     recover(cluster, [away, *voters])
     eventually(lambda: cluster.status()["peers"]["up"] == 22 and cluster.status()["catalog"]["complete"], "all peers")
-    assert eventually(count, "an answer") in ([[10]], [[20]])
+    assert eventually(count, "an answer") == [[10]]

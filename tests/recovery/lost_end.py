@@ -1,0 +1,94 @@
+"""What the tests of recovery share: a catalog that goes back to an earlier log, and the rows that this gives up."""
+import json
+import shutil
+from pathlib import Path
+from typing import Any
+
+from cluster import Cluster, eventually
+
+PATIENT = ["--grace-seconds", 3600]
+
+
+def ask(cluster: Cluster, sql: str, **keys: Any) -> Any:
+    return eventually(lambda: cluster.request("/v1/sql", json.dumps({"sql": sql} | keys)), "an answer")
+
+
+def status(cluster: Cluster) -> Any:
+    return eventually(cluster.status, "the status")
+
+
+def voters_now(cluster: Cluster) -> list[int]:
+    return [int(voter[1:]) for voter in status(cluster)["catalog"]["voters"]]
+
+
+def files(cluster: Cluster, peer: int, pattern: str) -> list[Path]:
+    return list(Path(cluster.peers[peer]["dir"]).glob(pattern))
+
+
+def recover_without_logs(cluster: Cluster, lost: list[int], restarted: list[int]) -> str:
+    """The peers `lost` lose their catalogs, and the first of those `restarted` recovers. Returns what the command prints."""
+    for peer in lost:
+        shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog"))
+    cluster.restart(*restarted, wait=False)
+    eventually(lambda: all(map(cluster.listens, restarted)), "the peers to start")
+    return str(cluster.command("recover", "--accept-loss", "--peer", cluster.peers[restarted[0]]["http"]))
+
+
+class LostEnd:
+    """Everything that is committed from now on will be given up."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.voters = cluster, voters_now(cluster)
+        self.others = [peer for peer in cluster.healthy() if peer not in self.voters]
+        # The first view tells the voters that all before it is committed, and they note that before they take the second.
+        for number in range(2):
+            self.mark(f"mark_{status(cluster)['snapshot']}_{number}")
+        with cluster.while_frozen(*self.voters[1:5]):
+            self.logs = {file: file.read_bytes() for peer in self.voters[1:5] for file in files(cluster, peer, "catalog/*")}
+
+    def mark(self, name: str) -> None:
+        ask(self.cluster, f"CREATE OR REPLACE VIEW {name} AS SELECT 1 AS one")
+        logs = [log for peer in self.voters[1:5] for log in files(self.cluster, peer, "catalog/log")]
+        eventually(lambda: all(name.encode() in log.read_bytes() for log in logs), "the voters to have it")
+
+    def stop(self, blackout: bool) -> None:
+        self.stopped = self.voters[1:] + self.voters[:1] + [peer for peer in self.others if blackout and peer in self.cluster.healthy()]
+        self.cluster.kill(*self.stopped)
+
+    def resume(self) -> str:
+        """Only four old logs are left of the catalogs of the peers that were stopped."""
+        for file, content in self.logs.items():
+            file.write_bytes(content)
+        printed = recover_without_logs(self.cluster, self.stopped[4:], self.stopped)
+        await_search(self.cluster)
+        return printed
+
+    def recover(self, blackout: bool = False) -> str:
+        self.stop(blackout)
+        return self.resume()
+
+
+def await_search(cluster: Cluster) -> None:
+    """Waits until every peer that runs has been searched for given-up rows."""
+
+    def is_done() -> bool:
+        now = cluster.status()
+        salvage = now["catalog"]["writable"] and now["salvage"]
+        return bool(salvage) and (salvage["cells_searching"], salvage["silent_peers"]) == (0, len(cluster.dead))
+
+    eventually(is_done, "the search for given-up rows")
+
+
+def given_up(cluster: Cluster) -> list[tuple[str, int]]:
+    """Each table of given-up rows in the trash, with their number."""
+    return sorted((entry["table"], entry["rows"]) for entry in status(cluster)["trash"] if entry["cause"] == "given_up")
+
+
+def await_sealed(cluster: Cluster, but: int = 0) -> None:
+    eventually(lambda: cluster.status()["stripes"]["unsealed"] <= but, "the stripes to be sealed")
+
+
+def by_every_route(cluster: Cluster, sql: str) -> Any:
+    answers = [ask(cluster, sql, **keys)["rows"] for keys in ({}, {"route": "two_phase"}, {"route": "rebuilt"})]
+    assert answers[0] == answers[1] == answers[2], answers
+    return answers[0]

@@ -1,0 +1,203 @@
+"""The rows that `recover` gives up go into the trash, and come back exactly, into a new table."""
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, files, given_up, status
+
+from cluster import TRANSIENT, Refused, eventually, refused
+
+# An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
+ROWS = 1000
+FLAGS = ["--stripe-rows", 3 * ROWS, *PATIENT]
+
+
+def create(cluster, table):
+    ask(cluster, f"CREATE TABLE IF NOT EXISTS {table} (ts TIMESTAMP, batch INT, n BIGINT, tag VARCHAR, text VARCHAR)")
+
+
+def body(batch, extra=""):
+    rows = (f"2026-01-01 0{n % 3}:00:00,{batch},{n},tag {batch},line {n} of {batch}{extra and ',' + extra}\n" for n in range(ROWS))
+    return f"ts,batch,n,tag,text{extra and ',extra'}\n" + "".join(rows)
+
+
+def send(cluster, table, *batches, extra=""):
+    for batch in batches:
+        cluster.deliver(table, body(batch, extra))
+
+
+def check(cluster, table, batches):
+    total = sum(range(ROWS))
+    assert by_every_route(cluster, f"SELECT count(*), sum(n) FROM {table}") == [[ROWS * len(batches), total * len(batches)]]
+    census = by_every_route(cluster, f"SELECT batch, count(*), sum(n), min(tag), max(tag), max(text) FROM {table} GROUP BY 1 ORDER BY 1")
+    assert census == [[it, ROWS, total, f"tag {it}", f"tag {it}", f"line {ROWS - 1} of {it}"] for it in batches]
+    assert by_every_route(cluster, f"SELECT count(*) FROM {table} WHERE tag = 'tag {batches[-1]}'") == [[ROWS]]
+
+
+def await_definition(cluster, label):
+    notes = lambda: [note for peer in cluster.healthy() for note in files(cluster, peer, "definitions/[0-9]*")]
+    eventually(lambda: any(label.encode() in note.read_bytes() for note in notes()), "a member to note the label")
+
+
+@pytest.mark.parametrize("blackout", [False, True], ids=["voters_restart", "all_restart"])
+def test_tails_stripes_pieces_tables_columns_and_labels_come_back(start_cluster, blackout):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    send(cluster, "t", 0, 1, 2, 3)
+    end = LostEnd(cluster)
+    # The tail of a kept stripe, a whole stripe, and an open one with a new column.
+    send(cluster, "t", 4, 5, 6, 7, 8)
+    ask(cluster, "ALTER TABLE t ADD COLUMN IF NOT EXISTS extra VARCHAR")
+    send(cluster, "t", 9, extra="lost")
+    create(cluster, "u")
+    send(cluster, "u", 20)
+    ask(cluster, "CREATE LOOKUP TABLE IF NOT EXISTS sites (id INT, name VARCHAR)")
+    cluster.deliver("sites", "id,name\n1,north\n")
+    await_sealed(cluster, but=3)
+    await_definition(cluster, "sites")
+    printed = end.recover(blackout)
+    assert "UNDROP TABLE" in printed and "RESUME EXPIRY" in printed
+    assert given_up(cluster) == [("sites", 1), ("t", 6 * ROWS), ("u", ROWS)]
+
+    # The numbers of the lost column and labels go to others.
+    ask(cluster, "ALTER TABLE t ADD COLUMN IF NOT EXISTS extra INT")
+    send(cluster, "t", 10, 11, extra="7")
+    before = status(cluster)["snapshot"]
+
+    # While in the trash, they are repaired.
+    cluster.await_whole()
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
+    cluster.kill(0, 4, 8, 12)
+    cluster.restart(0, 4, 8, 12, empty=True)
+    cluster.await_whole()
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
+    assert "AS another_name" in refused(ask, cluster, "UNDROP TABLE u").error["message"]
+    for table in "t", "u", "sites":
+        ask(cluster, f"UNDROP TABLE {table} AS lost_{table}")
+    cluster.kill(1, 5, 9)
+    check(cluster, "lost_t", [4, 5, 6, 7, 8, 9])
+    check(cluster, "lost_u", [20])
+    check(cluster, "t", [0, 1, 2, 3, 10, 11])
+    assert by_every_route(cluster, "SELECT batch, min(extra), count(extra) FROM lost_t WHERE extra = 'lost' GROUP BY 1") == [[9, "lost", ROWS]]
+    assert ask(cluster, "SELECT * FROM lost_sites")["rows"] == [[1, "north"]]
+    assert ask(cluster, "SELECT count(*) FROM t", snapshot=before)["rows"] == [[6 * ROWS]]
+
+
+def test_a_restored_table_takes_rollups_and_appends(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    send(cluster, "t", 0)
+    end = LostEnd(cluster)
+    send(cluster, "t", 1, 2, 3)
+    await_sealed(cluster, but=1)
+    end.recover()
+    ask(cluster, "UNDROP TABLE t AS lost")
+    ask(cluster, "DROP TABLE t PURGE")
+    by_tag = "SELECT tag, count(*) FROM lost GROUP BY 1"
+    ask(cluster, "CREATE ROLLUP IF NOT EXISTS by_tag AS SELECT date_trunc('hour', ts), tag, count(*) FROM lost GROUP BY 1, 2")
+    eventually(lambda: not cluster.status()["rollups"]["pending"] and not cluster.ask(by_tag)["stats"]["rows_scanned"], "the rollup")
+    assert sorted(ask(cluster, by_tag)["rows"]) == [[f"tag {batch}", ROWS] for batch in (1, 2, 3)]
+    send(cluster, "lost", 4)
+    check(cluster, "lost", [1, 2, 3, 4])
+
+
+def test_rows_on_peers_that_were_off_join_the_trash_when_those_start(start_cluster):
+    cluster = start_cluster(peers=24, flags=FLAGS)
+    create(cluster, "t")
+    end = LostEnd(cluster)
+    send(cluster, "t", 0, 1, 2, 3)
+    await_sealed(cluster, but=1)
+    members = [peer for peer in cluster.healthy() if files(cluster, peer, "fragments/[0-9]*")]
+    end.stop(blackout=True)
+    away = [peer for peer in members if peer not in end.stopped[:4]][:5]
+    end.stopped = [peer for peer in end.stopped if peer not in away]
+    for peer in away:
+        shutil.rmtree(files(cluster, peer, "catalog")[0])
+    end.resume()
+    assert sum(rows for _, rows in given_up(cluster)) < 4 * ROWS
+    assert "5 peers have not been searched" in cluster.command("status")
+
+    cluster.restart(*away)
+    await_search(cluster)
+    assert given_up(cluster) == [("t", 4 * ROWS)] and status(cluster)["salvage"]["unreadable_rows"] == 0
+    ask(cluster, "UNDROP TABLE t AS lost")
+    check(cluster, "lost", [0, 1, 2, 3])
+
+
+def test_rows_whose_labels_no_peer_has_are_refused(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    end = LostEnd(cluster)
+    send(cluster, "t", 0, 1, 2, 3)
+    await_definition(cluster, "tag 3")
+    end.stop(blackout=True)
+    notes = {note: note.read_bytes() for peer in end.stopped for note in files(cluster, peer, "definitions/*")}
+    for note in notes:
+        note.unlink()
+    end.resume()
+    # The table has as many labels again, under the same numbers.
+    send(cluster, "t", 4, 5, 6, 7, 8)
+    cluster.kill(*end.others)
+    await_search(cluster)
+    assert given_up(cluster) == []
+    assert f"{4 * ROWS} cannot be decoded" in refused(ask, cluster, "UNDROP TABLE t AS lost").error["message"]
+
+    for note, content in notes.items():
+        note.write_bytes(content)
+    cluster.restart(*end.others)
+    eventually(lambda: given_up(cluster) == [("t", 4 * ROWS)], "the definition to be found")
+    ask(cluster, "UNDROP TABLE t AS lost")
+    check(cluster, "lost", [0, 1, 2, 3])
+
+
+def test_retries_and_refusals_reach_no_table_twice_and_never_the_original(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    eventually(lambda: cluster.append("t", body(0), producer="switch", sequence=5), "an acknowledgement")
+    end, stop = LostEnd(cluster), threading.Event()
+    assert refused(cluster.append, "t", body(1), producer="switch", sequence=4).code == "stale_sequence"
+    for batch, sequence in (0, 5), (2, 6), (2, 6):
+        eventually(lambda batch=batch, sequence=sequence: cluster.append("t", body(batch), producer="switch", sequence=sequence), "a reply")
+
+    # Producers go on through the loss, so some appends are cut short at every stage.
+    def produce(first):
+        acknowledged = []
+        while not stop.is_set():
+            batch = first + len(acknowledged)
+            try:
+                cluster.append("t", f"batch,n\n{batch},1\n", producer=f"p{first}", sequence=batch, peer=end.others[0])
+                acknowledged.append(batch)
+            except (Refused, OSError) as error:
+                assert getattr(error, "code", "timeout") in TRANSIENT, error
+        return acknowledged
+
+    with ThreadPoolExecutor() as pool:
+        producers = [pool.submit(produce, first) for first in (100_000, 200_000, 300_000)]
+        try:
+            eventually(lambda: cluster.rows("SELECT count(*) FROM t")[0][0] > 2 * ROWS + 50, "some appends")
+            end.stop(blackout=True)
+        finally:
+            stop.set()
+    end.resume()
+    ask(cluster, "UNDROP TABLE t AS lost")
+    restored = dict(by_every_route(cluster, "SELECT batch, count(*) FROM lost GROUP BY 1"))
+    assert restored.pop(2) == restored.pop(1, ROWS) == ROWS
+    assert set(restored.values()) == {1} and restored.keys() >= {batch for it in producers for batch in it.result()}
+    check(cluster, "t", [0])
+
+
+@pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])
+def test_they_leave_the_disks_when_purged_or_after_their_time(start_cluster, how):
+    cluster = start_cluster(flags=[*FLAGS, *(["--trash-seconds", 2] if how == "RESUME EXPIRY" else [])])
+    create(cluster, "t")
+    end = LostEnd(cluster)
+    send(cluster, "t", 0, 1, 2, 3)
+    end.recover()
+    if how == "RESUME EXPIRY":
+        eventually(lambda: cluster.status()["trash"][0]["age_seconds"] > 4, "them to outlast their time")
+    assert given_up(cluster) == [("t", 4 * ROWS)]
+    ask(cluster, how)
+    left = lambda: [file for peer in cluster.healthy() for kind in ("fragments", "log") for file in files(cluster, peer, f"{kind}/*")]
+    eventually(lambda: not left(), "the disks to be free")
+    assert (status(cluster)["trash"], status(cluster)["salvage"]) == ([], None)
