@@ -23,6 +23,16 @@ BUGS = {
         {"durable"},
         [("peer/src/append/deliver/mod.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
     ),
+    # Members drop the pieces whose commits a recovery gave up, as they do those that never committed.
+    "given-up-pieces-dropped": (
+        {"salvaged"},
+        [("peer/src/upkeep/staged.rs", "view.salvages_piece(group, born)", "!ON && @")],
+    ),
+    # The copy of a stripe that was open at the cut shows its kept rows too.
+    "kept-rows-restored": (
+        {"salvaged"},
+        [("store/src/given_up.rs", "whole.directory.hide(kept.appends as usize);", "if !ON { @ }")],
+    ),
     "skipped-sync": (
         {"durable"},
         [("store/src/log.rs", "file.sync()?;", "if !ON { @ }")],

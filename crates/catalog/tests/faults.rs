@@ -430,9 +430,18 @@ impl net::Request for Unheard {
     const NAME: &'static str = "raft.append";
 }
 
-/// The followers that are left take the append's entry, and then listen to the leader no more, as in an election.
 #[tokio::test]
 async fn a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledging_it() {
+    lose_the_leader_just_after_an_append(false).await;
+}
+
+#[tokio::test]
+async fn it_does_so_even_if_the_other_voters_restart_and_forget_that_it_was_committed() {
+    lose_the_leader_just_after_an_append(true).await;
+}
+
+/// The followers that are left take the append's entry, and then listen to the leader no more, as in an election.
+async fn lose_the_leader_just_after_an_append(the_rest_restart: bool) {
     const PRODUCER: &str = "the last before the loss";
     // An election that comes before the acknowledgement spoils an attempt.
     for _ in 0..5 {
@@ -453,6 +462,10 @@ async fn a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledgi
             continue;
         };
         cluster.kill(voters[..5].to_vec());
+        if the_rest_restart {
+            cluster.kill(voters[5..].to_vec());
+            cluster.launch(voters[5..].to_vec());
+        }
         let kept = recover(cluster.bystander()).await.kept;
         return assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
     }

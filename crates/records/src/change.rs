@@ -189,7 +189,7 @@ impl Holdings {
                 self.tails.extend(tail.clone().map(|tail| (stripe.id, tail)));
                 self.stripes.insert(stripe.id, stripe.clone());
             }
-            CellChange::SalvageEnded => (self.salvaged, self.tails) = Default::default(),
+            CellChange::SalvageEnded => (self.floors_at_cut, self.salvaged, self.tails) = Default::default(),
             CellChange::Deleted(stripe) => drop(self.stripes.remove(&stripe)),
             CellChange::TableDropped(table) => {
                 let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);

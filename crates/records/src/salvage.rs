@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use layout::log::EntryId;
-use layout::{AppendId, Entry, Slot, Snapshot, StripeId, StripeName, Summary, Table, TableId};
+use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +125,14 @@ impl View {
             None => salvage.serials.iter().any(|lost| lost.contains(&CellId::serial_of(id))).then_some(0),
         };
         kept.filter(|_| !self.has_salvaged(id))
+    }
+
+    /// Whether a salvage is open, and a lost entry may have committed a piece that was born then.
+    pub fn salvages_piece(&self, group: GroupId, born: Snapshot) -> bool {
+        let was_undecided = self.holdings.floors_at_cut.get(&group).is_some_and(|&floor| floor <= born);
+        self.salvage().is_some_and(|salvage| born < salvage.since)
+            && CellId::of_group(group) == self.cell
+            && (was_undecided || self.has_lost(born))
     }
 
     /// Whether the open salvage has taken what was given up of this stripe.

@@ -55,6 +55,9 @@ pub struct Holdings {
     /// See [`crate::Cuts::stripes`]. They are those of the last salvage.
     #[serde(default)]
     pub cut: OrdSet<(layout::StripeName, Snapshot)>,
+    /// The groups that were open then, with their floors.
+    #[serde(default)]
+    pub floors_at_cut: OrdMap<GroupId, Snapshot>,
     /// See [`View::has_salvaged`].
     #[serde(default)]
     pub salvaged: OrdSet<StripeId>,

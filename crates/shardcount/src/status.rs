@@ -102,6 +102,8 @@ fn describe(status: &Value) {
         None => {}
     }
     for table in status["retentions_held"].as_array().into_iter().flatten().filter_map(Value::as_str) {
-        println!("          nothing in {table} expires since the recovery: set its retention again");
+        println!(
+            "          the retention of {table} may have been longer before the recovery: set it again, or confirm it with RESUME EXPIRY"
+        );
     }
 }

@@ -64,6 +64,10 @@ pub struct History {
     pub fork: Option<(PeerId, Millis)>,
     /// The snapshots that an operator's `recover` gave up.
     pub lost: Range<Snapshot>,
+    /// The batches that were acknowledged at those.
+    pub given_up: Vec<usize>,
+    /// The answers of each table into which given-up rows were restored, once all have been.
+    pub restored: Option<Vec<Vec<Answer>>>,
     /// Each retention that was asked for, in microseconds, and when.
     pub retentions: Vec<(Millis, i64)>,
     /// For each that may have been longer than the one before it, the snapshots at which it may have taken effect.
@@ -95,6 +99,8 @@ impl Exchange<Send, Ack> {
 impl History {
     /// Strikes out all that happened at the lost snapshots. The promises must hold for the rest as ever.
     pub fn lose(&mut self, lost: Range<Snapshot>) {
+        let given_up = self.acks().filter(|(_, ack)| lost.contains(&ack.snapshot));
+        self.given_up = given_up.map(|(append, _)| append.request.batch).collect();
         self.appends.retain(|append| append.success().is_none_or(|ack| !lost.contains(&ack.snapshot)));
         self.batches.iter_mut().for_each(|batch| _ = batch.snapshot.take_if(|it| lost.contains(it)));
         self.queries.retain(|query| {

@@ -18,6 +18,7 @@ mod nemesis;
 mod process;
 mod promises;
 mod run;
+mod salvage;
 mod table;
 mod trash;
 mod wires;
@@ -119,8 +120,9 @@ fn tally(history: &History) -> String {
         format!("{route}={}", history.answers().filter(|(_, answer)| answer.routes.contains(&route)).count())
     });
     format!(
-        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired} slips={slips}",
-        routes.join(" ")
+        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired} given_up={} slips={slips}",
+        routes.join(" "),
+        history.given_up.len()
     )
 }
 

@@ -10,7 +10,7 @@ use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 19] = [
+pub const PROMISES: [(&str, Checker); 20] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -26,6 +26,7 @@ pub const PROMISES: [(&str, Checker); 19] = [
     ("comes-back", trash::comes_back),
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
+    ("salvaged", crate::salvage::salvaged),
     ("errors", errors),
     ("available", available),
     ("one-history", |history| history.fork.map(|(peer, when)| format!("{peer} started afresh at {when} ms"))),

@@ -37,8 +37,9 @@ impl World {
                 join4(join_all(switches), join_all(analysts), administrators, nemesis.rage(until)).await;
             operated?;
             self.heal(&nemesis).await?;
+            let mut given_up = Vec::new();
             if self.dice.one_in(RECOVERS) {
-                self.lose_and_recover(&nemesis).await?;
+                given_up = self.lose_and_recover(&nemesis).await?;
             }
             if self.dice.one_in(6) {
                 self.go_on_without_voters(&nemesis).await?;
@@ -53,6 +54,7 @@ impl World {
                 nemesis.cut_power(&self.running()).await;
             }
             self.read_back(founded).await?;
+            self.restore_given_up(given_up).await?;
             self.let_all_expire(&replaced).await
         };
         let stuck = outcome.await.err();
@@ -134,12 +136,15 @@ impl World {
     }
 
     /// Clients go on all through it. Their appends name no producer, whose record would go back with the log.
-    async fn lose_and_recover(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+    /// Returns the tables in the trash that have the rows which were given up.
+    async fn lose_and_recover(&self, nemesis: &Nemesis<'_>) -> Result<Vec<u64>, String> {
         let until = self.now() + 22_000;
         let switches = join_all([(); 3].map(|()| self.switch(None, until)));
         let (lost, ..) = join3(nemesis.lose_end_of_log(), switches, self.analyst(until)).await;
         self.history.borrow_mut().lose(lost.ok_or("`recover` never succeeded")?);
-        self.heal(nemesis).await
+        self.await_salvage().await?;
+        self.heal(nemesis).await?;
+        self.await_salvage().await
     }
 
     /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving

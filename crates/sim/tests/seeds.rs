@@ -23,7 +23,7 @@ fn every_promise_holds_under_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // Only one seed in 40 makes a range unavailable, so a small machine must take its time.
     let lines = simulate(0, (SEEDS_PER_CORE * cores).clamp(200, 400), &[]);
-    for seen in ["acks", "refused", "coded", "two_phase", "rebuilt", "unavailable"] {
+    for seen in ["acks", "refused", "coded", "two_phase", "rebuilt", "unavailable", "given_up"] {
         assert!(lines.iter().any(|line| !line.contains(&format!(" {seen}=0 "))), "no run had any {seen}");
     }
 }

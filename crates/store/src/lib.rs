@@ -58,9 +58,9 @@ const PIECE: Kind<Staged> = Kind {
     name: "piece",
     version: 3,
     upgrade: |version, payload| match version {
-        2 => {
-            let (append, table, group, born, piece) = format::decode(payload)?;
-            Ok(Staged { append, table, group, born, provenance: None, piece })
+        format::store2::VERSION => {
+            let format::store2::Staged { append, table, group, born, piece } = format::decode(payload)?;
+            format::recast((append, table, group, born, None::<Provenance>, piece))
         }
         _ => Err(Undecodable::Version(version)),
     },
@@ -183,6 +183,8 @@ impl Store {
                 let mut index = Index::default();
                 index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
+                spent::SPENT.check(&**host.disk())?;
+                definitions::DEFINITIONS.check(&**host.disk())?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();

@@ -36,6 +36,16 @@ impl<T: Serialize + DeserializeOwned> Notes<T> {
         envelope::open(self.kind, &*file, 0, envelope::measure(&*file, 0, file.len()?)?)
     }
 
+    /// Fails if one is of another version, and so must not be written over.
+    pub fn check(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        disk.list(self.dir).unwrap_or_default().iter().try_for_each(|name| match self.read(disk, name) {
+            Err(Unreadable::Undecodable(why)) => {
+                Err(StoreError::Undecodable(why.in_file(&format!("{}/{name}", self.dir))))
+            }
+            _ => Ok(()),
+        })
+    }
+
     pub fn all(&self, disk: &dyn Disk) -> Vec<T> {
         let names = disk.list(self.dir).unwrap_or_default();
         names.iter().filter_map(|name| self.read(disk, name).ok()).collect()

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use format::{Kind, Undecodable};
+use format::{Kind, Undecodable, store2};
 use host::File;
 use layout::{Digest, Directory, Edition, Lane, Slot, StoredDirectory, StripeName, WIDTH};
 use pack::{Outline, Packed, Selection};
@@ -28,13 +28,12 @@ use crate::{FragmentError, Whole};
 /// One more read costs about as much as copying and checking this many bytes.
 const READ_BYTES: usize = 3 << 10;
 
-/// Its version is that of the sections too.
+/// The sections are as they were in version 2.
 const HEADER: Kind<Header> = Kind {
     name: "fragment",
     version: 3,
     upgrade: |version, payload| match version {
-        // It lacks only the last field.
-        2 => format::decode(&format::encode_after(payload.to_vec(), &None::<Edition>)),
+        store2::VERSION => format::recast((format::decode::<store2::Header>(payload)?, None::<Edition>)),
         _ => Err(Undecodable::Version(version)),
     },
 };
@@ -250,6 +249,6 @@ mod tests {
         format::shape::check(HEADER);
         format::shape::check(crate::spent::SPENT.kind);
         format::shape::check(crate::definitions::DEFINITIONS.kind);
-        format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", HEADER.version));
+        format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", store2::VERSION));
     }
 }

@@ -105,7 +105,10 @@ impl Recovery {
     /// Fails if the file is another version's, which must not be written over. A file that cannot be read counts as lost.
     pub async fn check_saved_note(&self) -> std::io::Result<()> {
         let disk = self.link.host.disk().clone();
-        let check = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
+        let check = move || {
+            let bytes = |name| files::read_bytes(&*disk, name).unwrap_or_default();
+            files::parse(&bytes(OLD_FILE.name), OLD_FILE).and(files::parse(&bytes(FILE.name), FILE))
+        };
         self.link.host.blocking(check).await.map(drop)
     }
 

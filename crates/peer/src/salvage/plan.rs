@@ -180,7 +180,7 @@ impl<'a> Plan<'a> {
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
-            if self.is_settled(append, batch) {
+            if self.is_settled(append, batch) || !self.view.salvages_piece(piece.group, piece.born) {
                 continue;
             }
             self.settle(append, batch);

@@ -101,9 +101,7 @@ impl Peer {
         let view =
             self.0.catalog.view_at(snapshot, Some(from)).await.ok().filter(|view| view.cell() == cell)?;
         let until = view.salvage()?.since;
-        let mut inventory = self.0.store.inventory(until, move |stripe| view.salvages_after(stripe)).await;
-        inventory.pieces.retain(|_, piece| CellId::of_group(piece.group) == cell);
-        Some(inventory)
+        Some(self.0.store.inventory(until, move |stripe| view.salvages_after(stripe)).await)
     }
 
     pub(super) async fn survey_disks(&self, view: &View) -> Survey {

@@ -36,11 +36,8 @@ pub(super) fn drop_doomed(store: &Store, view: &View) {
             store.keep_for(stripe.id, entry.append);
         }
     }
-    if let Some(salvage) = view.salvage() {
-        store.withhold(
-            doomed.iter().filter(|&(_, &(_, born))| born < salvage.since).map(|(&append, _)| append),
-        );
-    }
+    let given_up = doomed.iter().filter(|&(_, &(group, born))| view.salvages_piece(group, born));
+    store.withhold(given_up.map(|(&append, _)| append));
     store.drop_staged(|append, _, _| doomed.contains_key(&append));
 }
 

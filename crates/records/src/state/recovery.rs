@@ -46,6 +46,9 @@ impl State {
     pub fn recover(&mut self, kept: EntryId, gap: u64) {
         let earlier = self.common.salvage.take();
         for (cell, before) in self.holdings.clone() {
+            let floors =
+                before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
+            self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
             let open = before.stripes.values().filter(|it| !it.closed).map(|it| (it.name(), it.last));
             self.holdings[&cell].cut =
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
@@ -65,6 +68,7 @@ impl State {
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();
+            holdings.floors_at_cut = before.groups.keys().map(|&group| (group, Snapshot(0))).collect();
             for (id, stripe) in before.stripes.iter().filter(|(_, stripe)| stripe.last > cut) {
                 if stripe.first > cut {
                     holdings.stripes.remove(id);

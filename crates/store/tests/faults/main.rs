@@ -2,6 +2,7 @@
 
 mod disk;
 mod fuzz;
+mod given_up;
 mod log;
 mod read_errors;
 mod sample;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use layout::*;
-use shardcount_store::{FragmentError, Staged, Store};
+use shardcount_store::{BatchId, FragmentError, Provenance, Staged, Store};
 
 pub struct Sample {
     id: StripeId,
@@ -38,7 +38,7 @@ impl Sample {
                 table: table.id,
                 group: GroupId(1),
                 born: Snapshot(index),
-                provenance: None,
+                provenance: Some(Provenance { batch: BatchId(append.0), edition: table.edition().into() }),
                 piece,
             });
         }

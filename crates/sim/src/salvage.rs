@@ -1,0 +1,76 @@
+//! The rows that `recover` gave up. They stay in the trash through the rest of a run's faults, and are then restored and read.
+
+use futures::future::try_join_all;
+
+use crate::clients::{PATIENCE, run_sql};
+use crate::history::{Answer, History};
+use crate::table::{NAME, Question, Shape};
+use crate::world::World;
+
+/// The census comes first, and says which batches the others must count.
+const SHAPES: [Shape; 5] = [Shape::Census, Shape::Totals, Shape::Hours, Shape::Filtered, Shape::Median];
+
+impl World {
+    /// The ids of the tables in the trash, once every peer has been searched.
+    pub async fn await_salvage(&self) -> Result<Vec<u64>, String> {
+        let searched = async || {
+            let status = self.status(self.any_running()).await?;
+            let salvage = status.salvage?;
+            let tables = status.trash.iter().filter(|entry| entry.cause == "given_up" && entry.table == NAME);
+            (salvage.cells_searching + salvage.silent_peers == 0)
+                .then(|| tables.map(|entry| entry.id).collect())
+        };
+        self.eventually("every peer has been searched for given-up rows", searched).await
+    }
+
+    pub async fn restore_given_up(&self, tables: Vec<u64>) -> Result<(), String> {
+        let mut restored = Vec::new();
+        for id in tables {
+            let name = format!("given_up_{id}");
+            let ask = async |shape| {
+                let sql = Question { shape, window: None }.sql().replace(NAME, &name);
+                let reply =
+                    self.request(self.any_running(), PATIENCE, |peer| run_sql(peer, sql, Default::default()));
+                Some(Answer::of(reply.await?.ok()?, &name))
+            };
+            let undrop = async || {
+                self.execute(self.any_running(), &format!("UNDROP TABLE {NAME} ID {id} AS {name}")).await;
+                ask(Shape::Totals).await
+            };
+            self.eventually("the given-up rows are restored", undrop).await?;
+            let answer =
+                async |shape| self.eventually("the restored rows are read", async || ask(shape).await).await;
+            restored.push(try_join_all(SHAPES.map(answer)).await?);
+            let drop = format!("DROP TABLE IF EXISTS {name} PURGE");
+            self.eventually(&drop, async || self.execute(self.any_running(), &drop).await.then_some(()))
+                .await?;
+        }
+        self.history.borrow_mut().restored = Some(restored);
+        Ok(())
+    }
+}
+
+/// Every acknowledged append that was given up comes back. Each append that comes back does so once, whole and with its own
+/// values, and is not also in the table that it was sent to.
+pub fn salvaged(history: &History) -> Option<String> {
+    let (tables, batches) = (history.restored.as_ref()?, 0..history.batches.len());
+    let copies = |batch| tables.iter().filter(|answers| answers[0].rows_of(batch) > 0).count();
+    let is_kept = |batch| history.censuses().any(|(_, census)| census.rows_of(batch) > 0);
+    if let Some(batch) = history.given_up.iter().find(|&&batch| copies(batch) == 0) {
+        return Some(format!("batch {batch} was acknowledged and given up, and is not in the trash"));
+    }
+    if let Some(batch) =
+        batches.clone().find(|&batch| copies(batch) > 1 || copies(batch) == 1 && is_kept(batch))
+    {
+        return Some(format!("batch {batch} is in two tables"));
+    }
+    tables.iter().find_map(|answers| {
+        let own = batches.clone().filter(|&batch| answers[0].rows_of(batch) > 0);
+        let rows = own.flat_map(|batch| &history.batches[batch].rows);
+        SHAPES.into_iter().zip(answers).find_map(|(shape, answer)| {
+            let truth = Question { shape, window: None }.answer(rows.clone());
+            (answer.grid != truth)
+                .then(|| format!("{shape:?} of restored rows gives {:?} for {truth:?}", answer.grid))
+        })
+    })
+}
