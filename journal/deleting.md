@@ -9,8 +9,8 @@ A piece that leaves the store's index is *dead*, and its bytes go when the log i
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece |
-| `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index |
+| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends |
+| `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index. Pieces beyond the sealed appends, which `recover` cut off, are staged again |
 | `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one |
 | `Index::stage_synced`, `Log::rewrite` | an earlier copy of a record | The new copy has just been synced. A start, which cannot know that, keeps all copies ([bug 19](bugs/19-unsynced-copy.md)) |
 | `Log::write` | the end of a segment, after a failed write | No piece in it was acknowledged, and a record that was being moved still has its old place |
@@ -23,7 +23,7 @@ Condemning deletes nothing. A fragment that is damaged or unreadable keeps its f
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `Chore::Discard`, of a stripe that is gone | its file or pieces | A view of the stripe's own cell, no older than a fresh read from the voters, lacks the stripe and lists this peer. Ids are never used twice, not even after `recover` |
+| `Chore::Discard`, of a stripe that is gone | its file or pieces | A view of the stripe's own cell, no older than a fresh read from the voters, lacks the stripe and lists this peer. Ids are never used twice, not even after `recover`. If a lost entry may have made the stripe, it must have been salvaged and purged, or the salvage must have ended. The floors are noted on this disk first, if that takes under 3 s |
 | `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too. Only one that is damaged or incomplete does not |
 | `upkeep::strays` | a fragment of a cell that the peer has left | The same, by a fresh view of that cell |
 | `Store::publish` | the file that a new one replaces | The new one matches the digest and is synced before it is renamed. A file under the stripe's other name goes only after the directory is synced |
@@ -43,7 +43,10 @@ Only the catalog deletes a stripe, and members follow as above.
 | `Purge`, for room | the oldest dropped table with stripes in the cell | An administrator dropped it, and so many peers have just said that their disks are full that the cell can take no append. A failing or silent disk does not count |
 | `DeleteExpired` | stripes under a table's floor | When the entry is applied, the floor must be at or under the horizon, and each stripe wholly under the floor. No rows may have come back since it was decided. The floor passes only rows that have been in the trash for the whole period, or, for room, rows that expired because time passed. [retention.md](retention.md) says what may move a horizon |
 | the end of a move | nothing but the old members' seats | Each new member has reported a synced fragment for this very move. One that keeps its slot is not waited for if it is down or failing, but it gives nothing up |
-| `recover` | appends after the kept snapshot | An operator asked for it, and is told what is kept ([lost-log.md](lost-log.md)) |
+| `recover` | nothing | Appends after the kept snapshot leave their tables for the trash ([salvage.md](salvage.md)) |
+| the end of a salvage | given-up rows that were not found or cannot be decoded, and spare attempts | An administrator has run `PURGE TRASH`, or has confirmed the recovery and the trash's period has passed. A full disk never ends it |
+
+A note in `definitions/` goes once its table has been purged, and one in `spent/` once its pieces have left the log. Both wait 90 s more, and for a fresh view in which no salvage is open.
 
 Rollups' sheets, the stash and all caches are derived, and may go at any time (invariant 7).
 

@@ -39,6 +39,6 @@ The first guess was a bug too. Peers act on every committed entry, so each kind 
 | built a rollup | its proposal could arrive late, and count lost rows | it is refused |
 | given out snapshots | asking at one gave another answer than before | `unknown_snapshot` |
 
-What cannot be undone is in [operating.md](../docs/operating.md).
+The rows of the lost end were deleted at first. [salvage.md](salvage.md) says how they are kept now, and when the uncertain entries are kept after all.
 
 The simulation loses the end of the log in one run of six, with drains and blackouts, and holds the rest of the history to every promise.

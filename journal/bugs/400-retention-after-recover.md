@@ -1,23 +1,20 @@
 # 400. `recover` brings back a shorter retention, which deletes kept rows
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** Found by a tester of the operator's tools. A retention was made longer, and `recover` went on from a log that lacked that change. The old period came back, and expired rows
 of the kept snapshots before the operator could set it again. That breaks promise 52.
 
 **Cause.** A recovery kept each retention as the old log had it, though it cannot know what became of it in the lost end.
 
-**Fix.** Every peer notes the tables' periods on its disk (`catalog/src/periods.rs`), and a recovery asks the voters and arbiters for them. If one knows of a longer period after the kept snapshot, that retention is held:
-no horizon moves until it is set again, and status names the table.
+**Fix.** A recovery holds all expiry and purging until an administrator runs `RESUME EXPIRY`, and says so.
 
-**What is left.** A change that no answering peer had noted is forgotten like any other, and the old period expires rows. No note can mend that: if every disk that knew of the change is lost or silent,
-those who answer hold just what they would if it had never been made. Only holding every retention at every recovery would, and that was tried and undone: see below.
+**An earlier fix.** Every peer noted the tables' periods on its disk, and a retention was held if a peer that answered knew of a longer one. That left the changes which no such peer had noted.
+No note can mend that: if every disk that knew of a change is lost or silent, the others hold just what they would if it had never been made. The notes of periods are gone.
 
-**Cost.** Rows of such a table stay until an operator acts. Those that had expired in the lost end, before the change, may be gone: see [426](426-expired-in-the-lost-end.md).
-Every peer writes a small file when a retention changes, and when it is sent a whole view. The catalog's and the wire's formats changed.
+**Cost.** Every recovery needs one more command, and disks fill until it is given. Status and an alert say so.
 
-**Tests.** `test_a_retention_that_comes_back_expires_nothing_until_it_is_set_again` and the three after it in `test_after_recover_numbers_reused.py`. The last of them is expected to fail.
+**Tests.** `tests/recovery/test_hold_after_recover.py`. The bug's first test waited for another table's row to expire, so it forbade this fix. The new one waits for the trash's clock instead, and sees that row expire after the confirmation.
 
-**Attacked.** The first fix held every retention. A tester and four seeds of the simulation found that rows which had expired in the lost end then made queries fail, in tables whose retention had never changed.
-A second found that a peer which had missed a period that came and went kept a note that was too old to count. So did one that was only cut off meanwhile, and one whose write had failed.
-A peer now writes a note whenever its feed brings a change of a period, or a whole view, which may hide one. A failed write is tried again every 2 s. All three have tests.
+**Attacked.** The very first fix also held every retention, and was undone, since the floors of [426](426-expired-in-the-lost-end.md) were not kept yet. A tester and four seeds of the simulation found that rows which had expired in the lost end then made queries fail, in tables whose retention had never changed.
+The notes that replaced it were then found too old to count in three ways: at a peer that had been off, one that had been cut off, and one whose write had failed.

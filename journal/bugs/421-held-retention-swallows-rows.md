@@ -11,6 +11,6 @@ An append with a row of five days ago got 200, and no query ever saw the row. Be
 
 **Cost.** During the hold an append is also refused for a row that is too old for any period, as it is after a reset.
 
-**Tests.** `test_a_held_retention_refuses_a_row_that_no_query_would_see` in `test_after_recover_numbers_reused.py`.
+**Tests.** `test_a_held_retention_refuses_a_row_that_no_query_would_see` in `tests/recovery/test_hold_after_recover.py`.
 
 **Attacked.** A tester found that commits which the program before had logged were now refused on replay, so their rows vanished. The versions of the wire and of the catalog's files were raised, and such files are refused.

@@ -182,7 +182,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
-| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | **Partly fixed** |
+| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | Fixed |
 | [401](401-status-hides-the-alarm.md) | `shardcount status` hides the alarm for lost commits | Fixed |
 | [402](402-column-alike-but-for-case.md) | A new column's values are stored in an old one whose name differs only in case | Fixed |
 | [403](403-rows-set-aside-come-twice.md) | `--resume` stores rows that had been set aside and loaded | Fixed |
@@ -207,7 +207,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
-| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | **Partly fixed** |
+| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | Fixed |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
 | [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
@@ -222,6 +222,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [451](451-parameter-typed-by-the-wrong-use.md) | A parameter that is written twice takes its type from the wrong use | Fixed |
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
-| [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |
+| [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | Fixed |
 | [510](510-wrong-time-server.md) | Ten seconds of a wrong time server erase a table | Fixed |
 | [511](511-slip-in-a-retention.md) | A slip in a retention cannot be taken back | Fixed |

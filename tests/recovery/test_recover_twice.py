@@ -36,7 +36,8 @@ def test_it_keeps_what_the_first_kept(start_cluster, purged):
     assert census("t") == [[1, 4]]
     append(4, 3)
     assert census("t") == [[1, 4], [4, 3]], "a retry of what was given up is stored"
-    assert given_up(cluster) == ([] if purged else [("t", 19)])
+    # A purge leaves the six rows that were sealed into one file with the kept ones, so they are found again.
+    assert given_up(cluster) == [("t", 6 if purged else 19)]
     if not purged:
         ask(cluster, "UNDROP TABLE t AS lost")
         assert census("lost") == [[2, 6], [3, 10], [4, 3]]

@@ -23,11 +23,6 @@ impl Edition {
         self.labels.iter().map(|&(_, count)| usize::from(count)).sum()
     }
 
-    /// Of two editions in one history, the later is the larger.
-    pub fn size(&self) -> usize {
-        usize::from(self.columns) + self.label_count()
-    }
-
     /// What the symbols of both need. They must be of one history.
     #[must_use]
     pub fn union(mut self, other: &Edition) -> Edition {

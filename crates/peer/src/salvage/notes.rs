@@ -1,45 +1,61 @@
 //! Keeping the store's notes: a table's definition as soon as a piece needs it, and no note for longer than it may serve.
 //!
-//! An append does not wait for the definition to be written, since a member needs no view to take a piece. If all 14 members
-//! lose power within that moment, and the catalog loses its log too, the piece cannot be decoded and is not restored.
+//! A member writes the definition while it syncs the piece, and acknowledges the piece once it has both. It waits only a little
+//! for the definition, so that a member that is behind delays no append for long. A piece cannot be restored only if all 14
+//! members gave up waiting, lost power before they had written it, and the catalog lost its new labels too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{Edition, Snapshot, TableId};
+use layout::{Edition, Snapshot, Table, TableId};
 use net::PeerId;
 use parking_lot::Mutex;
 use store::{Definition, Staged};
-use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::Peer;
 
-/// A new table gets labels with almost every append, and each write takes two syncs.
-const PACE: Duration = Duration::from_millis(100);
+/// The definition takes a view and two syncs. So it is waited for three times as long as the piece took, within these bounds.
+const WAITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 const RETRY: Duration = Duration::from_secs(2);
 /// A note outlasts its use by this much. By then the other attempts at its appends have been dropped, wherever they are.
 const GRACE: Duration = Duration::from_secs(90);
 
+type Kept = BTreeMap<TableId, (Edition, Arc<Table>)>;
+
+fn decodes(kept: &Kept, edition: &Edition) -> bool {
+    kept.get(&edition.table).is_some_and(|(own, table)| own == edition || table.decodes(edition))
+}
+
 #[derive(Default)]
 pub(crate) struct Definitions {
-    /// That of each table's last piece.
-    editions: Mutex<BTreeMap<TableId, Arc<Edition>>>,
+    /// Those that this process has seen to be on the disk, with their editions.
+    kept: watch::Sender<Kept>,
     /// Those to write, each with a snapshot that has it and a peer that has that snapshot.
     wanted: Mutex<BTreeMap<TableId, (Snapshot, PeerId)>>,
     changed: Notify,
 }
 
 impl Definitions {
-    pub fn want<P>(&self, piece: &Staged<P>, writer: PeerId) {
-        let Some(edition) = piece.provenance.as_ref().map(|it| &it.edition) else { return };
-        if self.editions.lock().insert(piece.table, edition.clone()).as_ref() != Some(edition) {
-            self.want_at(piece.table, (piece.born, writer));
+    /// Has the piece's definition written, and gives its edition, unless the disk has that already.
+    pub fn want<P>(&self, piece: &Staged<P>, writer: PeerId) -> Option<Arc<Edition>> {
+        let edition =
+            &piece.provenance.as_ref().filter(|it| !decodes(&self.kept.borrow(), &it.edition))?.edition;
+        self.want_at(piece.table, (piece.born, writer));
+        Some(edition.clone())
+    }
+
+    /// `took` is how long the pieces of these editions took to sync.
+    pub async fn await_written(&self, editions: &[Arc<Edition>], took: Duration) {
+        if !editions.is_empty() {
+            let has_all = |kept: &Kept| editions.iter().all(|edition| decodes(kept, edition));
+            _ = timeout((3 * took).clamp(WAITS.0, WAITS.1), self.kept.subscribe().wait_for(has_all)).await;
         }
     }
 
-    fn want_at(&self, table: TableId, source: (Snapshot, PeerId)) {
+    pub fn want_at(&self, table: TableId, source: (Snapshot, PeerId)) {
         self.wanted.lock().entry(table).and_modify(|known| *known = source.max(*known)).or_insert(source);
         self.changed.notify_one();
     }
@@ -50,22 +66,26 @@ impl Peer {
         let definitions = &self.0.definitions;
         loop {
             definitions.changed.notified().await;
-            let (wanted, mut pause) = (std::mem::take(&mut *definitions.wanted.lock()), PACE);
+            let (wanted, mut has_failed) = (std::mem::take(&mut *definitions.wanted.lock()), false);
             for (table, source) in wanted {
                 if self.keep_definition(table, source).await.is_none() {
                     definitions.want_at(table, source);
-                    pause = RETRY;
+                    has_failed = true;
                 }
             }
-            sleep(pause).await;
+            if has_failed {
+                sleep(RETRY).await;
+            }
         }
     }
 
     async fn keep_definition(&self, table: TableId, (born, writer): (Snapshot, PeerId)) -> Option<()> {
         let view = self.0.catalog.view_at(born, Some(writer)).await.ok()?;
         let Some(table) = view.stored_table(table).cloned() else { return Some(()) };
-        let definition = Definition { snapshot: view.snapshot(), table };
-        self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default()).await.ok()
+        let definition = Definition { snapshot: view.snapshot(), table: table.clone() };
+        self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default()).await.ok()?;
+        self.0.definitions.kept.send_modify(|kept| drop(kept.insert(table.id, (table.edition(), table))));
+        Some(())
     }
 
     pub(super) async fn remove_obsolete_notes(self) {
@@ -73,7 +93,10 @@ impl Peer {
         loop {
             sleep(GRACE).await;
             let view = self.0.catalog.view();
-            self.0.definitions.editions.lock().retain(|&table, _| view.table_by_id(table).is_some());
+            self.0
+                .definitions
+                .kept
+                .send_modify(|kept| kept.retain(|&table, _| view.table_by_id(table).is_some()));
             if view.salvage().is_some() {
                 continue;
             }

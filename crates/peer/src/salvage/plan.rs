@@ -39,9 +39,7 @@ struct Plan<'a> {
 pub(super) fn finds(view: &View, survey: &Survey) -> Finds {
     // The last one from before the recovery decodes all that was given up with it, so the rows stay in one table.
     let mut definitions = Vec::from_iter(&survey.definitions);
-    definitions.sort_by_cached_key(|it| {
-        (Some(it.snapshot) >= view.recovered_at(), Reverse(it.table.edition().size()))
-    });
+    definitions.sort_by_key(|it| (Some(it.snapshot) >= view.recovered_at(), Reverse(it.snapshot)));
     let silent = view.peers_of(view.cell()).filter(|peer| !survey.answered.contains(&peer.id));
     let remainder = Remainder { silent_peers: silent.count() as u64, ..Remainder::default() };
     let mut plan = Plan {

@@ -169,6 +169,7 @@ impl Peer {
             / f64::from(1 << 20);
         self.0.store.install(whole).await?;
         drop(arrival);
+        self.0.definitions.want_at(stripe.table, (view.snapshot(), self.id()));
         self.0.metrics.fragments_repaired.inc();
         // A low priority keeps repair behind this peer's queries, but not behind others on the same link or machine.
         if scan.members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {

@@ -14,6 +14,7 @@ mod log;
 mod order;
 mod producers;
 mod retention;
+mod salvage;
 mod trash;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.

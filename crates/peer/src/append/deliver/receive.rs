@@ -55,7 +55,8 @@ impl Peer {
     async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
         let turns = pieces.iter().filter_map(|piece| self.0.writer.turns.take(piece.staged.append));
         let _turns: Vec<_> = turns.collect();
-        pieces.iter().for_each(|piece| self.0.definitions.want(&piece.staged, writer));
+        let editions =
+            Vec::from_iter(pieces.iter().filter_map(|piece| self.0.definitions.want(&piece.staged, writer)));
         let places = Vec::from_iter(pieces.iter().map(|piece| (piece.staged.group, piece.staged.table)));
         let clear =
             async |piece: &Piece| match self.can_use_piece(piece.staged.group, piece.staged.table).await {
@@ -64,8 +65,12 @@ impl Peer {
             };
         let arrivals = join_all(pieces.iter().map(clear)).await;
         let cleared = pieces.into_iter().zip(&arrivals).filter(|(_, arrival)| arrival.is_ok());
+        let began = tokio::time::Instant::now();
         let stored = match self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect()).await {
-            Ok(()) => Receipt::Synced,
+            Ok(()) => {
+                self.0.definitions.await_written(&editions, began.elapsed()).await;
+                Receipt::Synced
+            }
             Err(error) => {
                 tracing::warn!(%writer, %error, "cannot store pieces");
                 if error == StoreError::Full { Receipt::Full } else { Receipt::Failed }
