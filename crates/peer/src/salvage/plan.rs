@@ -174,7 +174,7 @@ impl<'a> Plan<'a> {
         let mut pieces =
             Vec::from_iter(self.survey.pieces.iter().filter(|(_, (_, holders))| holders.len() >= DATA));
         pieces.sort_by_key(|(_, (piece, holders))| (Reverse(holders.len()), piece.born));
-        // Those with the same holders have the same group, and share stripes.
+        // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
@@ -194,12 +194,12 @@ impl<'a> Plan<'a> {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
                 Some(_) if !self.spend(1) => break,
                 Some(group) => stripes
-                    .entry((self.place_of(definition), group.clone()))
+                    .entry((self.place_of(definition), holders, group.clone()))
                     .or_default()
                     .push((append, piece.summary)),
             }
         }
-        let find = |((table, (members, past)), appends)| Find {
+        let find = |((table, _, (members, past)), appends)| Find {
             table,
             members,
             past,

@@ -137,9 +137,7 @@ impl State {
         let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
         let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
-        let known = earlier
-            .find(|it| it.cause == Cause::GivenUp && it.at >= salvage.since && agrees(&it.table))
-            .cloned();
+        let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| TableId(self.next_serial()), |known| known.table.id);
         let table = match &known {
             Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,
@@ -154,7 +152,8 @@ impl State {
         let bytes =
             rows * width + known.as_ref().and_then(|it| it.lookup).map_or(0, |contents| contents.bytes);
         let lookup = table.schema.is_lookup().then_some(Contents { bytes, last_append: self.snapshot });
-        let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), Cause::GivenUp, self.snapshot));
+        // The rows count as in the trash since the recovery, so a purge of all takes them however it races with the search.
+        let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), Cause::GivenUp, salvage.since));
         self.put_in_trash(Trashed { table, lookup, ..trashed });
         id
     }
