@@ -1,7 +1,7 @@
 //! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
-//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
+//! file, which is safe because no voter trusts its own disk to be new (see `consensus::seat::rejoin`). The log tells them apart.
 
 use std::borrow::Borrow;
 use std::io::{self, ErrorKind};
@@ -147,10 +147,13 @@ pub fn warn_of_change(name: &str) {
     tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
 }
 
-/// Writes a file of one record anew if it has changed.
-pub fn mend<T: Serialize>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
-    if Written::of(&contents(kind, [record])).is_lost(disk, kind.name) {
-        warn_of_change(kind.name);
+/// Writes a file of one record anew if it has changed, or is still in an earlier version.
+pub fn mend<T: Serialize + DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
+    let wanted = contents(kind, [record]);
+    if Written::of(&wanted).is_lost(disk, kind.name) {
+        if !read(disk, kind).is_ok_and(|found| contents(kind, found) == wanted) {
+            warn_of_change(kind.name);
+        }
         replace(disk, kind, [record])?;
     }
     Ok(())

@@ -60,6 +60,8 @@ struct Args {
     /// Drop tables and shorten retentions under load, and purge or take that back, while all clocks jump.
     #[arg(long, conflicts_with = "alter")]
     trash: bool,
+    // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
+    // growth, which a short run cannot. See journal/a-year.md.
     /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
     #[arg(long, conflicts_with_all = ["count", "large", "alter", "trash"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
     days: Option<u64>,
