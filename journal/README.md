@@ -42,6 +42,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The log holds effects](logged-effects.md)
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
+- [Keeping the rows that `recover` gives up](salvage.md)
 - [Two recoveries at once](two-recoveries.md)
 
 ## Placement and repair
