@@ -96,7 +96,7 @@ def test_a_restored_table_takes_rollups_and_appends(start_cluster):
     ask(cluster, "DROP TABLE t PURGE")
     by_tag = "SELECT tag, count(*) FROM lost GROUP BY 1"
     ask(cluster, "CREATE ROLLUP IF NOT EXISTS by_tag AS SELECT date_trunc('hour', ts), tag, count(*) FROM lost GROUP BY 1, 2")
-    eventually(lambda: not cluster.status()["rollups"]["pending"] and "by rollup" in str(cluster.rows(f"EXPLAIN {by_tag}")), "the rollup")
+    eventually(lambda: not cluster.status()["rollups"]["pending"] and "by rollup" in str(cluster.rows(f"EXPLAIN ANALYZE {by_tag}")), "the rollup")
     assert sorted(ask(cluster, by_tag)["rows"]) == [[f"tag {batch}", ROWS] for batch in (1, 2, 3)]
     send(cluster, "lost", 4)
     check(cluster, "lost", [1, 2, 3, 4])
