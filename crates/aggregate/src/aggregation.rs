@@ -232,10 +232,17 @@ impl Function {
             (Self::Regression(Statistic::Count), _) => Ok(BigInt),
             (_, Some(ty)) => match ty.scale() {
                 Some(scale) if self == Self::Sum => Ok(Decimal { precision: 38, scale }),
-                None if ty != Double => Err(refusal(&ty)),
+                _ if ty == Double => Ok(Double),
+                _ if !ty.is_exact() => Err(refusal(&ty)),
+                _ if self.is_moment() => Ok(ValueType::Numeric),
                 _ => Ok(Double),
             },
         }
+    }
+
+    /// Whether it is made of a sum, and perhaps a sum of squares.
+    pub fn is_moment(self) -> bool {
+        matches!(self, Self::Sum | Self::Avg | Self::VarPop | Self::VarSamp | Self::StddevPop | Self::StddevSamp)
     }
 
     pub fn name(self) -> &'static str {

@@ -48,7 +48,10 @@ fn cannot_wrap(how: Arithmetic, left: &Value, right: &Value) -> Option<bool> {
 }
 
 pub(super) fn negate(ty: ValueType, array: &ArrayRef) -> Result<ArrayRef> {
-    cast::conform(&numeric::neg(array)?, ty)
+    match ty {
+        ValueType::Numeric => cast::map_numerics(array, |number| number.negated()),
+        _ => cast::conform(&numeric::neg(array)?, ty),
+    }
 }
 
 fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {

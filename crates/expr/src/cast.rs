@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, new_null_array};
+use arrow::array::{ArrowPrimitiveType, PrimitiveArray, Array, ArrayRef, AsArray, Decimal128Array, Int64Array, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit,
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 
+use crate::numeric::{self, Numeric, Numerics};
 use crate::address::map_addresses;
 use crate::calendar::{Date, Time, Timestamp};
-use crate::numeric::Numeric;
+use crate::decimal::Decimal;
 use crate::words::{canonical, span};
 use crate::{DAY, Error, Interval, Result, ValueType, spelling};
 
@@ -26,22 +27,33 @@ pub fn conform(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
 
 /// From the physical form of `ty` to the one that the outside sees.
 pub fn logical(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
-    by_arrow(array, &ty.arrow(), false)
+    let array = by_arrow(array, &ty.arrow(), false)?;
+    // Most numerics fit their views, and need no buffer beside them.
+    Ok(array.as_binary_view_opt().map_or_else(|| array.clone(), |views| Arc::new(views.gc())))
 }
 
 pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bool) -> Result<ArrayRef> {
     use ValueType as T;
-    if *array.data_type() != from.physical() {
+    if from != T::Numeric && *array.data_type() != from.physical() {
         return Err(Error::Mismatch);
     }
     let times = || array.as_primitive::<TimestampMicrosecondType>();
     let doubles = || array.as_primitive::<Float64Type>();
     let decimals = || array.as_primitive::<Decimal128Type>();
-    let number = |digits| Numeric { digits, scale: from.scale().unwrap_or(0).into() };
+    let number = |digits| Decimal { digits, scale: from.scale().unwrap_or(0).into() };
     let scale = to.scale().unwrap_or(0).into();
     // What does not fit becomes NULL here, and an error below.
     let cast: ArrayRef = match (from, to) {
         _ if array.null_count() == array.len() => return Ok(new_null_array(&to.physical(), array.len())),
+        (T::Numeric, T::Varchar) => return Ok(Arc::new(spelling::write_numerics(array, |number| number)?)),
+        (_, T::Numeric) if from.is_exact() => return map_numerics(array, |number| number),
+        (T::Double, T::Numeric) => {
+            let number = |row| doubles().is_valid(row).then(|| Numeric::from_double(doubles().value(row)));
+            numeric::collect(array.len(), |row| number(row).filter(|it| it.is_ok() || !or_null).transpose())?
+        }
+        (T::Numeric, T::Double) => of_numerics::<Float64Type>(array, to, |x| x.to_double().ok())?,
+        (T::Numeric, T::Decimal { scale, .. }) => of_numerics::<Decimal128Type>(array, to, |x| x.digits_at(scale).ok())?,
+        (T::Numeric, _) if to.is_integer() => of_numerics::<Int64Type>(array, to, |x| x.digits_at(0).ok()?.try_into().ok())?,
         _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
         (T::Inet | T::Cidr, T::Varchar) => return map_addresses(array, |address| address.to_string()),
         (T::Inet | T::Cidr, T::Inet | T::Cidr) => return map_addresses(array, |address| address.held(to)),
@@ -50,7 +62,7 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
             return within_limits(spelling::read(array.as_string(), to, or_null)?, to, or_null);
         }
         (T::Double, T::Decimal { .. }) => {
-            let digits = |x| Numeric::from_double(x)?.digits_at(scale);
+            let digits = |x| Decimal::from_double(x)?.digits_at(scale);
             if !or_null && let Some(odd) = doubles().iter().flatten().find(|x| !x.is_finite()) {
                 digits(odd)?;
             }
@@ -85,6 +97,19 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
     no_new_nulls(within_limits(cast, to, true)?, array, or_null)
 }
 
+pub(super) fn map_numerics(array: &ArrayRef, change: impl Fn(Numeric) -> Numeric) -> Result<ArrayRef> {
+    let numbers = Numerics::new(array)?;
+    numeric::collect(array.len(), |row| Ok(numbers.get(row)?.map(&change)))
+}
+
+fn of_numerics<T: ArrowPrimitiveType>(array: &ArrayRef, to: ValueType, convert: impl Fn(Numeric) -> Option<T::Native>) -> Result<ArrayRef> {
+    let (numbers, mut converted) = (Numerics::new(array)?, PrimitiveArray::<T>::builder(array.len()));
+    for row in 0..array.len() {
+        converted.append_option(numbers.get(row)?.and_then(&convert));
+    }
+    Ok(Arc::new(converted.finish().with_data_type(to.physical())))
+}
+
 fn no_new_nulls(result: ArrayRef, input: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
     if or_null || result.null_count() == input.null_count() { Ok(result) } else { Err(Error::Overflow) }
 }
@@ -109,10 +134,14 @@ fn within_limits(array: ArrayRef, ty: ValueType, or_null: bool) -> Result<ArrayR
     no_new_nulls(checked, &array, or_null)
 }
 
-/// A form in which Arrow's order is SQL's: one zero and one NaN, and intervals by their length.
+/// A form in which Arrow's order is SQL's: one zero and one NaN, one scale for equal numerics, and intervals by their length.
 pub fn comparable(array: &ArrayRef) -> Result<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Float64 => Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(canonical)),
+        DataType::BinaryView => {
+            let numbers = Numerics::new(array)?;
+            Numeric::array(array.len(), |row| Ok(numbers.get(row)?.map(Numeric::trimmed)))?
+        }
         DataType::Interval(IntervalUnit::MonthDayNano) => {
             let spans = array.as_primitive::<IntervalMonthDayNanoType>();
             let lengths = spans.unary::<_, Decimal128Type>(|span| Interval::from(span).length());

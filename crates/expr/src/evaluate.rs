@@ -8,16 +8,17 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Datum, Decimal128Array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Datum, Decimal128Array, Int8Array,
     IntervalMonthDayNanoArray, PrimitiveArray, StringArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, zip};
 use arrow::compute::{concat, filter, take};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNano};
 use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
+use crate::numeric::{Numerics, settled};
 use crate::limits::{check_result, check_size, check_steps, checkpoint};
 use crate::words::{Words, gather};
 use crate::{
@@ -143,6 +144,14 @@ impl Frame {
 
     /// The result is coded if the expression reads only one column, and that is; or if it chooses among a few strings.
     pub fn evaluate(&self, expr: &Expr) -> Result<Source> {
+        Ok(match self.for_reading(expr)? {
+            Source::Plain(array) => Source::Plain(settled(&array)?),
+            Source::Coded { codes, dictionary } => Source::Coded { codes, dictionary: settled(&dictionary)? },
+        })
+    }
+
+    /// The same, but numerics may be left in a form that only [`Numerics`] reads.
+    pub fn for_reading(&self, expr: &Expr) -> Result<Source> {
         let source = match self.at_once(expr) {
             Err(Error::TooLarge) if self.rows > 1 => return self.in_parts(expr).map(Source::Plain),
             outcome => outcome?,
@@ -174,7 +183,7 @@ impl Frame {
         let (mut parts, mut bytes, mut done, mut most) = (Vec::new(), 0, 0, self.rows / 2);
         while done < self.rows {
             let rows = most.min(self.rows - done);
-            match self.part(done, rows).and_then(|part| part.at_once(expr)?.decode()) {
+            match self.part(done, rows).and_then(|part| settled(&part.at_once(expr)?.decode()?)) {
                 Err(Error::TooLarge) if rows > 1 => most = rows / 2,
                 part => {
                     let part = part?;
@@ -206,7 +215,7 @@ impl Frame {
         match (self.on_dictionary(expr), &expr.node) {
             (Some(coded), _) => Ok(Some(coded)),
             (None, Node::Apply(Op::Lookup(map), keys)) => {
-                let keys = self.operands(keys)?.into_iter().map(|key| key.spread(self.rows));
+                let keys = self.operands(keys, Self::value)?.into_iter().map(|key| key.spread(self.rows));
                 map.get(&keys.collect::<Result<Vec<_>>>()?, self.rows).map(Some)
             }
             (None, _) => self.choice_of_texts(expr),
@@ -238,6 +247,19 @@ impl Frame {
     }
 
     fn value(&self, expr: &Expr) -> Result<Value> {
+        self.working_value(expr)?.map(settled)
+    }
+
+    /// `trim_scale` matters only to those who compare bytes, such as joins.
+    fn compared_value(&self, expr: &Expr) -> Result<Value> {
+        match (&expr.node, expr.operands()) {
+            (Node::Apply(Op::Call(name), _), [number]) if name == "trim_scale" => self.working_value(number),
+            _ => self.working_value(expr),
+        }
+    }
+
+    /// Numerics may be in their working form.
+    fn working_value(&self, expr: &Expr) -> Result<Value> {
         match self.coded(expr)? {
             Some(coded) => Ok(Value { array: coded.decode()?, constant: false }),
             None => self.on_rows(expr),
@@ -257,13 +279,18 @@ impl Frame {
             (Op::Case, [arms @ .., otherwise]) => self.case(arms, otherwise),
             (Op::OrNull, [operand]) => Ok(Value { array: self.or_null(operand)?, constant: false }),
             (Op::Coalesce, [first, others @ ..]) => {
-                others.iter().try_fold(self.value(first)?, |so_far, next| {
+                others.iter().try_fold(self.working_value(first)?, |so_far, next| {
                     let missing = boolean::is_null(&so_far.spread(self.rows)?)?;
                     choose(missing.values(), &self.value_where(next, missing.values())?, &so_far)
                 })
             }
             _ => {
-                let values = self.operands(operands)?;
+                let value_of = match op {
+                    Op::Compare(_) => Self::compared_value,
+                    Op::Call(_) | Op::Cast { .. } | Op::Negate | Op::IsNull | Op::NullIf => Self::working_value,
+                    _ => Self::value,
+                };
+                let values = self.operands(operands, value_of)?;
                 let constant = values.iter().all(|value| value.constant);
                 let rows = if constant { 1 } else { self.rows };
                 check_steps(op, &values, rows)?;
@@ -293,10 +320,10 @@ impl Frame {
         Ok(concat(&[&first, &second])?)
     }
 
-    fn operands(&self, operands: &[Expr]) -> Result<Vec<Value>> {
+    fn operands(&self, operands: &[Expr], value_of: fn(&Self, &Expr) -> Result<Value>) -> Result<Vec<Value>> {
         let before = self.held.get();
         let hold = |operand: &Expr| {
-            let value = self.value(operand)?;
+            let value = value_of(self, operand)?;
             let is_free = match operand.node {
                 Node::Column(id) => matches!(self.source(id)?, Source::Plain(_)),
                 Node::Literal(_) => true,
@@ -317,8 +344,7 @@ impl Frame {
             return constant(expr.ty, &Literal::Null);
         }
         if rows == self.rows || !expr.can_fail() {
-            return self.value(expr);
-        }
+            return self.working_value(expr); }
         let mask = BooleanArray::new(wanted.clone(), None);
         let narrow = |id: ColumnId| {
             let source = match self.source(id)? {
@@ -331,7 +357,7 @@ impl Frame {
             Ok((id, source))
         };
         let columns = expr.columns().into_iter().map(narrow).collect::<Result<_>>()?;
-        let value = self.within(rows, columns).value(expr)?;
+        let value = self.within(rows, columns).working_value(expr)?;
         if value.constant {
             return Ok(value);
         }
@@ -379,10 +405,20 @@ pub fn holds(test: &BooleanArray) -> BooleanBuffer {
 }
 
 fn choose(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Result<Value> {
+    let is_working = |value: &Value| matches!(value.array.data_type(), DataType::Decimal256(..));
+    if is_working(set) != is_working(unset) {
+        let [set, unset] = [set, unset].map(|value| value.map(|array| cast::map_numerics(array, |it| it)));
+        let (set, unset) = (set?, unset?);
+        return match is_working(&set) && is_working(&unset) {
+            true => choose(mask, &set, &unset),
+            false => choose(mask, &set.map(settled)?, &unset.map(settled)?),
+        };
+    }
     match set.array.data_type() {
         _ if set.array.data_type() != unset.array.data_type() => return Err(Error::Mismatch),
         DataType::Int64 => return Ok(choose_numbers::<Int64Type>(mask, set, unset)),
-        DataType::Float64 => return Ok(choose_numbers::<Float64Type>(mask, set, unset)),
+        DataType::Decimal256(..) => return Ok(choose_numbers::<Decimal256Type>(mask, set, unset)),
+DataType::Float64 => return Ok(choose_numbers::<Float64Type>(mask, set, unset)),
         DataType::Decimal128(..) => return Ok(choose_numbers::<Decimal128Type>(mask, set, unset)),
         _ => {}
     }
@@ -425,6 +461,10 @@ fn constant(ty: ValueType, literal: &Literal) -> Result<Value> {
 /// The operations that need all their operands on all rows.
 fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usize) -> Result<ArrayRef> {
     let strings = |value: &Value| value.spread(rows)?.as_string_opt::<i32>().cloned().ok_or(Error::Mismatch);
+    let compare = |how, left, right| match operands[0].ty {
+        ValueType::Numeric => compare_numerics(how, left, right, rows),
+        _ => compare(how, left, right),
+    };
     Ok(match (op, values) {
         (Op::Compare(how), [left, right]) => Arc::new(compare(*how, left, right)?),
         (Op::Arithmetic(how), [left, right]) => arithmetic::binary(*how, ty, left, right, rows)?,
@@ -476,6 +516,19 @@ fn compare(how: Comparison, left: &Value, right: &Value) -> Result<BooleanArray>
         Comparison::NotDistinct => cmp::not_distinct,
     };
     Ok(kernel(&left.map(cast::comparable)?, &right.map(cast::comparable)?)?)
+}
+
+fn compare_numerics(how: Comparison, left: &Value, right: &Value, rows: usize) -> Result<BooleanArray> {
+    let (lefts, rights) = (Numerics::new(&left.array)?, Numerics::new(&right.array)?);
+    // The sign of each difference is compared with 0, and each is NULL where its side is.
+    let (mut signs, mut zeros) = (Int8Array::builder(rows), Int8Array::builder(rows));
+    for row in 0..rows {
+        let place = |value: &Value| if value.constant { 0 } else { row };
+        let (a, b) = (lefts.get(place(left))?, rights.get(place(right))?);
+        zeros.append_option(b.as_ref().map(|_| 0));
+        signs.append_option(a.map(|a| b.map_or(0, |b| a.compare(&b) as i8)));
+    }
+    compare(how, &Value::each(signs.finish()), &Value::each(zeros.finish()))
 }
 
 fn extreme(how: Comparison, first: &Value, others: &[Value], rows: usize) -> Result<ArrayRef> {

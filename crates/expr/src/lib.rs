@@ -9,6 +9,7 @@ mod arithmetic;
 mod calendar;
 mod cast;
 mod constant;
+mod decimal;
 mod error;
 mod evaluate;
 pub mod functions;
@@ -42,6 +43,7 @@ pub use self::interval::Interval;
 pub use self::limits::{MAX_DEPTH, check_expressions, checkpoint};
 pub use self::map::Map;
 pub use self::map::{Index, KeyColumns, Search, push_address};
+pub use self::numeric::{Numeric, Numerics};
 pub use self::steady::Clock;
 pub use self::subnet::Subnet;
 pub use self::types::ValueType;
@@ -229,12 +231,12 @@ impl Expr {
         let Node::Apply(op, operands) = &self.node else { return false };
         let itself = match (op, &operands[..]) {
             (Op::Cast { or_null }, [from]) => {
-                let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
-                !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
+                let is_total = matches!(self.ty, ValueType::Double | ValueType::Numeric) && from.ty.scale().is_some();
+                !(*or_null || is_total || from.ty.widens_to(self.ty))
             }
             (Op::OrNull, _) => return false,
             (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
-            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "<<" | "<<="),
+            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "trim_scale" | "<<" | "<<="),
             _ => false,
         };
         itself || operands.iter().any(Self::can_fail)
@@ -243,7 +245,6 @@ impl Expr {
     /// False only if its outermost operation gives equal values for an operand of 0.0 and one of -0.0.
     pub fn may_tell_zeros_apart(&self) -> bool {
         const BLIND: &str = "abs acos asin atan cbrt ceil cos cosh degrees exp float4 floor ln log log10 log2 numeric \
-            numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_width_bucket \
             power radians round sign sin sinh sqrt tan tanh to_timestamp trunc width_bucket * /";
         let is_blind = match &self.node {
             Node::Apply(Op::Call(name), _) => BLIND.split(' ').any(|blind| blind == name),

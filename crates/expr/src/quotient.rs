@@ -1,21 +1,12 @@
 //! Quotients of exact numbers, as the nearest double.
 //!
-//! They are rounded only once. So a whole quotient is whole even if its operands have more digits than a double,
-//! and a mean is the same number as its sum over its count.
+//! They are rounded only once. So a whole quotient is whole even if its operands have more digits than a double.
 
 use num_bigint::{BigInt, Sign};
 use num_traits::{ToPrimitive, Zero};
 
-/// Of two decimals, each given as its digits and its scale. The second is not zero.
-pub fn of_decimals((a, a_scale): (i128, i64), (b, b_scale): (i128, i64)) -> f64 {
-    let [a_zeros, b_zeros] = [b_scale - a_scale, a_scale - b_scale].map(|zeros| zeros.max(0) as u32);
-    let padded = |digits: i128, zeros| digits.checked_mul(10i128.checked_pow(zeros)?);
-    let quick = padded(a, a_zeros).zip(padded(b, b_zeros)).and_then(|(a, b)| within_128_bits(a, b));
-    quick.unwrap_or_else(|| ratio(&(BigInt::from(10).pow(a_zeros) * a), &(BigInt::from(10).pow(b_zeros) * b)))
-        + 0.0
-}
-
-fn within_128_bits(a: i128, b: i128) -> Option<f64> {
+/// The divisor is not zero.
+pub(crate) fn within_128_bits(a: i128, b: i128) -> Option<f64> {
     let (top, bottom) = (a.unsigned_abs(), b.unsigned_abs());
     if top == 0 || top.max(bottom) < 1 << f64::MANTISSA_DIGITS {
         return Some(a as f64 / b as f64);

@@ -12,8 +12,9 @@ use arrow::datatypes::{
 };
 
 use crate::calendar::{Date, Time, Timestamp};
-use crate::numeric::Numeric;
-use crate::{Address, Error, Interval, Result, ValueType};
+use crate::decimal::Decimal;
+use crate::limits::check_result;
+use crate::{Numeric, Numerics, Address, Error, Interval, Result, ValueType};
 
 /// `array` is in a physical form.
 pub(super) fn write(array: &ArrayRef) -> Result<ArrayRef> {
@@ -25,6 +26,16 @@ pub(super) fn write(array: &ArrayRef) -> Result<ArrayRef> {
         DataType::Interval(_) => write_each::<IntervalMonthDayNanoType, _>(array, Interval::from),
         _ => arrow::compute::cast(array, &DataType::Utf8)?,
     })
+}
+
+pub(super) fn write_numerics(array: &ArrayRef, shown: fn(Numeric) -> Numeric) -> Result<StringArray> {
+    let (numbers, mut texts) = (Numerics::new(array)?, StringBuilder::with_capacity(array.len(), 0));
+    for row in 0..array.len() {
+        let written = numbers.get(row)?.map(|number| write!(texts, "{}", shown(number)));
+        texts.append_option(written.map(|_| ""));
+        check_result(texts.values_slice().len())?;
+    }
+    Ok(texts.finish())
 }
 
 fn write_each<T: ArrowPrimitiveType, D: Display>(
@@ -60,7 +71,11 @@ pub(super) fn read(texts: &StringArray, to: ValueType, or_null: bool) -> Result<
         ValueType::Boolean => Ok(Arc::new(reader.values(read_boolean).collect::<Result<BooleanArray>>()?)),
         ValueType::SmallInt | ValueType::Int | ValueType::BigInt => reader.array::<Int64Type>(read_integer),
         ValueType::Decimal { scale, .. } => {
-            reader.array::<Decimal128Type>(|text| Numeric::parse(text, scale.into())?.digits_at(scale.into()))
+            reader.array::<Decimal128Type>(|text| Decimal::parse(text, scale.into())?.digits_at(scale.into()))
+        }
+        ValueType::Numeric => {
+            let mut numbers = reader.values(str::parse);
+            crate::numeric::collect(texts.len(), |_| numbers.next().unwrap_or(Ok(None)))
         }
         ValueType::Double => reader.array::<Float64Type>(read_double),
         ValueType::Varchar => Ok(Arc::new(texts.clone())),

@@ -30,6 +30,8 @@ pub enum ValueType {
     /// These two are [held as strings](super::address). Outside they are Arrow's two kinds of bytes, to be told apart.
     Inet,
     Cidr,
+    /// A [`Numeric`](crate::Numeric). It is held as a string too, and outside as a third kind of bytes.
+    Numeric,
 }
 
 impl ValueType {
@@ -62,6 +64,7 @@ impl ValueType {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Inet => DataType::Binary,
             Self::Cidr => DataType::LargeBinary,
+Self::Numeric => DataType::BinaryView,
         }
     }
 
@@ -86,6 +89,7 @@ impl ValueType {
             D::Interval(_) | D::Duration(_) => Self::Interval,
             D::Binary => Self::Inet,
             D::LargeBinary => Self::Cidr,
+D::BinaryView => Self::Numeric,
             other => return Err(Error::Unsupported(format!("the type {other}"))),
         })
     }
@@ -95,7 +99,7 @@ impl ValueType {
     pub fn physical(self) -> DataType {
         match self {
             _ if self.is_integer() => DataType::Int64,
-            _ if self.is_address() => DataType::Utf8,
+            _ if self.is_text() => DataType::Utf8,
             _ => self.arrow(),
         }
     }
@@ -106,7 +110,7 @@ impl ValueType {
 
     /// Whether its values are held as strings.
     pub fn is_text(self) -> bool {
-        self == Self::Varchar || self.is_address()
+        matches!(self, Self::Varchar | Self::Numeric) || self.is_address()
     }
 
     pub fn is_integer(self) -> bool {
@@ -121,7 +125,10 @@ impl ValueType {
         }
     }
 
-    /// Whether every value is one word, and words order as the values do.
+    /// Whether it is an integer, a decimal or a numeric.
+pub fn is_exact(self) -> bool { self == Self::Numeric || self.scale().is_some() }
+
+/// Whether every value is one word, and words order as the values do.
     pub fn is_integer_like(self) -> bool {
         self.fits_word() && self != Self::Double
     }
@@ -129,7 +136,7 @@ impl ValueType {
     pub fn fits_word(self) -> bool {
         match self {
             Self::Decimal { precision, .. } => precision <= WORD_DIGITS,
-            Self::Varchar | Self::Interval | Self::Inet | Self::Cidr => false,
+            Self::Varchar | Self::Interval | Self::Inet | Self::Cidr | Self::Numeric => false,
             _ => true,
         }
     }
@@ -166,7 +173,8 @@ impl ValueType {
             (Self::Varchar, ty) | (ty, Self::Varchar) => ty,
             (Self::Inet, Self::Cidr) | (Self::Cidr, Self::Inet) => Self::Inet,
             (Self::Date, Self::Timestamp) | (Self::Timestamp, Self::Date) => Self::Timestamp,
-            (Self::Double, exact) | (exact, Self::Double) => exact.scale().map(|_| Self::Double)?,
+            (Self::Double, exact) | (exact, Self::Double) => exact.is_exact().then_some(Self::Double)?,
+(Self::Numeric, exact) | (exact, Self::Numeric) => exact.is_exact().then_some(Self::Numeric)?,
             _ => {
                 let scale = self.scale()?.max(other.scale()?);
                 Self::Decimal {

@@ -9,7 +9,8 @@ const RANKED: &[Kind] = &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max];
 /// In the order in which the function reads them.
 pub(super) fn measures_of(Aggregate { function, argument, filter }: &Aggregate) -> Result<Vec<Measure>> {
     use Function as F;
-    let mut argument = argument.as_ref();
+    let nearest_double;
+let mut argument = argument.as_ref();
     let pair = argument.and_then(Expr::as_pair).ok_or(Error::Mismatch);
     let kinds: &[Kind] = match *function {
         F::Count => &[Kind::Count],
@@ -23,6 +24,11 @@ pub(super) fn measures_of(Aggregate { function, argument, filter }: &Aggregate) 
                 && let Some(narrow) = wide.ty.narrowed() =>
         {
             return Ok(of_wide_quantile(wide, narrow, filter));
+        }
+        F::QuantileDisc(_) if let Some(numeric) = argument.filter(|it| it.ty == ValueType::Numeric) => {
+            nearest_double = Expr::apply(ValueType::Double, Op::Cast { or_null: false }, vec![numeric.clone()]);
+            argument = Some(&nearest_double);
+            RANKED
         }
         F::QuantileDisc(_) | F::Mode { .. } => &[Kind::Frequencies],
         F::CountDistinct | F::BitAnd | F::BitOr => &[Kind::Distinct],

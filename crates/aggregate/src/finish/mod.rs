@@ -4,13 +4,14 @@ mod distinct;
 mod heaviest;
 mod kept;
 mod measures;
+mod numerics;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 use expr::words::{double, flip};
-use expr::{Expr, ValueType, quotient};
-use num_bigint::BigInt;
+use expr::{Expr, ValueType};
+
 
 pub(crate) use self::kept::Kept;
 use self::measures::measures_of;
@@ -112,7 +113,8 @@ impl Recipe {
             (Function::QuantileDisc(q), _) if self.ty.narrowed().is_some() => {
                 self.wide_quantile(page, q).await
             }
-            (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
+            (Function::QuantileDisc(q), _) if self.ty == ValueType::Numeric => self.numeric_quantile(page, q).await,
+(Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
             (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
             (Function::Mode { descending }, _) => self.mode(page, descending).await,
             (Function::BitAnd, _) => self.fold_bits(page, |a, b| a & b).await,
@@ -142,7 +144,8 @@ impl Recipe {
                 }
                 column.to_arrow(self.ty)
             }
-            (Function::Sum, _) if self.ty != ValueType::Double => self.decimal_sums(state, len),
+            _ if self.ty == ValueType::Numeric => self.numeric_moments(page.partial),
+(Function::Sum, _) if self.ty != ValueType::Double => self.decimal_sums(state, len),
             _ => Ok(Arc::new(
                 (0..len).map(|group| self.moment(page.partial, group)).collect::<Result<Float64Array>>()?,
             )),
@@ -157,11 +160,6 @@ impl Recipe {
 
     fn scale(&self) -> u32 {
         self.argument.scale().unwrap_or(0).into()
-    }
-
-    /// Of integers or decimals.
-    fn mean(&self, sum: i128, count: u64) -> f64 {
-        quotient::of_decimals((sum, self.scale().into()), (count.into(), 0))
     }
 
     /// What the argument's unscaled values must be divided by.
@@ -184,27 +182,19 @@ impl Recipe {
         ))
     }
 
-    /// A sum of doubles, a mean, or a measure of spread.
+    /// A sum, a mean or a measure of spread of doubles.
     fn moment(&self, partial: &Partial, group: usize) -> Result<Option<f64>> {
         use Function as F;
         let state = &partial.states[self.measures[0]];
-        if let (F::Avg, State::Totals(totals)) = (self.function, state) {
-            let total = totals[group];
-            return Ok((total.count > 0).then(|| self.mean(total.sum(), total.count)));
-        }
         let (sum, count) = state.sum(group)?;
         let lost = u64::from(matches!(self.function, F::VarSamp | F::StddevSamp));
         let value = match self.function {
             _ if count <= lost => return Ok(None),
             F::Sum => sum.divided(1.0, false),
-            F::Avg if self.argument == ValueType::Double => sum.divided(count as f64, false),
-            F::Avg => Ok(match sum.to_integer() {
-                Some(sum) => self.mean(sum, count),
-                None => quotient::ratio(&sum.in_units(0), &(BigInt::from(10).pow(self.scale()) * count)),
-            }),
-            function => {
+            F::Avg => sum.divided(count as f64, false),
+function => {
                 let (squares, _) = partial.states[self.measures[1]].sum(group)?;
-                let divisor = count as f64 * (count - lost) as f64 * self.unit().powi(2);
+                let divisor = count as f64 * (count - lost) as f64 ;
                 Dyadic::spread(count, &sum, &squares)
                     .divided(divisor, matches!(function, F::StddevPop | F::StddevSamp))
             }

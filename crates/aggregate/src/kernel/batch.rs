@@ -108,6 +108,15 @@ impl Program {
     }
 
     pub fn evaluate(&self, batch: &Batch) -> Result<Source> {
+        self.frame(batch)?.evaluate(&self.expr)
+    }
+
+    /// See [`Frame::for_reading`].
+    pub fn for_reading(&self, batch: &Batch) -> Result<Source> {
+        self.frame(batch)?.for_reading(&self.expr)
+    }
+
+    fn frame(&self, batch: &Batch) -> Result<Frame> {
         let mut columns = Vec::new();
         for (id, labels) in &self.columns {
             let ty = self.table.schema.column(*id).ty.into();
@@ -128,7 +137,7 @@ impl Program {
         for probe in &self.probes {
             columns.push((probe.output, Source::Plain(Arc::new(probe.test(batch, &self.table)?))));
         }
-        Frame::new(batch.rows, columns).evaluate(&self.expr)
+        Ok(Frame::new(batch.rows, columns))
     }
 
     fn numbers(&self, ty: ValueType, values: &[i64], nulls: &Option<NullBuffer>) -> Result<Source> {

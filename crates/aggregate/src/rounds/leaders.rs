@@ -73,7 +73,7 @@ impl Ranking {
         let sign = if self.descending { 1.0 } else { -1.0 };
         let score = |sum: f64, count: u64| if count == 0 { null } else { sign * sum };
         let of_total = |total: Total| score(total.to_double(), total.count);
-        let visit = |(group, score)| visit(group, score);
+        let mut visit = |(group, score)| visit(group, score);
         match partial.states.get(self.measure).ok_or(Error::Mismatch)? {
             State::Counts(counts) => {
                 counts.iter().map(|&count| score(count as f64, 1)).enumerate().for_each(visit)
@@ -82,6 +82,11 @@ impl Ranking {
             State::Totals(totals) => totals.iter().copied().map(of_total).enumerate().for_each(visit),
             State::Least(least) => {
                 least.iter().map(|word| word.map_or(null, |word| -(word as f64))).enumerate().for_each(visit)
+            }
+            State::Numerics(sums) => {
+                for (group, sum) in sums.iter().enumerate() {
+                    visit((group, score(sum.value()?.to_double().unwrap_or(f64::NAN), sum.count())));
+                }
             }
             // Another task scores these rows.
             State::Withheld => {}

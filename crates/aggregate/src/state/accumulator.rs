@@ -5,15 +5,15 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use expr::words::{Words, double, flip, sortable, span};
-use expr::{Expr, Source, ValueType};
+use expr::{Expr, Numerics, Source, ValueType};
 use layout::Table;
 
 use super::exact::Exact;
 use super::total::Total;
-use super::{Cell, Extreme, Frequent, Ordered, Running, State, States, Tallier, log_buckets};
+use super::{Cell, Extreme, Frequent, NumericSum, Ordered, Running, State, States, Tallier, log_buckets};
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
 use crate::kernel::words::{mix, wides};
@@ -138,6 +138,10 @@ impl Accumulator {
                 let values = argument.evaluate(batch)?;
                 return offer(extremes, &mut self.extreme_bytes, values, numbers, kind == Kind::Max);
             }
+            (kind, State::Numerics(sums)) => {
+                let values = argument.for_reading(batch)?.decode()?;
+                return add_numerics(sums, &values, numbers, kind == Kind::Squares);
+            }
             (Kind::Sum | Kind::Squares | Kind::LogBuckets, _) if !ty.fits_word() => {
                 let wides = wides(&argument.evaluate(batch)?.decode()?)?;
                 return self.add_wides(&Rows::new(wides.values(), wides.nulls(), numbers));
@@ -260,6 +264,7 @@ impl Accumulator {
             State::Tally(tally) => *tally = self.tallier.finish(),
             State::Frequent(sketch) => **sketch = Frequent::new(&self.tallier.finish(), groups),
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
+State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
             _ => {}
         }
         self.state.shrink_to_fit();
@@ -272,6 +277,16 @@ fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Opt
     match groups {
         None => counts[0] += (rows - nulls.map_or(0, NullBuffer::null_count)) as u64,
         Some(groups) => squeeze(groups, nulls).iter().for_each(|&group| counts[group as usize] += 1),
+    }
+    Ok(())
+}
+
+fn add_numerics(sums: &mut [NumericSum], values: &ArrayRef, groups: Option<&[u32]>, squares: bool) -> Result<()> {
+    let numerics = Numerics::new(values)?;
+    for row in 0..values.len() {
+        let Some(value) = numerics.get(row)? else { continue };
+        let value = if squares { value.times(&value)? } else { value };
+        sums[groups.map_or(0, |groups| groups[row] as usize)].add(&value);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! The meaning of each component is part of the stored format.
 
 use super::total::Total;
-use super::{Cell, Exact, Frequent, State, States, Tally};
+use super::{Cell, Exact, Frequent, NumericSum, State, States, Tally};
 
 use crate::{Error, Kind, Measure, Result};
 
@@ -21,6 +21,8 @@ const TOTAL: i32 = 1;
 const SPECIALS: [f64; 3] = [f64::INFINITY, f64::NEG_INFINITY, f64::NAN];
 /// The component of an exact sum's digit of units.
 const UNITS: i32 = 256;
+/// A sum of numerics has so many components for each scale: a count and the digits of an exact sum.
+const PER_SCALE: i32 = 512;
 
 impl Kind {
     /// Whether its states can be written as [`Counter`]s.
@@ -57,8 +59,16 @@ impl States {
                     sum.digits().for_each(|(place, digit)| put(group, UNITS + place, digit));
                 }
             }
-            State::Tally(tally) => {
-                for ((&group, &bucket), &count) in
+            State::Numerics(sums) => {
+                for (group, sum) in (0..).zip(sums) {
+                    for (scale, part) in &sum.by_scale {
+                        let first = PER_SCALE * i32::from(*scale);
+                        put(group, first + COUNT, part.count.into());
+                        part.digits().for_each(|(place, digit)| put(group, first + UNITS + place, digit));
+                    }
+                }
+            }
+            State::Tally(tally) => { for ((&group, &bucket), &count) in
                     tally.groups.iter().zip(&tally.values.words).zip(&tally.counts)
                 {
                     put(group as u32, bucket.try_into().map_err(|_| Error::Mismatch)?, count.into());
@@ -94,6 +104,13 @@ impl States {
                 (State::Exact(sums), COUNT) => sums[group].count += count()?,
                 (State::Exact(sums), 2..5) => sums[group].special += SPECIALS[component as usize - 2],
                 (State::Exact(sums), _) => sums[group].add_digit(component.saturating_sub(UNITS), value)?,
+                (State::Numerics(sums), 0..) => {
+                    let part = sums[group].of_scale((component / PER_SCALE).try_into().map_err(|_| Error::Mismatch)?);
+                    match component % PER_SCALE {
+                        COUNT => part.count += count()?,
+                        digit => part.add_digit(digit - UNITS, value)?,
+                    }
+                }
                 (State::Tally(tally), _) if measure.kind == Kind::LogBuckets => {
                     tally.push(group as u32, component.into(), count()?);
                 }
@@ -102,6 +119,7 @@ impl States {
         }
         match &mut state {
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
+State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
             State::Tally(tally) => {
                 let same: Vec<u32> = (0..groups as u32).collect();
                 *tally = Tally::merge([(std::mem::take(tally), &same[..])])?;

@@ -10,6 +10,7 @@ pub(crate) mod frequent;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
+mod numeric_sum;
 mod ordered;
 mod partial;
 mod ranks;
@@ -19,7 +20,7 @@ mod tally;
 mod total;
 
 use arrow::array::ArrayRef;
-use expr::{ValueType, conform};
+use expr::{Numeric, ValueType, conform};
 use serde::{Deserialize, Serialize};
 
 pub use self::accumulator::Accumulator;
@@ -30,6 +31,7 @@ use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 pub(crate) use self::ordered::Ordered;
 pub use self::partial::Partial;
+use self::numeric_sum::NumericSum;
 use self::ranks::Ranks;
 pub use self::regression::{PairSums, Statistic};
 use self::running::Running;
@@ -110,6 +112,7 @@ pub(crate) enum State {
     Withheld,
     /// Totals as a task keeps them. Whatever is taken or merged from them is plain totals.
     Running(Running),
+Numerics(Vec<NumericSum>),
 }
 
 /// The state of one group. The default is that of no rows.
@@ -171,6 +174,7 @@ macro_rules! with_cells {
             State::Counts($cells) => { let $wrap = State::Counts; $each }
             State::Totals($cells) => { let $wrap = State::Totals; $each }
             State::Exact($cells) => { let $wrap = State::Exact; $each }
+            State::Numerics($cells) => { let $wrap = State::Numerics; $each }
             State::Least($cells) => { let $wrap = State::Least; $each }
             State::Extremes($cells) => { let $wrap = State::Extremes; $each }
             State::Sketches($cells) => { let $wrap = State::Sketches; $each }
@@ -184,10 +188,12 @@ impl State {
     pub fn new(measure: &Measure, groups: usize) -> Self {
         let fits_word =
             measure.argument.as_ref().is_none_or(|it| it.ty.fits_word() && it.as_pair().is_none());
-        let mut state = match measure.kind {
+        let is_numeric = measure.argument.as_ref().is_some_and(|it| it.ty == ValueType::Numeric);
+let mut state = match measure.kind {
             Kind::Count => Self::Counts(Vec::new()),
             Kind::Sum if measure.is_integer_sum() => Self::Totals(Vec::new()),
-            Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
+            Kind::Sum | Kind::Squares if is_numeric => Self::Numerics(Vec::new()),
+Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
             Kind::Min | Kind::Max if fits_word => Self::Least(Vec::new()),
             Kind::Min | Kind::Max => Self::Extremes(Vec::new()),
             Kind::HyperLogLog => Self::Sketches(Vec::new()),
@@ -275,7 +281,8 @@ impl State {
             Self::Counts(_) => Self::Counts(merge_cells(all!(Self::Counts), len)?),
             Self::Totals(_) | Self::Running(_) => Self::Totals(merge_cells(all!(Self::Totals), len)?),
             Self::Exact(_) => Self::Exact(merge_cells(all!(Self::Exact), len)?),
-            Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
+            Self::Numerics(_) => Self::Numerics(merge_cells(all!(Self::Numerics), len)?),
+Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
             Self::Extremes(_) => Self::Extremes(merge_cells(all!(Self::Extremes), len)?),
             Self::Sketches(_) => Self::Sketches(merge_cells(all!(Self::Sketches), len)?),
             Self::Tally(_) => Self::Tally(Tally::merge(all!(Self::Tally))?),
@@ -286,6 +293,15 @@ impl State {
             }
             Self::Withheld => Self::Withheld,
         })
+    }
+
+    /// Like [`Self::sum`], of exact numbers. Integers and decimals have this `scale`.
+    pub fn numeric_sum(&self, group: usize, scale: u32) -> Result<(Numeric, u64)> {
+        match self {
+            Self::Totals(totals) => Ok((Numeric::new(totals[group].sum(), scale), totals[group].count)),
+            Self::Numerics(sums) => Ok((sums[group].value()?, sums[group].count())),
+            _ => self.sum(group).and_then(|(sum, count)| Ok((Numeric::of_large(sum.in_units(0), scale)?, count))),
+        }
     }
 
     /// A group's sum, and how many values went into it.

@@ -7,7 +7,7 @@ use chrono::Datelike;
 
 use super::kernel::{Argument, Call, Output, Overload, Parameter, overloads};
 use crate::calendar::{Date, Time, Timestamp};
-use crate::numeric::Numeric;
+use crate::decimal::Decimal;
 use crate::unit::Unit;
 use crate::{DAY, Error, Expr, HOUR, Interval, MINUTE, Result, ValueType};
 
@@ -70,13 +70,13 @@ fn extract<'a, T: Argument<'a>>(
     let (unit, value) = (Rc::<Unit>::reader(&call.values[0])?, T::reader(&call.values[1])?);
     let of_row = |row| {
         let number = |(unit, value): (Rc<Unit>, T)| {
-            field(*unit, value).map(|digits| Numeric { digits, scale: scale(*unit) })
+            field(*unit, value).map(|digits| Decimal { digits, scale: scale(*unit) })
         };
         unit(row)?.zip(value(row)?).map(number).transpose()
     };
     match call.ty {
-        ValueType::Double => f64::collect(call, |row| Ok(of_row(row)?.map(Numeric::to_double))),
-        ValueType::Decimal { .. } => Numeric::collect(call, of_row),
+        ValueType::Double => f64::collect(call, |row| Ok(of_row(row)?.map(Decimal::to_double))),
+        ValueType::Decimal { .. } => Decimal::collect(call, of_row),
         _ => i64::collect(call, |row| Ok(of_row(row)?.map(|number| number.digits as i64))),
     }
 }

@@ -13,10 +13,11 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 
+use crate::numeric::{self, Numeric, Numerics};
 use crate::calendar::{Date, Time, Timestamp};
 use crate::evaluate::Value;
 use crate::limits::check_size;
-use crate::numeric::Numeric;
+use crate::decimal::Decimal;
 use crate::{Address, Error, Expr, Interval, Result, ValueType, conform};
 
 #[derive(Clone, Copy)]
@@ -33,7 +34,7 @@ pub(super) enum Parameter {
     /// Of any width.
     Integer,
     /// A decimal of any precision and scale.
-    Numeric,
+    Decimal,
     Of(ValueType),
     /// One or more arguments of any types.
     Rest,
@@ -43,7 +44,7 @@ impl fmt::Display for Parameter {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Integer => f.write_str("INTEGER"),
-            Self::Numeric => f.write_str("DECIMAL"),
+            Self::Decimal => f.write_str("DECIMAL"),
             Self::Of(ty) => ty.fmt(f),
             Self::Rest => f.write_str("ANY..."),
         }
@@ -129,9 +130,9 @@ macro_rules! primitives {
 primitives! {
     i64: Parameter::Integer, ValueType::Int, Int64Type, |n, _| n, |n, _| Ok::<_, Error>(n);
     f64: Parameter::Of(Self::TYPE), ValueType::Double, Float64Type, |x, _| x, |x, _| Ok::<_, Error>(x);
-    Numeric: Parameter::Numeric, ValueType::HUGEINT, Decimal128Type,
-        |digits, array: &PrimitiveArray<Decimal128Type>| Numeric { digits, scale: array.scale().into() },
-        |number: Numeric, ty: ValueType| number.digits_at(ty.scale().unwrap_or(0).into());
+    Decimal: Parameter::Decimal, ValueType::HUGEINT, Decimal128Type,
+        |digits, array: &PrimitiveArray<Decimal128Type>| Decimal { digits, scale: array.scale().into() },
+        |number: Decimal, ty: ValueType| number.digits_at(ty.scale().unwrap_or(0).into());
     Date: Parameter::Of(Self::TYPE), ValueType::Date, Date32Type,
         |days, _| Date(days), |date: Date, _| date.civil().map(|_| date.0);
     Time: Parameter::Of(Self::TYPE), ValueType::Time, Time64MicrosecondType,
@@ -140,6 +141,24 @@ primitives! {
         |micros, _| Timestamp(micros), |time: Timestamp, _| time.date().civil().map(|_| time.0);
     Interval: Parameter::Of(Self::TYPE), ValueType::Interval, IntervalMonthDayNanoType,
         |span, _| Interval::from(span), |span: Interval, _| span.arrow();
+}
+
+impl<'a> Argument<'a> for Numeric {
+    const PARAMETER: Parameter = Parameter::Of(ValueType::Numeric);
+
+    fn reader(value: &'a Value) -> Result<impl Fn(usize) -> Result<Option<Self>>> {
+        let numbers = Numerics::new(&value.array)?;
+        Ok(#[inline(always)] move |row| numbers.get(if value.constant { 0 } else { row }))
+    }
+}
+
+impl Output for Numeric {
+    const TYPE: ValueType = ValueType::Numeric;
+
+    fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
+        let numbers = numeric::collect(call.rows, of_row)?;
+        if call.ty == Self::TYPE { Ok(numbers) } else { crate::cast::cast(&numbers, Self::TYPE, call.ty, false) }
+    }
 }
 
 impl Output for bool {

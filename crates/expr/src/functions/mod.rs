@@ -5,7 +5,7 @@
 
 mod addresses;
 mod buckets;
-mod decimals;
+mod numerics;
 mod fields;
 mod from_char;
 mod kernel;
@@ -34,8 +34,7 @@ use crate::{Comparison, Error, Expr, Op, Result, ValueType};
 /// The overloads of each name. The first that fits is taken, so those that lose least come first.
 static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let lists = [
-        numbers::ALL,
-        decimals::ALL,
+        numerics::ALL, numbers::ALL,
         width_bucket::ALL,
         strings::ALL,
         strings::JOINING,
@@ -141,11 +140,11 @@ pub fn argument_type(name: &str, place: usize, arguments: usize) -> Option<Value
     let name = if (name, arguments) == ("substring", 3) { "substr" } else { name };
     let overloads = OVERLOADS.get(name)?.iter().filter(|overload| overload.parameters.len() == arguments);
     let taken: Vec<Parameter> = overloads.map(|overload| overload.parameters[place]).collect();
-    let preferred = [Parameter::Of(ValueType::Varchar), Parameter::Of(ValueType::Double), Parameter::Numeric];
+    let preferred = [Parameter::Of(ValueType::Varchar), Parameter::Of(ValueType::Double), Parameter::Decimal];
     match preferred.into_iter().find(|it| taken.contains(it)).or(taken.first().copied())? {
         Parameter::Rest | Parameter::Of(ValueType::Varchar) => None,
         Parameter::Integer => Some(ValueType::Int),
-        Parameter::Numeric => Some(ValueType::HUGEINT),
+        Parameter::Decimal => Some(ValueType::HUGEINT),
         Parameter::Of(ty) => Some(ty),
     }
 }
@@ -198,6 +197,11 @@ impl Overload {
         if operands.len() < fixed || operands.len() > fixed && rest.is_none() {
             return None;
         }
+        // Decimals keep their own overloads, where there are any.
+        let needs_numeric = self.parameters.contains(&Parameter::Of(ValueType::Numeric)) && !matches!(self.name, "/" | "trim_scale");
+        if needs_numeric && operands.iter().all(|operand| operand.ty != ValueType::Numeric) {
+            return None;
+        }
         let parameters = self.parameters.iter().chain(rest.into_iter().cycle());
         parameters.zip(operands).map(|(parameter, operand)| parameter.takes(operand, read_strings)).collect()
     }
@@ -211,9 +215,10 @@ impl Parameter {
             (Self::Rest, ty) => Some(ty),
             (Self::Integer, ty) if ty.is_integer() => Some(ty),
             (Self::Integer, ty) if ty == T::HUGEINT || is_open => Some(T::BigInt),
-            (Self::Numeric, ty @ T::Decimal { .. }) => Some(ty),
-            (Self::Numeric, ty) if ty.is_integer() || operand.is_untyped_null() => Some(T::HUGEINT),
-            (Self::Of(T::Double), ty) if ty.scale().is_some() => Some(T::Double),
+            (Self::Decimal, ty @ T::Decimal { .. }) => Some(ty),
+            (Self::Decimal, ty) if ty.is_integer() || operand.is_untyped_null() => Some(T::HUGEINT),
+            (Self::Of(T::Numeric), ty) if ty.is_exact() => Some(ty),
+(Self::Of(T::Double), ty) if ty.is_exact() => Some(T::Double),
             (Self::Of(T::Timestamp), T::Date) => Some(T::Timestamp),
             (Self::Of(T::Inet), T::Cidr) => Some(T::Cidr),
             (Self::Of(wanted), ty) if ty == wanted || is_open => Some(wanted),

@@ -3,46 +3,45 @@
 use std::f64::consts::PI;
 
 use super::kernel::{Overload, overloads};
-use crate::numeric::Numeric;
-use crate::numeric::Rounding::{self, Down, HalfAwayFromZero, TowardZero, Up};
-use crate::{Error, Expr, Result, ValueType};
+use crate::decimal::Decimal;
+use crate::decimal::Rounding::{self, Down, HalfAwayFromZero, TowardZero, Up};
+use crate::{Error, Expr, Numeric, Result, ValueType};
 
 const DEGREE: f64 = PI / 180.0;
 
 // PostgreSQL takes an integer for a double wherever it has no overload for integers.
 pub(super) const ALL: &[Overload] = overloads! {
     "abs"(n: i64) -> i64 as first = n.checked_abs().ok_or(Error::Overflow)?;
-    "abs"(x: Numeric) -> Numeric as first = Numeric { digits: x.digits.abs(), ..x };
+    "abs"(x: Decimal) -> Decimal as first = Decimal { digits: x.digits.abs(), ..x };
     "abs"(x: f64) -> f64 = x.abs();
     "sign"(n: i64) -> f64 = n.signum() as f64;
-    "sign"(x: Numeric) -> Numeric as whole = Numeric { digits: x.digits.signum(), scale: 0 };
+    "sign"(x: Decimal) -> Decimal as whole = Decimal { digits: x.digits.signum(), scale: 0 };
     "sign"(x: f64) -> f64 = if x == 0.0 || x.is_nan() { 0.0 } else { x.signum() };
     "ceil"(n: i64) -> f64 = n as f64;
-    "ceil"(x: Numeric) -> Numeric as whole = x.rounded(0, Up);
+    "ceil"(x: Decimal) -> Decimal as whole = x.rounded(0, Up);
     "ceil"(x: f64) -> f64 = x.ceil();
     "floor"(n: i64) -> f64 = n as f64;
-    "floor"(x: Numeric) -> Numeric as whole = x.rounded(0, Down);
+    "floor"(x: Decimal) -> Decimal as whole = x.rounded(0, Down);
     "floor"(x: f64) -> f64 = x.floor();
     "round"(n: i64) -> f64 = n as f64;
-    "round"(x: Numeric) -> Numeric as whole = x.rounded(0, HalfAwayFromZero);
+    "round"(x: Decimal) -> Decimal as whole = x.rounded(0, HalfAwayFromZero);
     "round"(x: f64) -> f64 = x.round_ties_even();
-    "round"(x: Numeric, places: i64) -> Numeric as to_places = x.rounded(places, HalfAwayFromZero);
+    "round"(x: Decimal, places: i64) -> Decimal as to_places = x.rounded(places, HalfAwayFromZero);
     "round"(x: f64, places: i64) -> f64 = as_decimal(x, places, HalfAwayFromZero)?;
     "trunc"(n: i64) -> f64 = n as f64;
-    "trunc"(x: Numeric) -> Numeric as whole = x.rounded(0, TowardZero);
+    "trunc"(x: Decimal) -> Decimal as whole = x.rounded(0, TowardZero);
     "trunc"(x: f64) -> f64 = x.trunc();
-    "trunc"(x: Numeric, places: i64) -> Numeric as to_places = x.rounded(places, TowardZero);
+    "trunc"(x: Decimal, places: i64) -> Decimal as to_places = x.rounded(places, TowardZero);
     "trunc"(x: f64, places: i64) -> f64 = as_decimal(x, places, TowardZero)?;
     // A cast to NUMERIC with no precision, which keeps every digit.
-    "numeric"(x: Numeric) -> Numeric as first_as_decimal = x;
-    "numeric"(x: f64) -> f64 = if x.is_finite() { Numeric::from_double(x)?.to_double() } else { x };
+    "numeric"(x: Decimal) -> Decimal as first_as_decimal = x;
+    "numeric"(x: f64) -> Numeric = Numeric::from_double(x)?;
     // A cast to REAL. The result is kept as a double.
     "float4"(x: f64) -> f64 = finite(x.is_finite(), f64::from(x as f32))?;
 
-    "/"(a: Numeric, b: Numeric) -> f64 = quotient(a, b)?;
-    "div"(a: Numeric, b: Numeric) -> Numeric = {
+    "div"(a: Decimal, b: Decimal) -> Decimal = {
         let (a, b) = a.aligned(b)?;
-        Numeric { digits: a.checked_div(b).ok_or(Error::DivisionByZero)?, scale: 0 }
+        Decimal { digits: a.checked_div(b).ok_or(Error::DivisionByZero)?, scale: 0 }
     };
     "gcd"(a: i64, b: i64) -> i64 as widest = gcd(a, b).try_into().map_err(|_| Error::Overflow)?;
     "lcm"(a: i64, b: i64) -> i64 as widest =
@@ -104,7 +103,7 @@ fn to_places(operands: &[Expr]) -> ValueType {
     }
 }
 
-/// PostgreSQL rounds only decimals to places. A double here is often one of its decimals, such as a mean.
+/// PostgreSQL rounds only decimals to places. Here a double is rounded as its cast to `NUMERIC` would be.
 fn as_decimal(x: f64, places: i64, how: Rounding) -> Result<f64> {
     if !x.is_finite() {
         return Ok(x);
@@ -117,7 +116,7 @@ fn as_decimal(x: f64, places: i64, how: Rounding) -> Result<f64> {
             return Ok(whole / unit + 0.0);
         }
     }
-    let decimal = Numeric::from_double(x)?;
+    let decimal = Decimal::from_double(x)?;
     // A large double has digits that count beyond those of the decimal, such as an epoch's last. A small one's are noise.
     let has_more = places > decimal.scale && x.abs() >= 1e9;
     match how {
@@ -125,14 +124,6 @@ fn as_decimal(x: f64, places: i64, how: Rounding) -> Result<f64> {
         _ if has_more => Ok(if places == 0 { x.round() } else { x }),
         _ => finite(true, decimal.rounded(places, how).to_double()),
     }
-}
-
-/// By way of whole numbers, so that `0.3 / 0.1` is 3.
-fn quotient(a: Numeric, b: Numeric) -> Result<f64> {
-    if b.digits == 0 {
-        return Err(Error::DivisionByZero);
-    }
-    Ok(crate::quotient::of_decimals((a.digits, a.scale), (b.digits, b.scale)))
 }
 
 fn gcd(a: i64, b: i64) -> i128 {
@@ -150,15 +141,15 @@ fn defined(name: &str, x: f64, result: f64) -> Result<f64> {
     Ok(result)
 }
 
-fn finite(must_be: bool, result: f64) -> Result<f64> {
+pub(super) fn finite(must_be: bool, result: f64) -> Result<f64> {
     if must_be && result.is_infinite() { Err(Error::Overflow) } else { Ok(result) }
 }
 
-fn positive(x: f64) -> Result<f64> {
+pub(super) fn positive(x: f64) -> Result<f64> {
     if x <= 0.0 { Err(Error::Invalid(format!("a logarithm is not defined for {x}"))) } else { Ok(x) }
 }
 
-fn power(x: f64, y: f64) -> Result<f64> {
+pub(super) fn power(x: f64, y: f64) -> Result<f64> {
     if x == 0.0 && y < 0.0 || x < 0.0 && y.floor() < y {
         return Err(Error::Invalid(format!("{x} to the power {y} is not defined")));
     }
@@ -166,7 +157,7 @@ fn power(x: f64, y: f64) -> Result<f64> {
 }
 
 /// Exact for a power of the base, whose logarithm is often floored.
-fn log(base: f64, x: f64) -> Result<f64> {
+pub(super) fn log(base: f64, x: f64) -> Result<f64> {
     if base == 1.0 && !x.is_nan() {
         return Err(Error::DivisionByZero);
     }

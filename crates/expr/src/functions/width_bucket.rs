@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 
-use super::decimals::decimal;
+
 use super::kernel::{Overload, overloads};
 use crate::evaluate::Value;
-use crate::numeric::Numeric;
-use crate::{Error, Result};
+use crate::decimal::Decimal;
+use crate::{Error, Numeric, Result};
 
 pub(super) const ALL: &[Overload] = &[
     Overload {
@@ -22,23 +22,19 @@ pub(super) const ALL: &[Overload] = &[
     },
     BY_ROW[1],
     BY_ROW[2],
-    BY_ROW[3],
+    
 ];
 
 const BY_ROW: &[Overload] = overloads! {
     "width_bucket"(x: i64, low: i64, high: i64, count: i64) -> i64 =
         exact([x, low, high].map(i128::from), buckets(count, low != high)?)?;
-    "width_bucket"(x: Numeric, low: Numeric, high: Numeric, count: i64) -> i64 = {
+    "width_bucket"(x: Decimal, low: Decimal, high: Decimal, count: i64) -> i64 = {
         let scale = x.scale.max(low.scale).max(high.scale);
         let (low, high) = (low.digits_at(scale)?, high.digits_at(scale)?);
         exact([x.digits_at(scale)?, low, high], buckets(count, low != high)?)?
     };
     "width_bucket"(x: f64, low: f64, high: f64, count: i64) -> i64 =
         of_double([x, low, high], buckets(count, low != high)?)?;
-    "numeric_width_bucket"(x: f64, low: f64, high: f64, count: i64) -> i64 = {
-        let count = buckets(count, low != high)?;
-        of_quotient([x, low, high], count).map_or_else(|| of_double([x, low, high], count), Ok)?
-    };
 };
 
 fn buckets(count: i64, bounds_differ: bool) -> Result<i64> {
@@ -80,11 +76,14 @@ fn exact([x, low, high]: [i128; 3], count: i64) -> Result<i64> {
     Ok((scaled / high.abs_diff(low)) as i64 + 1)
 }
 
-/// For doubles that are `numeric` in PostgreSQL, if each stands for a decimal.
-fn of_quotient([x, low, high]: [f64; 3], count: i64) -> Option<i64> {
-    let (x, low, high) = (decimal(x)?, decimal(low)?, decimal(high)?);
-    let digits = |number: Numeric| number.digits_at(x.scale.max(low.scale).max(high.scale)).ok();
-    exact([digits(x)?, digits(low)?, digits(high)?], count).ok()
+pub(super) fn of_numerics(x: &Numeric, low: &Numeric, high: &Numeric, count: i64) -> Result<i64> {
+    let (offset, width) = (x.minus(low)?, high.minus(low)?);
+    let count = buckets(count, width.signum() != 0)?;
+    if offset.signum() == -width.signum() {
+        return Ok(0);
+    }
+    let before = offset.times(&Numeric::new(count.into(), 0))?.whole_quotient(&width)?;
+    Ok(before.small().map_or(count, |before| before.min(count.into()) as i64) + 1)
 }
 
 fn of_double([x, low, high]: [f64; 3], count: i64) -> Result<i64> {

@@ -1,14 +1,15 @@
-//! Exact decimal numbers: rounding them, reading them, and their ways to and from doubles.
+//! Decimals of up to 38 digits: rounding them, reading them, and their ways to and from doubles.
 
+use crate::numeric::POWERS_OF_TEN;
 use crate::spelling::unread_number;
 use crate::{Error, Result};
 
 /// A double stands for this many decimal digits when it becomes a decimal, as in PostgreSQL.
-const DOUBLE_DIGITS: usize = 15;
+pub(crate) const DOUBLE_DIGITS: usize = 15;
 
 /// `digits / 10^scale`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Numeric {
+pub(super) struct Decimal {
     pub digits: i128,
     pub scale: i64,
 }
@@ -22,10 +23,10 @@ pub(super) enum Rounding {
 }
 
 fn power_of_ten(exponent: i64) -> Option<i128> {
-    10i128.checked_pow(exponent.try_into().ok()?)
+    POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
 }
 
-impl Numeric {
+impl Decimal {
     /// With at most `scale` digits after the point.
     pub fn rounded(self, scale: i64, how: Rounding) -> Self {
         if scale >= self.scale {
@@ -74,6 +75,27 @@ impl Numeric {
 
     /// Reads as many digits as are needed to round it to `scale`.
     pub fn parse(text: &str, scale: i64) -> Result<Self> {
+        let number = Written::read(text)?;
+        let (all, count, written) = (number.figures(), number.figures().count() as i64, number.scale);
+let dropped = written.saturating_sub(scale).max(0);
+        let kept = usize::try_from(count - dropped).ok();
+        let carry = kept.and_then(|kept| all.clone().nth(kept)).is_some_and(|next| next >= b'5');
+        let push = |so_far: i128, digit: u8| so_far.checked_mul(10)?.checked_add((digit - b'0').into());
+        let digits = all.take(kept.unwrap_or(0)).try_fold(0, push);
+        let digits = digits.and_then(|digits| digits.checked_add(carry.into())).ok_or(Error::Overflow)?;
+        Ok(Self { digits: if text.starts_with('-') { -digits } else { digits }, scale: written - dropped })
+    }
+}
+
+/// A number in text, without its sign.
+pub(crate) struct Written<'a> {
+    whole: &'a str,
+    fraction: &'a str,
+    pub scale: i64,
+}
+
+impl<'a> Written<'a> {
+    pub fn read(text: &'a str) -> Result<Self> {
         let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
         if ["nan", "inf", "infinity"].iter().any(|word| word.eq_ignore_ascii_case(unsigned)) {
             return Err(Error::Unsupported(format!("{text} as a DECIMAL")));
@@ -81,17 +103,13 @@ impl Numeric {
         let invalid = || unread_number(text, "a number");
         let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-        let (all, count) = (whole.bytes().chain(fraction.bytes()), (whole.len() + fraction.len()) as i64);
-        if count == 0 || !all.clone().all(|digit| digit.is_ascii_digit()) {
-            return Err(invalid());
-        }
-        let written = fraction.len() as i64 - i64::from(exponent.parse::<i32>().map_err(|_| invalid())?);
-        let dropped = written.saturating_sub(scale).max(0);
-        let kept = usize::try_from(count - dropped).ok();
-        let carry = kept.and_then(|kept| all.clone().nth(kept)).is_some_and(|next| next >= b'5');
-        let push = |so_far: i128, digit: u8| so_far.checked_mul(10)?.checked_add((digit - b'0').into());
-        let digits = all.take(kept.unwrap_or(0)).try_fold(0, push);
-        let digits = digits.and_then(|digits| digits.checked_add(carry.into())).ok_or(Error::Overflow)?;
-        Ok(Self { digits: if text.starts_with('-') { -digits } else { digits }, scale: written - dropped })
+        let scale = fraction.len() as i64 - i64::from(exponent.parse::<i32>().map_err(|_| invalid())?);
+        let written = Self { whole, fraction, scale };
+        let is_number = written.figures().count() > 0 && written.figures().all(|digit| digit.is_ascii_digit());
+        if is_number { Ok(written) } else { Err(invalid()) }
+    }
+
+    pub fn figures(&self) -> impl Iterator<Item = u8> + Clone + use<'a> {
+        self.whole.bytes().chain(self.fraction.bytes())
     }
 }
