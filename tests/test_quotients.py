@@ -1,8 +1,7 @@
-"""Means and quotients of decimals are doubles here, but arithmetic on those that end gives what PostgreSQL's `numeric` does."""
+"""Means and quotients of decimals are doubles in an answer, but arithmetic on them gives what PostgreSQL's `numeric` does."""
 import pytest
 
 from cluster import Refused
-from known_issues import open_bug
 from postgres_oracle import postgres  # noqa: F401
 from relational.tables import Twins
 
@@ -87,7 +86,7 @@ def test_a_double_is_still_computed_as_one(twins):
 
 
 def test_a_quotient_that_does_not_end_keeps_its_digits(twins):
-    assert twins.cluster.rows("SELECT 4 / 3.0 - 1, floor(1799999999.999999 / 60 * 1)") == [[4 / 3 - 1, 29_999_999]]
+    assert twins.cluster.rows("SELECT 4 / 3.0 - 1, floor(1799999999.999999 / 60 * 1)") == [[0.3333333333333333, 29_999_999]]
 
 
 @pytest.mark.parametrize("value, error", [("q / 0", "zero"), ("q % (q - q)", "zero"), ("power(q, 900) * power(q, 900)", "overflow|range")])
@@ -101,7 +100,6 @@ def test_scaling_a_quotient_keeps_its_bound(twins):
     assert [column["bound"]["confidence"] for column in columns] == [0.999, 0.999, 0, 0]
 
 
-@open_bug(405)
 @pytest.mark.parametrize("sql", [
     "SELECT k, floor((k + 300) / 3.0 - (k + 297) / 3.0) AS value FROM growth WHERE k < 900 GROUP BY k",
     "SELECT k, sum(k / 10.0) OVER (ORDER BY k ROWS 1 PRECEDING) = (2 * k - 1) * 0.1 AS value FROM growth GROUP BY k",

@@ -5,7 +5,6 @@ from datetime import datetime, timedelta
 import asyncpg
 import pytest
 
-from known_issues import open_bug
 from postgres_oracle import postgres  # noqa: F401
 from relational.tables import Twins
 
@@ -101,7 +100,6 @@ def test_a_sum_of_ints_that_is_divided_by_a_parameter_drops_its_fraction(check_w
     check_with_driver(f"SELECT {value} / $1 FROM loads", 4)
 
 
-@open_bug(450)
 def test_so_does_one_from_a_subquery(check_with_driver):
     check_with_driver("SELECT CASE WHEN n = 0 THEN 0 ELSE total END / $1 FROM (SELECT count(*) AS n, sum(k) AS total FROM loads) AS sums", 4)
 

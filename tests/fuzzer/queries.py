@@ -4,12 +4,15 @@ from typing import NamedTuple
 from .expressions import Expr, Expressions
 from .tables import Column
 
+AS_NUMERIC = "<with its fraction>"
 FRACTIONS = ["0", "0.01", "0.1", "0.35", "0.5", "0.7", "0.99", "1"]
 
 
 class Query(NamedTuple):
     sql: str
     ordered: bool = False
+    #: How DuckDB says it, if otherwise.
+    oracle: str = None
 
 
 class Queries:
@@ -163,9 +166,20 @@ class Queries:
         by = self.rng.choice(["", "a0 % 3"])
         return Query(f"SELECT {by and by + ', '}{', '.join(self.rng.sample(calls, 3))} FROM ({inner}) AS s{by and ' GROUP BY 1'}")
 
+    def divisible(self):
+        """An exact aggregate. DuckDB truncates any quotient of integers, so a sum says whether it is of INTs, and if not
+        it comes with a hole for the cast that makes DuckDB keep the fraction."""
+        total = self.exact("int", "decimal")
+        if total.kind != "int" or not total.sql.startswith("sum("):
+            return total, total.sql
+        value, word, test = total.sql.removeprefix("sum").partition(" FILTER ")
+        ty = "INT" if total.size < 1e14 and self.rng.random() < 0.5 else "BIGINT"
+        return total, f"sum({value}::{ty}){word}{test}" + AS_NUMERIC * (ty == "BIGINT")
+
     def computed(self):
-        a, b = self.exact("int", "decimal"), self.exact("int", "decimal")
-        forms = [f"{a.sql} / nullif({b.sql}, 0)", f"({a.sql})::DOUBLE / nullif({b.sql}, 0)", f"{a.sql} / 7",
-                 f"{a.sql} > {b.sql}", f"coalesce({a.sql}, 0) % 5", f"CASE WHEN {b.sql} = 0 THEN 0 ELSE 1000 / {b.sql} END"]
+        (a, top), (b, bottom) = self.divisible(), self.divisible()
+        forms = [f"{top} / nullif({bottom}, 0)", f"({a.sql})::DOUBLE / nullif({b.sql}, 0)", f"{top} / 7",
+                 f"{a.sql} > {b.sql}", f"coalesce({a.sql}, 0) % 5", f"CASE WHEN {b.sql} = 0 THEN 0 ELSE 1000 / {bottom} END"]
         forms += [f"{a.sql} * 1.5 - {b.sql}"] * (max(a.size, b.size) < 1e12)
-        return Query(self.select(self.keys(), self.rng.sample(forms, 2)))
+        sql = self.select(self.keys(), self.rng.sample(forms, 2))
+        return Query(sql.replace(AS_NUMERIC, ""), oracle=sql.replace(AS_NUMERIC, "::DOUBLE"))

@@ -52,7 +52,7 @@ class Round:
     def failure(self, case):
         query, keys = case
         try:
-            self.routes.update(self.reference.check(query.sql, query.ordered, **keys)["stats"]["routes"])
+            self.routes.update(self.reference.check(query.sql, query.ordered, query.oracle, **keys)["stats"]["routes"])
         except Mismatch as error:
             return f"seed {self.seed}, {keys}: {error}"
         except (Refused, AssertionError) as error:

@@ -23,9 +23,6 @@ FAMILIES = [NUMBERS, NUMBERS, ["text"], ["boolean"], ["date", "timestamp"], ["ti
 
 #: No oracle can say what these give. tests/sql/expressions.slt tests them.
 UNREPEATABLE = {"now()", "current_date()", "random()"}
-# PostgreSQL has these only for decimals. test_quotients.py tests them.
-UNREPEATABLE |= {f"numeric_{name}(DOUBLE, DOUBLE)" for name in ["add", "sub", "mul", "div", "mod"]}
-UNREPEATABLE |= {"numeric_width_bucket(DOUBLE, DOUBLE, DOUBLE, INTEGER)"}
 
 #: Arguments that must mean something, or be small, by their place.
 SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit", 2: "zone"}, "to_char": {1: "format"}, "in_subnet": {0: "address", 1: "subnet"},

@@ -20,7 +20,7 @@ from .values import DOMAINS, draw, quoted
 ROWS, COPIES, ATTEMPTS = 48, 3, 4
 PLACES = ["under", "above", "constant"]
 #: No column has these types, so they are stored as strings.
-UNSTORED = {"TIME", "INTERVAL", "INET", "CIDR"}
+UNSTORED = {"TIME", "INTERVAL", "INET", "CIDR", "NUMERIC"}
 #: PostgreSQL's types by their numbers, and the domains whose arguments their values can be.
 TYPES = {16: "boolean", 21: "smallint", 23: "int", 20: "bigint", 1700: "numeric", 701: "double", 25: "text", 1043: "text",
          1082: "date", 1114: "timestamp", 1184: "timestamp", 1083: "time", 1186: "interval", 869: "inet", 650: "cidr"}

@@ -88,6 +88,8 @@ DOMAINS = {
     "cidr": Domain("CIDR", words("10.0.0.0/8|10.0.0.0/7|10.1/16|10.1.2.3|9.0.0.0/8|0.0.0.0/0|::/0|2001:db8::/32|2001:db8:0:1::/64")),
     # Strings that mean something.
     "unit": Domain("VARCHAR", UNITS),
+    "unscaled": Domain("NUMERIC", words("0|0.00|1|-1|2|0.5|-2.50|10000|9999.9999|0.33333333333333333333|-0.000000000012|1000|3.0|"
+                                        "1234567890.12345678901234567890123456789012345"), lambda rng: digits(24, rng.randrange(22))(rng)),
     "format": Domain("VARCHAR", ["YYYY-MM-DD HH24:MI:SS"], lambda rng: "".join(rng.choices(FIELDS, k=rng.randint(1, 5)))),
     "zone": Domain("VARCHAR", words("UTC|utc|Europe/London|europe/paris|America/New_York|America/Sao_Paulo|Asia/Kolkata|Asia/Kathmandu|"
                                     "Australia/Lord_Howe|Pacific/Apia|Etc/GMT+5|CET|EST|pdt|Mars/Olympus")),
@@ -117,7 +119,7 @@ ADDRESSES = ["inet", "inet", "cidr"]
 NUMBERS = INTEGERS + DECIMALS + ["double"] * 3
 OF_TYPE = {"INTEGER": INTEGERS + ["few"] * 4, "DECIMAL": DECIMALS * 3 + ["int"], "DOUBLE": ["double"] * 12 + ["few", "money"],
            "VARCHAR": ["text"], "DATE": ["date"], "TIMESTAMP": ["timestamp"] * 5 + ["date"], "TIME": ["time"],
-           "INTERVAL": ["interval"], "BOOLEAN": ["boolean"], "NUMBER": NUMBERS, "INET": ADDRESSES}
+           "INTERVAL": ["interval"], "BOOLEAN": ["boolean"], "NUMBER": NUMBERS, "NUMERIC": ["unscaled"], "INET": ADDRESSES}
 PLAIN = list(DOMAINS)[:list(DOMAINS).index("unit")]
 
 

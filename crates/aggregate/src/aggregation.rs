@@ -242,7 +242,10 @@ impl Function {
 
     /// Whether it is made of a sum, and perhaps a sum of squares.
     pub fn is_moment(self) -> bool {
-        matches!(self, Self::Sum | Self::Avg | Self::VarPop | Self::VarSamp | Self::StddevPop | Self::StddevSamp)
+        matches!(
+            self,
+            Self::Sum | Self::Avg | Self::VarPop | Self::VarSamp | Self::StddevPop | Self::StddevSamp
+        )
     }
 
     pub fn name(self) -> &'static str {

@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrowPrimitiveType, PrimitiveArray, Array, ArrayRef, AsArray, Decimal128Array, Int64Array, new_null_array};
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array, Int64Array, PrimitiveArray, new_null_array,
+};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit,
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 
-use crate::numeric::{self, Numeric, Numerics};
 use crate::address::map_addresses;
 use crate::calendar::{Date, Time, Timestamp};
 use crate::decimal::Decimal;
+use crate::numeric::{self, Numeric, Numerics};
 use crate::words::{canonical, span};
 use crate::{DAY, Error, Interval, Result, ValueType, spelling};
 
@@ -52,8 +54,12 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
             numeric::collect(array.len(), |row| number(row).filter(|it| it.is_ok() || !or_null).transpose())?
         }
         (T::Numeric, T::Double) => of_numerics::<Float64Type>(array, to, |x| x.to_double().ok())?,
-        (T::Numeric, T::Decimal { scale, .. }) => of_numerics::<Decimal128Type>(array, to, |x| x.digits_at(scale).ok())?,
-        (T::Numeric, _) if to.is_integer() => of_numerics::<Int64Type>(array, to, |x| x.digits_at(0).ok()?.try_into().ok())?,
+        (T::Numeric, T::Decimal { scale, .. }) => {
+            of_numerics::<Decimal128Type>(array, to, |x| x.digits_at(scale).ok())?
+        }
+        (T::Numeric, _) if to.is_integer() => {
+            of_numerics::<Int64Type>(array, to, |x| x.digits_at(0).ok()?.try_into().ok())?
+        }
         _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
         (T::Inet | T::Cidr, T::Varchar) => return map_addresses(array, |address| address.to_string()),
         (T::Inet | T::Cidr, T::Inet | T::Cidr) => return map_addresses(array, |address| address.held(to)),
@@ -102,7 +108,11 @@ pub(super) fn map_numerics(array: &ArrayRef, change: impl Fn(Numeric) -> Numeric
     numeric::collect(array.len(), |row| Ok(numbers.get(row)?.map(&change)))
 }
 
-fn of_numerics<T: ArrowPrimitiveType>(array: &ArrayRef, to: ValueType, convert: impl Fn(Numeric) -> Option<T::Native>) -> Result<ArrayRef> {
+fn of_numerics<T: ArrowPrimitiveType>(
+    array: &ArrayRef,
+    to: ValueType,
+    convert: impl Fn(Numeric) -> Option<T::Native>,
+) -> Result<ArrayRef> {
     let (numbers, mut converted) = (Numerics::new(array)?, PrimitiveArray::<T>::builder(array.len()));
     for row in 0..array.len() {
         converted.append_option(numbers.get(row)?.and_then(&convert));

@@ -77,7 +77,7 @@ impl Decimal {
     pub fn parse(text: &str, scale: i64) -> Result<Self> {
         let number = Written::read(text)?;
         let (all, count, written) = (number.figures(), number.figures().count() as i64, number.scale);
-let dropped = written.saturating_sub(scale).max(0);
+        let dropped = written.saturating_sub(scale).max(0);
         let kept = usize::try_from(count - dropped).ok();
         let carry = kept.and_then(|kept| all.clone().nth(kept)).is_some_and(|next| next >= b'5');
         let push = |so_far: i128, digit: u8| so_far.checked_mul(10)?.checked_add((digit - b'0').into());
@@ -105,7 +105,8 @@ impl<'a> Written<'a> {
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let scale = fraction.len() as i64 - i64::from(exponent.parse::<i32>().map_err(|_| invalid())?);
         let written = Self { whole, fraction, scale };
-        let is_number = written.figures().count() > 0 && written.figures().all(|digit| digit.is_ascii_digit());
+        let is_number =
+            written.figures().count() > 0 && written.figures().all(|digit| digit.is_ascii_digit());
         if is_number { Ok(written) } else { Err(invalid()) }
     }
 

@@ -14,12 +14,14 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, zip};
 use arrow::compute::{concat, filter, take};
-use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNano};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNano,
+};
 use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
-use crate::numeric::{Numerics, settled};
 use crate::limits::{check_result, check_size, check_steps, checkpoint};
+use crate::numeric::{Numerics, settled};
 use crate::words::{Words, gather};
 use crate::{
     Comparison, Error, Expr, Literal, Node, Op, Result, ValueType, arithmetic, cast, functions, rows,
@@ -287,7 +289,9 @@ impl Frame {
             _ => {
                 let value_of = match op {
                     Op::Compare(_) => Self::compared_value,
-                    Op::Call(_) | Op::Cast { .. } | Op::Negate | Op::IsNull | Op::NullIf => Self::working_value,
+                    Op::Call(_) | Op::Cast { .. } | Op::Negate | Op::IsNull | Op::NullIf => {
+                        Self::working_value
+                    }
                     _ => Self::value,
                 };
                 let values = self.operands(operands, value_of)?;
@@ -344,7 +348,8 @@ impl Frame {
             return constant(expr.ty, &Literal::Null);
         }
         if rows == self.rows || !expr.can_fail() {
-            return self.working_value(expr); }
+            return self.working_value(expr);
+        }
         let mask = BooleanArray::new(wanted.clone(), None);
         let narrow = |id: ColumnId| {
             let source = match self.source(id)? {
@@ -418,7 +423,7 @@ fn choose(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Result<Value> {
         _ if set.array.data_type() != unset.array.data_type() => return Err(Error::Mismatch),
         DataType::Int64 => return Ok(choose_numbers::<Int64Type>(mask, set, unset)),
         DataType::Decimal256(..) => return Ok(choose_numbers::<Decimal256Type>(mask, set, unset)),
-DataType::Float64 => return Ok(choose_numbers::<Float64Type>(mask, set, unset)),
+        DataType::Float64 => return Ok(choose_numbers::<Float64Type>(mask, set, unset)),
         DataType::Decimal128(..) => return Ok(choose_numbers::<Decimal128Type>(mask, set, unset)),
         _ => {}
     }

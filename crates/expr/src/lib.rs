@@ -231,12 +231,15 @@ impl Expr {
         let Node::Apply(op, operands) = &self.node else { return false };
         let itself = match (op, &operands[..]) {
             (Op::Cast { or_null }, [from]) => {
-                let is_total = matches!(self.ty, ValueType::Double | ValueType::Numeric) && from.ty.scale().is_some();
+                let is_total =
+                    matches!(self.ty, ValueType::Double | ValueType::Numeric) && from.ty.scale().is_some();
                 !(*or_null || is_total || from.ty.widens_to(self.ty))
             }
             (Op::OrNull, _) => return false,
             (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
-            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "trim_scale" | "<<" | "<<="),
+            (Op::Call(name), _) => {
+                !matches!(&**name, "lower" | "upper" | "starts_with" | "trim_scale" | "<<" | "<<=")
+            }
             _ => false,
         };
         itself || operands.iter().any(Self::can_fail)

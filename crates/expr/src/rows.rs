@@ -27,7 +27,7 @@ fn texts(value: &ArrayRef, ty: ValueType) -> Result<StringArray> {
                 .collect());
         }
         ValueType::Numeric => return spelling::write_numerics(&value, crate::Numeric::trimmed),
-_ if ty.fits_word() => spelling::write(&Words::of_array(&value)?.into_array(ValueType::BigInt)?)?,
+        _ if ty.fits_word() => spelling::write(&Words::of_array(&value)?.into_array(ValueType::BigInt)?)?,
         _ => spelling::write(&value)?,
     };
     Ok(texts.as_string().clone())

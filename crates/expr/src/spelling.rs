@@ -14,7 +14,7 @@ use arrow::datatypes::{
 use crate::calendar::{Date, Time, Timestamp};
 use crate::decimal::Decimal;
 use crate::limits::check_result;
-use crate::{Numeric, Numerics, Address, Error, Interval, Result, ValueType};
+use crate::{Address, Error, Interval, Numeric, Numerics, Result, ValueType};
 
 /// `array` is in a physical form.
 pub(super) fn write(array: &ArrayRef) -> Result<ArrayRef> {

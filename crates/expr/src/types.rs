@@ -64,7 +64,7 @@ impl ValueType {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Inet => DataType::Binary,
             Self::Cidr => DataType::LargeBinary,
-Self::Numeric => DataType::BinaryView,
+            Self::Numeric => DataType::BinaryView,
         }
     }
 
@@ -89,7 +89,7 @@ Self::Numeric => DataType::BinaryView,
             D::Interval(_) | D::Duration(_) => Self::Interval,
             D::Binary => Self::Inet,
             D::LargeBinary => Self::Cidr,
-D::BinaryView => Self::Numeric,
+            D::BinaryView => Self::Numeric,
             other => return Err(Error::Unsupported(format!("the type {other}"))),
         })
     }
@@ -126,9 +126,11 @@ D::BinaryView => Self::Numeric,
     }
 
     /// Whether it is an integer, a decimal or a numeric.
-pub fn is_exact(self) -> bool { self == Self::Numeric || self.scale().is_some() }
+    pub fn is_exact(self) -> bool {
+        self == Self::Numeric || self.scale().is_some()
+    }
 
-/// Whether every value is one word, and words order as the values do.
+    /// Whether every value is one word, and words order as the values do.
     pub fn is_integer_like(self) -> bool {
         self.fits_word() && self != Self::Double
     }
@@ -174,7 +176,7 @@ pub fn is_exact(self) -> bool { self == Self::Numeric || self.scale().is_some() 
             (Self::Inet, Self::Cidr) | (Self::Cidr, Self::Inet) => Self::Inet,
             (Self::Date, Self::Timestamp) | (Self::Timestamp, Self::Date) => Self::Timestamp,
             (Self::Double, exact) | (exact, Self::Double) => exact.is_exact().then_some(Self::Double)?,
-(Self::Numeric, exact) | (exact, Self::Numeric) => exact.is_exact().then_some(Self::Numeric)?,
+            (Self::Numeric, exact) | (exact, Self::Numeric) => exact.is_exact().then_some(Self::Numeric)?,
             _ => {
                 let scale = self.scale()?.max(other.scale()?);
                 Self::Decimal {

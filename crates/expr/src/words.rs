@@ -89,7 +89,11 @@ impl<'a> Words<'a> {
             ValueType::Date => Arc::new(words.unary::<_, Date32Type>(|word| word as i32)),
             ValueType::Timestamp => Arc::new(words.reinterpret_cast::<TimestampMicrosecondType>()),
             ValueType::Time => Arc::new(words.reinterpret_cast::<Time64MicrosecondType>()),
-            ValueType::Varchar | ValueType::Interval | ValueType::Inet | ValueType::Cidr | ValueType::Numeric => {
+            ValueType::Varchar
+            | ValueType::Interval
+            | ValueType::Inet
+            | ValueType::Cidr
+            | ValueType::Numeric => {
                 return Err(Error::Mismatch);
             }
         })

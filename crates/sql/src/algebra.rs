@@ -17,25 +17,22 @@ use datafusion::logical_expr::{
 };
 
 use crate::gather::subquery;
-use crate::typing::Numerics;
 
 /// Makes names such as `total#7`.
 #[derive(Debug)]
 pub(crate) struct Names {
     mark: char,
     made: Cell<usize>,
-    /// What the types of the columns so named do not say.
-    pub numerics: Numerics,
 }
 
 impl Names {
     pub fn for_binding() -> Self {
-        Self { mark: '#', made: Cell::new(0), numerics: Numerics::default() }
+        Self { mark: '#', made: Cell::new(0) }
     }
 
     /// None of these can be one of the binder's.
     pub fn after_binding() -> Self {
-        Self { mark: '$', made: Cell::new(0), numerics: Numerics::default() }
+        Self { mark: '$', made: Cell::new(0) }
     }
 
     pub fn fresh(&self, shown: &str) -> String {

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Ope
 
 use crate::above::Series;
 use crate::gather::{Gather, Leaf};
+use crate::typing::NUMERIC;
 
 type Bounds = Vec<Option<Bound>>;
 
@@ -124,17 +125,14 @@ impl Scope<'_> {
                     _ => Some(NO_PROMISE),
                 }
             }
-            Expr::ScalarFunction(call) if matches!(call.name(), "numeric_mul" | "numeric_div") => {
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "*" | "/") && self.type_of(expr) == Some(NUMERIC) =>
+            {
                 match (self.of_expr(&call.args[0]), call.name(), self.of_expr(&call.args[1])) {
                     (None, _, None) => None,
-                    (Some(bound), _, None) | (None, "numeric_mul", Some(bound)) => Some(scaled(bound)),
+                    (Some(bound), _, None) | (None, "*", Some(bound)) => Some(scaled(bound)),
                     _ => Some(NO_PROMISE),
                 }
-            }
-            Expr::ScalarFunction(call)
-                if call.name() == "/" && self.is_double(expr) && self.of_expr(&call.args[1]).is_none() =>
-            {
-                self.of_expr(&call.args[0]).map(scaled)
             }
             _ => {
                 let mut approximate = false;
@@ -153,7 +151,7 @@ impl Scope<'_> {
             DataType::Decimal128(_, scale) => Some(scale),
             _ => ty.is_integer().then_some(0),
         };
-        *to == DataType::Float64
+        matches!(*to, DataType::Float64 | NUMERIC)
             || places(to)
                 .is_some_and(|to| self.type_of(expr).as_ref().and_then(places).is_some_and(|from| from <= to))
     }

@@ -9,14 +9,12 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::planner::{
     ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner,
 };
-use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF, cast,
-};
+use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use expr::ValueType;
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, hint_all, is_address, read_literal, result_type};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -119,73 +117,31 @@ fn planned<T>(name: &str, arguments: Vec<Expr>) -> Result<PlannerResult<T>> {
     Ok(PlannerResult::Planned(built_in(name).call(arguments)))
 }
 
-/// If it is an operator on networks: the function for it, and whether that takes the operands the other way round.
-fn on_addresses(raw: &RawBinaryExpr, schema: &DFSchema) -> Option<(&'static str, bool)> {
-    use ast::BinaryOperator::{Custom, PGBitwiseShiftLeft, PGBitwiseShiftRight, PGOverlap};
-    let shifts_bits = || {
-        let types = [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));
-        !types.iter().any(is_address) && !types.iter().all(DataType::is_string)
-    };
-    match &raw.op {
-        PGBitwiseShiftLeft | PGBitwiseShiftRight if !shifts_bits() => {
-            Some(("<<", raw.op == PGBitwiseShiftRight))
-        }
-        Custom(name) if name == "<<=" || name == ">>=" => Some(("<<=", name == ">>=")),
-        PGOverlap => Some(("&&", false)),
-        _ => None,
-    }
+/// DataFusion would ask the operand of a unary operator for its type, before it has one. So it is given a binary one.
+pub(crate) fn as_binary(op: ast::UnaryOperator, operand: Box<ast::Expr>) -> ast::Expr {
+    let left = Box::new(ast::Expr::value(ast::Value::Null));
+    ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Custom(format!("unary {op}")), right: operand }
 }
 
 impl ExprPlanner for Operators {
-    fn plan_binary_op(
-        &self,
-        mut raw: RawBinaryExpr,
-        schema: &DFSchema,
-    ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use ast::BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
-        let is_arithmetic = matches!(raw.op, Plus | Minus | Multiply | Divide);
-        let is_quoted = |side: &Expr| side.as_literal().is_some_and(|value| value.data_type().is_string());
-        if let Some((name, is_flipped)) = on_addresses(&raw, schema) {
-            return planned(
-                name,
-                if is_flipped { vec![raw.right, raw.left] } else { vec![raw.left, raw.right] },
-            );
+    fn plan_binary_op(&self, raw: RawBinaryExpr, _: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let name = match &raw.op {
+            ast::BinaryOperator::PGOverlap => "&&",
+            ast::BinaryOperator::Custom(name) => name,
+            _ => "",
+        };
+        match name {
+            "&&" | "<<=" => planned(name, vec![raw.left, raw.right]),
+            ">>=" => planned("<<=", vec![raw.right, raw.left]),
+            "unary NOT" => Ok(PlannerResult::Planned(Expr::Not(raw.right.into()))),
+            "unary -" => Ok(PlannerResult::Planned(-raw.right)),
+            "unary +" => Ok(PlannerResult::Planned(raw.right)),
+            _ => Ok(PlannerResult::Original(raw)),
         }
-        if raw.op == StringConcat {
-            for side in [&mut raw.left, &mut raw.right] {
-                if side.get_type(schema).is_ok_and(|ty| ty.is_null() || is_address(&ty)) {
-                    *side = cast(std::mem::take(side), DataType::Utf8);
-                }
-            }
-            return Ok(PlannerResult::Original(raw));
-        }
-        let has_quotes = is_quoted(&raw.left) || is_quoted(&raw.right);
-        if !is_arithmetic && !has_quotes {
-            return Ok(PlannerResult::Original(raw));
-        }
-        if has_quotes {
-            (raw.left, raw.right) = (hint_all(raw.left, schema)?, hint_all(raw.right, schema)?);
-        }
-        let type_of =
-            |side: &Expr| if has_quotes { result_type(side, schema) } else { side.get_type(schema).ok() };
-        let [left, right] = [&raw.left, &raw.right].map(|side| type_of(side).unwrap_or(DataType::Null));
-        if is_arithmetic && [&left, &right].into_iter().any(|ty| ty.is_temporal() || is_address(ty)) {
-            return planned(&raw.op.to_string(), vec![raw.left, raw.right]);
-        }
-        if let (Multiply, DataType::Decimal128(_, a), DataType::Decimal128(_, b)) = (&raw.op, &left, &right)
-            && a + b > 38
-        {
-            return Err(SqlError::unsupported("a product with more than 38 digits after the point").into());
-        }
-        read_literal(&mut raw.left, &right)?;
-        read_literal(&mut raw.right, &left)?;
-        Ok(PlannerResult::Original(raw))
     }
 
     fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
-        // Where the two are alike they have one name, so that a key or a rollup of one serves the other.
-        let field = arguments[0].as_literal().and_then(|field| field.try_as_str()?);
-        planned(if field.is_some_and(expr::field_has_fraction) { "extract" } else { "date_part" }, arguments)
+        planned("extract", arguments)
     }
 
     fn plan_overlay(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {

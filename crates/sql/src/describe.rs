@@ -144,7 +144,7 @@ fn sql(expr: &Expr, names: &[String]) -> String {
     let (op, operands) = match &expr.node {
         Node::Column(id) => return names[usize::from(id.0)].clone(),
         Node::Literal(Literal::Null) => return "NULL".into(),
-        Node::Literal(_) if expr.ty.is_address() => {
+        Node::Literal(_) if expr.ty.is_address() || expr.ty == ValueType::Numeric => {
             let text = expr.clone().cast(ValueType::Varchar).evaluate(&[], 1);
             let text = text.ok().and_then(|text| array_value_to_string(&text, 0).ok());
             return format!("'{}'::{}", text.unwrap_or_default(), expr.ty);
@@ -158,6 +158,10 @@ fn sql(expr: &Expr, names: &[String]) -> String {
             } else {
                 format!("'{}'", value.unwrap_or_default().replace('\'', "''"))
             };
+        }
+        // The binder adds it to whatever is compared or grouped.
+        Node::Apply(Op::Call(name), operands) if name == "trim_scale" => {
+            return format!("({})", sql(&operands[0], names));
         }
         Node::Apply(op, operands) => (op, operands),
     };

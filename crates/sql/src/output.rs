@@ -12,7 +12,7 @@ use layout::ColumnId;
 
 use crate::SqlError;
 use crate::algebra::shown_name;
-use crate::typing::{HUGEINT, TIMESTAMP, is_address};
+use crate::typing::{HUGEINT, Kind, NUMERIC, TIMESTAMP, is_address};
 
 /// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and
 /// Timestamp(Microsecond, None).
@@ -25,7 +25,7 @@ pub struct Output {
 #[derive(Clone, Debug, PartialEq)]
 pub struct OutputColumn {
     pub name: String,
-    /// The type's name in SQL. `HUGEINT` is an integer, held as Decimal128(38, 0).
+    /// The type's name in SQL. `HUGEINT` is an integer, held as Decimal128(38, 0). A `DECIMAL` without a scale is held as text.
     pub ty: String,
     pub bound: Option<Bound>,
 }
@@ -46,14 +46,22 @@ impl Output {
 
     pub(crate) fn new(columns: Vec<OutputColumn>, batches: &[RecordBatch]) -> Result<Self, SqlError> {
         let Some(first) = batches.first() else { return Ok(Self { columns, batches: Vec::new() }) };
-        let fields = (columns.iter().zip(first.columns()))
-            .map(|(column, array)| Field::new(&column.name, plain(array.data_type()), true));
+        let fields = (columns.iter().zip(first.columns())).map(|(column, array)| {
+            Field::new(
+                &column.name,
+                if column.ty == "DOUBLE" { DataType::Float64 } else { plain(array.data_type()) },
+                true,
+            )
+        });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let convert = |batch: &RecordBatch| {
             let arrays =
                 (batch.columns().iter().zip(schema.fields())).map(|(array, field)| match array.data_type() {
-                    DataType::Interval(_) | DataType::Time64(_) => as_text(array),
+                    &NUMERIC | DataType::Decimal128(..) if *field.data_type() == DataType::Float64 => {
+                        cast(array, ValueType::Double)
+                    }
+                    DataType::Interval(_) | DataType::Time64(_) | &NUMERIC => cast(array, ValueType::Varchar),
                     ty if is_address(ty) => Ok(show_addresses(array, ValueType::from_arrow(ty)?)?),
                     _ => Ok(cast_with_options(array, field.data_type(), &strict)?),
                 });
@@ -63,16 +71,20 @@ impl Output {
     }
 }
 
-fn as_text(array: &ArrayRef) -> Result<ArrayRef, SqlError> {
+fn cast(array: &ArrayRef, to: ValueType) -> Result<ArrayRef, SqlError> {
     let value = Expr { ty: ValueType::from_arrow(array.data_type())?, node: Node::Column(ColumnId(0)) };
-    Ok(value.cast(ValueType::Varchar).evaluate(std::slice::from_ref(array), array.len())?)
+    Ok(value.cast(to).evaluate(std::slice::from_ref(array), array.len())?)
 }
 
 pub(crate) fn columns(schema: &DFSchema, bounds: Vec<Option<Bound>>) -> Vec<OutputColumn> {
     (schema.fields().iter().zip(bounds))
         .map(|(field, bound)| OutputColumn {
             name: shown_name(field.name()).into(),
-            ty: sql_name(field.data_type()),
+            ty: sql_name(if Kind::of_field(field) == Some(Kind::Quotient) {
+                &DataType::Float64
+            } else {
+                field.data_type()
+            }),
             bound,
         })
         .collect()
@@ -94,6 +106,7 @@ fn plain(ty: &DataType) -> DataType {
 
 pub(crate) fn sql_name(ty: &DataType) -> String {
     match plain(ty) {
+        _ if *ty == NUMERIC => "DECIMAL".into(),
         DataType::Boolean => "BOOLEAN".into(),
         DataType::Int16 => "SMALLINT".into(),
         DataType::Int32 => "INT".into(),

@@ -14,7 +14,7 @@ use expr::{Op, ValueType};
 use layout::ColumnId;
 
 use crate::convert::from_logical;
-use crate::typing::{Budget, check_depth};
+use crate::typing::{Budget, check_depth, is_number};
 
 /// Which of an operator's rows are needed: of those that pass all the tests, the first so many.
 #[derive(Clone, Debug, Default)]
@@ -106,7 +106,7 @@ impl Needed {
 
 /// The input column that an expression is, or (if `may_round`) that it rises with.
 fn source(expr: &Expr, input: &DFSchema, may_round: bool) -> Option<usize> {
-    let is_number = |expr: &Expr| expr.get_type(input).is_ok_and(|ty| ty.is_numeric());
+    let is_number = |expr: &Expr| expr.get_type(input).is_ok_and(|ty| is_number(&ty));
     let inner = match expr {
         Expr::Column(column) => return input.maybe_index_of_column(column),
         Expr::Alias(alias) => &alias.expr,
@@ -121,9 +121,8 @@ fn source(expr: &Expr, input: &DFSchema, may_round: bool) -> Option<usize> {
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
             ("round", [rounded]) => rounded,
             ("round", [rounded, Expr::Literal(places, _)]) if !places.is_null() => rounded,
-            ("div" | "/", [dividend, divisor]) if is_number(expr) && is_positive(divisor) => dividend,
-            ("numeric_mul" | "numeric_div", [scaled, factor]) if is_positive(factor) => scaled,
-            ("numeric_mul", [factor, scaled]) if is_positive(factor) => scaled,
+            ("div" | "/" | "*", [scaled, factor]) if is_number(expr) && is_positive(factor) => scaled,
+            ("*", [factor, scaled]) if is_number(expr) && is_positive(factor) => scaled,
             _ => return None,
         },
         _ => return None,

@@ -21,7 +21,11 @@ pub(super) fn check_held(bytes: usize) -> Result<()> {
 }
 
 impl Recipe {
-    pub(super) async fn each_tally(&self, page: Page<'_>, mut visit: impl FnMut(Tally) -> Result<()>) -> Result<()> {
+    pub(super) async fn each_tally(
+        &self,
+        page: Page<'_>,
+        mut visit: impl FnMut(Tally) -> Result<()>,
+    ) -> Result<()> {
         let mut locator = Locator::new(&page.partial.keys)?;
         // The measure that lists values is a recipe's last.
         let mut pager = Pager::new(page.scatter, page.job, page.groups, self.measures.last().copied());

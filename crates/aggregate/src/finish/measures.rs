@@ -10,7 +10,7 @@ const RANKED: &[Kind] = &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max];
 pub(super) fn measures_of(Aggregate { function, argument, filter }: &Aggregate) -> Result<Vec<Measure>> {
     use Function as F;
     let nearest_double;
-let mut argument = argument.as_ref();
+    let mut argument = argument.as_ref();
     let pair = argument.and_then(Expr::as_pair).ok_or(Error::Mismatch);
     let kinds: &[Kind] = match *function {
         F::Count => &[Kind::Count],
@@ -26,7 +26,8 @@ let mut argument = argument.as_ref();
             return Ok(of_wide_quantile(wide, narrow, filter));
         }
         F::QuantileDisc(_) if let Some(numeric) = argument.filter(|it| it.ty == ValueType::Numeric) => {
-            nearest_double = Expr::apply(ValueType::Double, Op::Cast { or_null: false }, vec![numeric.clone()]);
+            nearest_double =
+                Expr::apply(ValueType::Double, Op::Cast { or_null: false }, vec![numeric.clone()]);
             argument = Some(&nearest_double);
             RANKED
         }

@@ -12,7 +12,6 @@ use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 use expr::words::{double, flip};
 use expr::{Expr, ValueType};
 
-
 pub(crate) use self::kept::Kept;
 use self::measures::measures_of;
 use crate::kernel::group::Column;
@@ -113,8 +112,10 @@ impl Recipe {
             (Function::QuantileDisc(q), _) if self.ty.narrowed().is_some() => {
                 self.wide_quantile(page, q).await
             }
-            (Function::QuantileDisc(q), _) if self.ty == ValueType::Numeric => self.numeric_quantile(page, q).await,
-(Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
+            (Function::QuantileDisc(q), _) if self.ty == ValueType::Numeric => {
+                self.numeric_quantile(page, q).await
+            }
+            (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
             (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
             (Function::Mode { descending }, _) => self.mode(page, descending).await,
             (Function::BitAnd, _) => self.fold_bits(page, |a, b| a & b).await,
@@ -145,7 +146,7 @@ impl Recipe {
                 column.to_arrow(self.ty)
             }
             _ if self.ty == ValueType::Numeric => self.numeric_moments(page.partial),
-(Function::Sum, _) if self.ty != ValueType::Double => self.decimal_sums(state, len),
+            (Function::Sum, _) if self.ty != ValueType::Double => self.decimal_sums(state, len),
             _ => Ok(Arc::new(
                 (0..len).map(|group| self.moment(page.partial, group)).collect::<Result<Float64Array>>()?,
             )),
@@ -192,9 +193,9 @@ impl Recipe {
             _ if count <= lost => return Ok(None),
             F::Sum => sum.divided(1.0, false),
             F::Avg => sum.divided(count as f64, false),
-function => {
+            function => {
                 let (squares, _) = partial.states[self.measures[1]].sum(group)?;
-                let divisor = count as f64 * (count - lost) as f64 ;
+                let divisor = count as f64 * (count - lost) as f64;
                 Dyadic::spread(count, &sum, &squares)
                     .divided(divisor, matches!(function, F::StddevPop | F::StddevSamp))
             }

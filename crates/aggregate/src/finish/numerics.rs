@@ -59,7 +59,8 @@ impl Recipe {
         };
         let literal = |&word| Expr::literal(ValueType::Double, Literal::Number(flip(word).into()));
         let doubles = BTreeSet::from_iter(found.iter().flatten()).into_iter().map(literal);
-        let is_found = Expr::apply(ValueType::Boolean, Op::In, [nearest.clone()].into_iter().chain(doubles).collect());
+        let is_found =
+            Expr::apply(ValueType::Boolean, Op::In, [nearest.clone()].into_iter().chain(doubles).collect());
         let tests = filter.iter().cloned().chain([is_found]).collect();
         let job = listing(Some(Expr::apply(ValueType::Boolean, Op::And, tests)));
 
@@ -75,7 +76,8 @@ impl Recipe {
                     let (group, value) = (group as usize, values.get(entry)?.ok_or(Error::Mismatch)?);
                     if found[group].map(|word| double(flip(word))) == Some(value.to_double()?) {
                         differ |= exact[group].as_ref().is_some_and(|other| other.compare(&value).is_ne());
-                        exact[group] = exact[group].take().into_iter().chain([value]).min_by_key(Numeric::scale);
+                        exact[group] =
+                            exact[group].take().into_iter().chain([value]).min_by_key(Numeric::scale);
                     }
                 }
                 Ok(())

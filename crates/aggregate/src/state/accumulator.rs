@@ -264,7 +264,7 @@ impl Accumulator {
             State::Tally(tally) => *tally = self.tallier.finish(),
             State::Frequent(sketch) => **sketch = Frequent::new(&self.tallier.finish(), groups),
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
-State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
+            State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
             _ => {}
         }
         self.state.shrink_to_fit();
@@ -281,7 +281,12 @@ fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Opt
     Ok(())
 }
 
-fn add_numerics(sums: &mut [NumericSum], values: &ArrayRef, groups: Option<&[u32]>, squares: bool) -> Result<()> {
+fn add_numerics(
+    sums: &mut [NumericSum],
+    values: &ArrayRef,
+    groups: Option<&[u32]>,
+    squares: bool,
+) -> Result<()> {
     let numerics = Numerics::new(values)?;
     for row in 0..values.len() {
         let Some(value) = numerics.get(row)? else { continue };

@@ -68,7 +68,8 @@ impl States {
                     }
                 }
             }
-            State::Tally(tally) => { for ((&group, &bucket), &count) in
+            State::Tally(tally) => {
+                for ((&group, &bucket), &count) in
                     tally.groups.iter().zip(&tally.values.words).zip(&tally.counts)
                 {
                     put(group as u32, bucket.try_into().map_err(|_| Error::Mismatch)?, count.into());
@@ -105,7 +106,8 @@ impl States {
                 (State::Exact(sums), 2..5) => sums[group].special += SPECIALS[component as usize - 2],
                 (State::Exact(sums), _) => sums[group].add_digit(component.saturating_sub(UNITS), value)?,
                 (State::Numerics(sums), 0..) => {
-                    let part = sums[group].of_scale((component / PER_SCALE).try_into().map_err(|_| Error::Mismatch)?);
+                    let part = sums[group]
+                        .of_scale((component / PER_SCALE).try_into().map_err(|_| Error::Mismatch)?);
                     match component % PER_SCALE {
                         COUNT => part.count += count()?,
                         digit => part.add_digit(digit - UNITS, value)?,
@@ -119,7 +121,7 @@ impl States {
         }
         match &mut state {
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
-State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
+            State::Numerics(sums) => sums.iter_mut().for_each(NumericSum::carry),
             State::Tally(tally) => {
                 let same: Vec<u32> = (0..groups as u32).collect();
                 *tally = Tally::merge([(std::mem::take(tally), &same[..])])?;

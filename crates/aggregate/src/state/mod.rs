@@ -29,9 +29,9 @@ use self::exact::Exact;
 use self::frequent::Frequent;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
+use self::numeric_sum::NumericSum;
 pub(crate) use self::ordered::Ordered;
 pub use self::partial::Partial;
-use self::numeric_sum::NumericSum;
 use self::ranks::Ranks;
 pub use self::regression::{PairSums, Statistic};
 use self::running::Running;
@@ -112,7 +112,7 @@ pub(crate) enum State {
     Withheld,
     /// Totals as a task keeps them. Whatever is taken or merged from them is plain totals.
     Running(Running),
-Numerics(Vec<NumericSum>),
+    Numerics(Vec<NumericSum>),
 }
 
 /// The state of one group. The default is that of no rows.
@@ -189,11 +189,11 @@ impl State {
         let fits_word =
             measure.argument.as_ref().is_none_or(|it| it.ty.fits_word() && it.as_pair().is_none());
         let is_numeric = measure.argument.as_ref().is_some_and(|it| it.ty == ValueType::Numeric);
-let mut state = match measure.kind {
+        let mut state = match measure.kind {
             Kind::Count => Self::Counts(Vec::new()),
             Kind::Sum if measure.is_integer_sum() => Self::Totals(Vec::new()),
             Kind::Sum | Kind::Squares if is_numeric => Self::Numerics(Vec::new()),
-Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
+            Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
             Kind::Min | Kind::Max if fits_word => Self::Least(Vec::new()),
             Kind::Min | Kind::Max => Self::Extremes(Vec::new()),
             Kind::HyperLogLog => Self::Sketches(Vec::new()),
@@ -282,7 +282,7 @@ Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
             Self::Totals(_) | Self::Running(_) => Self::Totals(merge_cells(all!(Self::Totals), len)?),
             Self::Exact(_) => Self::Exact(merge_cells(all!(Self::Exact), len)?),
             Self::Numerics(_) => Self::Numerics(merge_cells(all!(Self::Numerics), len)?),
-Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
+            Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
             Self::Extremes(_) => Self::Extremes(merge_cells(all!(Self::Extremes), len)?),
             Self::Sketches(_) => Self::Sketches(merge_cells(all!(Self::Sketches), len)?),
             Self::Tally(_) => Self::Tally(Tally::merge(all!(Self::Tally))?),
@@ -300,7 +300,9 @@ Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
         match self {
             Self::Totals(totals) => Ok((Numeric::new(totals[group].sum(), scale), totals[group].count)),
             Self::Numerics(sums) => Ok((sums[group].value()?, sums[group].count())),
-            _ => self.sum(group).and_then(|(sum, count)| Ok((Numeric::of_large(sum.in_units(0), scale)?, count))),
+            _ => self
+                .sum(group)
+                .and_then(|(sum, count)| Ok((Numeric::of_large(sum.in_units(0), scale)?, count))),
         }
     }
 

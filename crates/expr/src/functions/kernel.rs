@@ -13,11 +13,11 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 
-use crate::numeric::{self, Numeric, Numerics};
 use crate::calendar::{Date, Time, Timestamp};
+use crate::decimal::Decimal;
 use crate::evaluate::Value;
 use crate::limits::check_size;
-use crate::decimal::Decimal;
+use crate::numeric::{self, Numeric, Numerics};
 use crate::{Address, Error, Expr, Interval, Result, ValueType, conform};
 
 #[derive(Clone, Copy)]
@@ -148,7 +148,10 @@ impl<'a> Argument<'a> for Numeric {
 
     fn reader(value: &'a Value) -> Result<impl Fn(usize) -> Result<Option<Self>>> {
         let numbers = Numerics::new(&value.array)?;
-        Ok(#[inline(always)] move |row| numbers.get(if value.constant { 0 } else { row }))
+        Ok(
+            #[inline(always)]
+            move |row| numbers.get(if value.constant { 0 } else { row }),
+        )
     }
 }
 
@@ -157,7 +160,11 @@ impl Output for Numeric {
 
     fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
         let numbers = numeric::collect(call.rows, of_row)?;
-        if call.ty == Self::TYPE { Ok(numbers) } else { crate::cast::cast(&numbers, Self::TYPE, call.ty, false) }
+        if call.ty == Self::TYPE {
+            Ok(numbers)
+        } else {
+            crate::cast::cast(&numbers, Self::TYPE, call.ty, false)
+        }
     }
 }
 

@@ -5,11 +5,11 @@
 
 mod addresses;
 mod buckets;
-mod numerics;
 mod fields;
 mod from_char;
 mod kernel;
 mod numbers;
+mod numerics;
 mod regex;
 mod strings;
 mod times;
@@ -34,7 +34,8 @@ use crate::{Comparison, Error, Expr, Op, Result, ValueType};
 /// The overloads of each name. The first that fits is taken, so those that lose least come first.
 static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let lists = [
-        numerics::ALL, numbers::ALL,
+        numerics::ALL,
+        numbers::ALL,
         width_bucket::ALL,
         strings::ALL,
         strings::JOINING,
@@ -198,7 +199,8 @@ impl Overload {
             return None;
         }
         // Decimals keep their own overloads, where there are any.
-        let needs_numeric = self.parameters.contains(&Parameter::Of(ValueType::Numeric)) && !matches!(self.name, "/" | "trim_scale");
+        let needs_numeric = self.parameters.contains(&Parameter::Of(ValueType::Numeric))
+            && !matches!(self.name, "/" | "trim_scale");
         if needs_numeric && operands.iter().all(|operand| operand.ty != ValueType::Numeric) {
             return None;
         }
@@ -218,7 +220,7 @@ impl Parameter {
             (Self::Decimal, ty @ T::Decimal { .. }) => Some(ty),
             (Self::Decimal, ty) if ty.is_integer() || operand.is_untyped_null() => Some(T::HUGEINT),
             (Self::Of(T::Numeric), ty) if ty.is_exact() => Some(ty),
-(Self::Of(T::Double), ty) if ty.is_exact() => Some(T::Double),
+            (Self::Of(T::Double), ty) if ty.is_exact() => Some(T::Double),
             (Self::Of(T::Timestamp), T::Date) => Some(T::Timestamp),
             (Self::Of(T::Inet), T::Cidr) => Some(T::Cidr),
             (Self::Of(wanted), ty) if ty == wanted || is_open => Some(wanted),

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 
-
 use super::kernel::{Overload, overloads};
-use crate::evaluate::Value;
 use crate::decimal::Decimal;
+use crate::evaluate::Value;
 use crate::{Error, Numeric, Result};
 
 pub(super) const ALL: &[Overload] = &[
@@ -22,7 +21,6 @@ pub(super) const ALL: &[Overload] = &[
     },
     BY_ROW[1],
     BY_ROW[2],
-    
 ];
 
 const BY_ROW: &[Overload] = overloads! {

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Decimal256Array, NullBufferBuilder, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, Decimal256Array, NullBufferBuilder, StringArray,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int64Type, i256};
 
@@ -72,8 +74,12 @@ impl Numeric {
 
 /// In the working form, if all fit that.
 #[inline(always)]
-pub(crate) fn collect(rows: usize, mut of_row: impl FnMut(usize) -> Result<Option<Numeric>>) -> Result<ArrayRef> {
-    let (mut values, mut nulls, mut long) = (Vec::with_capacity(rows), NullBufferBuilder::new(rows), Vec::new());
+pub(crate) fn collect(
+    rows: usize,
+    mut of_row: impl FnMut(usize) -> Result<Option<Numeric>>,
+) -> Result<ArrayRef> {
+    let (mut values, mut nulls, mut long) =
+        (Vec::with_capacity(rows), NullBufferBuilder::new(rows), Vec::new());
     for row in 0..rows {
         let number = of_row(row)?;
         nulls.append(number.is_some());

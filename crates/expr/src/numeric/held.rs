@@ -30,7 +30,9 @@ impl Numeric {
                 mark @ (TINY | HUGE) => out.extend(long(mark, LONG_POWER_0 + power)),
                 short => out.push(short),
             }
-            out.extend(figures[..=last].chunks(2).map(|pair| PAIR_00 + 10 * pair[0] + pair.get(1).unwrap_or(&0)));
+            out.extend(
+                figures[..=last].chunks(2).map(|pair| PAIR_00 + 10 * pair[0] + pair.get(1).unwrap_or(&0)),
+            );
         });
         match u8::try_from(self.scale / 4) {
             Ok(short @ ..LONG_SCALE) if self.scale.is_multiple_of(4) => out.push(short),

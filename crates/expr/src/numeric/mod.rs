@@ -223,7 +223,8 @@ impl Numeric {
         let whole = Some(exponent.clone().trimmed()).filter(|whole| whole.scale == 0)?;
         let (count, base) = (i32::try_from(whole.small()?).ok()?, self.clone().trimmed());
         let times = count.unsigned_abs();
-        let size = if self.signum() == 0 { 0.0 } else { f64::from(count) * self.to_double().ok()?.abs().log10() };
+        let size =
+            if self.signum() == 0 { 0.0 } else { f64::from(count) * self.to_double().ok()?.abs().log10() };
         if !size.is_finite() || 4 * u64::from(base.scale) * u64::from(times) > MAX_POWER_BITS {
             return None;
         }

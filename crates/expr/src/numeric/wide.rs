@@ -136,7 +136,9 @@ impl Wide {
                 let length = small.unsigned_abs().ilog10() as usize + 1;
                 (length, (small / POWERS_OF_TEN[length - 4]).unsigned_abs() as u64)
             }
-            _ => self.with_figures(|all| (all.len(), all[..4].iter().fold(0, |n, &it| n * 10 + u64::from(it)))),
+            _ => {
+                self.with_figures(|all| (all.len(), all[..4].iter().fold(0, |n, &it| n * 10 + u64::from(it))))
+            }
         };
         let power = length as i32 - 1 - scale as i32;
         (power >> 2, [first_four / 1000, first_four / 100, first_four / 10, first_four][(power & 3) as usize])

@@ -222,8 +222,9 @@ pub fn put_binary(cell: Cell, ty: &Type, out: &mut BytesMut) {
         (Cell::Integer(value), &Type::INT2) => out.put_i16(value as i16),
         (Cell::Integer(value), &Type::INT4) => out.put_i32(value as i32),
         (Cell::Integer(value), &Type::INT8) => out.put_i64(value as i64),
-        (Cell::Integer(value), _) => put_numeric(value, 0, out),
-        (Cell::Decimal { unscaled, scale }, _) => put_numeric(unscaled, scale, out),
+        (Cell::Integer(_) | Cell::Decimal { .. }, _) | (Cell::Text(_), &Type::NUMERIC) => {
+            put_numeric(&cell.text(Dialect::Postgres), out)
+        }
         (Cell::Double(value), _) => out.put_f64(value),
         (Cell::Text(text), _) => out.put_slice(text.as_bytes()),
         (Cell::Date(days), _) => out.put_i32(days.saturating_sub(EPOCH_DAYS)),
@@ -231,14 +232,19 @@ pub fn put_binary(cell: Cell, ty: &Type, out: &mut BytesMut) {
     }
 }
 
-fn put_numeric(unscaled: i128, scale: usize, out: &mut BytesMut) {
+fn put_numeric(text: &str, out: &mut BytesMut) {
+    let size = text.trim_start_matches('-');
+    let (whole, fraction) = size.split_once('.').unwrap_or((size, ""));
+    let scale = fraction.len();
     // In fours from the point, each way.
-    let decimal = format!("{}{}", unscaled.unsigned_abs(), "0".repeat(scale.next_multiple_of(4) - scale));
+    let decimal = format!("{whole}{fraction:0<0$}", scale.next_multiple_of(4));
+    let decimal = decimal.trim_start_matches('0');
     let value = |four: &[u8]| four.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
     let mut digits: Vec<u16> = decimal.as_bytes().rchunks(4).rev().map(value).collect();
-    let weight = if unscaled == 0 { 0 } else { digits.len() as i16 - scale.div_ceil(4) as i16 - 1 };
+    let weight = if decimal.is_empty() { 0 } else { digits.len() as i16 - scale.div_ceil(4) as i16 - 1 };
     while digits.pop_if(|last| *last == 0).is_some() {}
-    let head = [digits.len() as u16, weight as u16, if unscaled < 0 { NEGATIVE } else { 0 }, scale as u16];
+    let head =
+        [digits.len() as u16, weight as u16, if text.starts_with('-') { NEGATIVE } else { 0 }, scale as u16];
     head.into_iter().chain(digits).for_each(|word| out.put_u16(word));
 }
 

@@ -2,23 +2,27 @@
 //!
 //! A double is given its one form, with one NaN and no -0, wherever it is made. An interval cannot be, since
 //! `1 day` and `24 hours` are equal but have different fields. So it is measured or checked where it is a key.
-//! Nor can the doubles of a look-up table, which are stored exactly. They are given their one form where they are keys.
+//! Nor can the doubles of a look-up table, which are stored exactly. They are given their one form where they are keys, and so are numerics.
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal256Array};
+use arrow::datatypes::{DataType, Decimal256Type, DecimalType, i256};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, lit,
+    Volatility, WindowFrameUnits, lit,
 };
-use expr::{ValueType, comparable, distinguishable};
+use expr::{Numeric, Numerics, ValueType, comparable, distinguishable};
 use layout::{Schema, Type};
 
+use crate::SqlError;
 use crate::error::to_datafusion;
 use crate::gather::Leaf;
+use crate::typing::{NUMERIC, RANGE_KEY};
 
 /// Whether -0 is kept apart from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,12 +74,12 @@ fn canonical(array: ArrayRef) -> Result<ArrayRef> {
 pub(super) fn settle_keys(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed<LogicalPlan>> {
     let mut concerned = zeros == Zeros::Two;
     plan.apply_expressions(|expr| {
-        concerned = concerned || expr.exists(|node| Ok(is_odd_double(node) || makes_interval(node)))?;
+        concerned = concerned || expr.exists(|node| Ok(is_odd_double(node) || makes_forms(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let has_interval =
-        |input: &&LogicalPlan| input.schema().fields().iter().any(|field| is_interval(field.data_type()));
-    if !concerned && !plan.inputs().iter().any(has_interval) {
+    let reads_forms =
+        |input: &&LogicalPlan| input.schema().fields().iter().any(|field| has_forms(field.data_type()));
+    if !concerned && !plan.inputs().iter().any(reads_forms) {
         return Ok(Transformed::no(plan));
     }
     let schema = merge_schema(&plan.inputs());
@@ -97,12 +101,13 @@ pub(super) fn settle_keys(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed
     })
 }
 
-fn is_interval(ty: &DataType) -> bool {
-    matches!(ty, DataType::Interval(_))
+/// Whether equal values may differ.
+fn has_forms(ty: &DataType) -> bool {
+    matches!(*ty, DataType::Interval(_) | NUMERIC)
 }
 
-fn makes_interval(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.func.return_type(&[]).is_ok_and(|ty| is_interval(&ty)))
+fn makes_forms(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.return_type(&[]).is_ok_and(|ty| has_forms(&ty)))
 }
 
 fn is_odd_double(expr: &Expr) -> bool {
@@ -112,6 +117,27 @@ fn is_odd_double(expr: &Expr) -> bool {
 fn settle(mut expr: Expr, schema: &DFSchema, zeros: Zeros) -> Result<Expr> {
     // Under `One` no double is touched.
     let zeros = if passes_on(&expr) { Zeros::One } else { zeros };
+    let order = match &mut expr {
+        Expr::AggregateFunction(call) => {
+            call.params.order_by.iter_mut().map(|key| (&mut key.expr, Key::Numeric)).collect()
+        }
+        Expr::WindowFunction(call) => {
+            let window = &mut call.params;
+            // Typing has left no other `RANGE` of numerics.
+            let has_distance = window.window_frame.units == WindowFrameUnits::Range;
+            let order = window
+                .order_by
+                .iter_mut()
+                .map(|key| (&mut key.expr, if has_distance { Key::OfRange } else { Key::Numeric }));
+            order.chain(window.partition_by.iter_mut().map(|key| (key, Key::Numeric))).collect()
+        }
+        _ => Vec::new(),
+    };
+    for (value, key) in order {
+        if value.get_type(schema)? == NUMERIC {
+            *value = key.call(std::mem::take(value));
+        }
+    }
     let keys: Vec<&mut Expr> = match &mut expr {
         Expr::Literal(double @ ScalarValue::Float64(_), _) => {
             return Ok(lit(ScalarValue::try_from_array(&canonical(double.to_array()?)?, 0)?));
@@ -142,7 +168,7 @@ fn compares(name: &str) -> bool {
     !matches!(name, "count" | "lag" | "lead" | "first_value" | "last_value" | "nth_value")
 }
 
-/// What stands for an interval or a double that is a key.
+/// What stands for an interval, a double or a numeric that is a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Key {
     /// Where the key is only compared.
@@ -150,6 +176,9 @@ enum Key {
     /// Where it is also part of the answer. Only those are let through whose fields order as their lengths do.
     Itself,
     Double,
+    Numeric,
+    /// A numeric to which a frame adds its distance.
+    OfRange,
 }
 
 impl Key {
@@ -158,10 +187,16 @@ impl Key {
         let varies = || expr.clone().unalias().as_literal().is_none();
         let key = match expr.get_type(schema)? {
             DataType::Interval(_) => self,
+            // The binder has trimmed those that are part of the answer.
+            NUMERIC if self == Self::Length => Self::Numeric,
             DataType::Float64 if zeros == Zeros::Two && varies() => Self::Double,
             _ => return Ok(expr),
         };
-        Ok(ScalarUDF::from(KeyFunction(key, Signature::any(1, Volatility::Immutable))).call(vec![expr]))
+        Ok(key.call(expr))
+    }
+
+    fn call(self, expr: Expr) -> Expr {
+        ScalarUDF::from(KeyFunction(self, Signature::any(1, Volatility::Immutable))).call(vec![expr])
     }
 }
 
@@ -182,14 +217,33 @@ impl ScalarUDFImpl for KeyFunction {
             Key::Length => ValueType::HUGEINT.arrow(),
             Key::Itself => ValueType::Interval.arrow(),
             Key::Double => DataType::Float64,
+            Key::Numeric => NUMERIC,
+            Key::OfRange => RANGE_KEY,
         })
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let values = call.args.swap_remove(0).into_array(call.number_rows)?;
         Ok(ColumnarValue::Array(match self.0 {
-            Key::Length | Key::Double => comparable(&values).map_err(to_datafusion)?,
+            Key::OfRange => of_one_scale(&values).map_err(SqlError::from)?,
+            Key::Length | Key::Double | Key::Numeric => comparable(&values).map_err(to_datafusion)?,
             Key::Itself => distinguishable(&values).map(|()| values).map_err(to_datafusion)?,
         }))
     }
+}
+
+fn of_one_scale(values: &ArrayRef) -> expr::Result<ArrayRef> {
+    let DataType::Decimal256(precision, scale) = RANGE_KEY else { unreachable!("it is a constant") };
+    let digits = |number: Numeric| {
+        let number = Some(number.trimmed()).filter(|number| number.scale() <= scale as u32)?;
+        let digits = i256::from_string(&number.large_at(scale as u32).to_string())?;
+        Decimal256Type::is_valid_decimal_precision(digits, precision - 1).then_some(digits)
+    };
+    let refusal = || {
+        expr::Error::Unsupported("a RANGE over a key of so many digits, unless it is rounded first,".into())
+    };
+    let numbers = Numerics::new(values)?;
+    let all = (0..values.len())
+        .map(|row| numbers.get(row)?.map(|number| digits(number).ok_or_else(refusal)).transpose());
+    Ok(Arc::new(all.collect::<expr::Result<Decimal256Array>>()?.with_data_type(RANGE_KEY)))
 }

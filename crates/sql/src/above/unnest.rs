@@ -33,6 +33,7 @@ use crate::error::to_datafusion;
 use crate::functions::{any_value, count_rows, gives_rows, in_rows, named, only_value};
 use crate::gather::subquery;
 use crate::typing::Budget;
+use crate::typing::NUMERIC;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
 pub(super) fn unnest(plan: LogicalPlan, names: &Names, budget: &Budget) -> Result<Vec<LogicalPlan>> {
@@ -219,24 +220,26 @@ impl Unnester<'_> {
         Ok(column)
     }
 
-    /// The outer columns become keys, as which -0 would be 0. So doubles are handed to the subquery as their text.
-    fn with_doubles_as_text(&self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
-        if self.zeros == Zeros::One {
-            return Ok(plan.clone());
-        }
-        let mut doubles = BTreeMap::new();
+    /// The outer columns become keys, as which -0 would be 0, and 1.0 would be 1.00. So doubles and numerics are handed
+    /// to the subquery as their text.
+    fn with_numbers_as_text(&self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
+        let mut numbers = BTreeMap::new();
         for column in outer_columns(plan) {
             let value = Expr::Column(column.clone());
-            if value.get_type(outer.schema())? == DataType::Float64
+            if let Ok(ty) = value.get_type(outer.schema())
+                && (ty == NUMERIC || ty == DataType::Float64 && self.zeros == Zeros::Two)
                 && let Expr::Column(text) = self.once(cast(value, DataType::Utf8), None, outer)?
             {
                 let field = Arc::new(Field::new(&text.name, DataType::Utf8, true));
-                doubles.insert(column, cast(Expr::OuterReferenceColumn(field, text), DataType::Float64));
+                numbers.insert(column, cast(Expr::OuterReferenceColumn(field, text), ty));
             }
         }
+        if numbers.is_empty() {
+            return Ok(plan.clone());
+        }
         let replace = |part| match part {
-            Expr::OuterReferenceColumn(_, column) if doubles.contains_key(&column) => {
-                Ok(Transformed::yes(doubles[&column].clone()))
+            Expr::OuterReferenceColumn(_, column) if numbers.contains_key(&column) => {
+                Ok(Transformed::yes(numbers[&column].clone()))
             }
             other => Ok(Transformed::no(other)),
         };
@@ -245,7 +248,7 @@ impl Unnester<'_> {
     }
 
     fn inner(&mut self, plan: &LogicalPlan, reach: Reach, outer: &mut LogicalPlan) -> Result<Inner> {
-        let plan = &self.with_doubles_as_text(plan, outer)?;
+        let plan = &self.with_numbers_as_text(plan, outer)?;
         let mut read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
         let rows = if read.is_empty() {
             Keyed::new(plan.clone(), Vec::new())

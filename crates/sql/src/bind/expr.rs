@@ -1,30 +1,36 @@
-//! Scalar expressions. We bind their columns and subqueries, and DataFusion binds the operations between those.
+//! Scalar expressions. We bind their columns and subqueries, DataFusion names the operations
+//! between those, and [`super::nodes`] types them.
 
 use std::collections::BTreeMap;
 use std::mem::replace;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, Spans};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use datafusion::common::tree_node::TreeNode;
+
+use datafusion::common::{DFSchema, DataFusionError, Result, Spans};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit, placeholder,
+};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, VisitMut, VisitorMut,
+    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, UnaryOperator, VisitMut,
+    VisitorMut,
 };
 
-use super::parameters::{Surroundings, Use};
+use super::nodes::{Leaf, Nodes};
+use super::parameters::type_for_parameter;
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
-use crate::algebra::columns_read;
+use crate::context::as_binary;
 use crate::cut::reads_rows;
 use crate::error::to_datafusion;
-use crate::functions::{ignores_order, row};
+use crate::functions::row;
 use crate::syntax::folded;
-use crate::typing::{hint_all, local_time};
+use crate::typing::{Kind, reading};
 
 impl Binder<'_> {
     pub(super) fn expr(&self, written: ast::Expr, scope: &Scope) -> Result<Expr> {
@@ -38,44 +44,17 @@ impl Binder<'_> {
         scope: &Scope,
         wanted: Option<&DataType>,
     ) -> Result<Expr> {
-        let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new(), uses: BTreeMap::new() };
+        let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new() };
         if let ControlFlow::Break(error) = written.visit(&mut leaves) {
             return Err(error);
         }
-        let fields = leaves.found.iter().map(|(name, (_, ty))| Field::new(name, ty.clone(), true));
-        let schema = DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))?;
-        let mut operations =
-            SqlToRel::new(&self.context).sql_to_expr(written, &schema, &mut PlannerContext::new())?;
-        if let Some(unbound) = self.unbound {
-            let around = Surroundings {
-                schema: &schema,
-                leaves: &leaves.found,
-                uses: &leaves.uses,
-                numerics: &self.names.numerics,
-                budget: self.budget,
-            };
-            operations = unbound.stand_in(operations, wanted, &around)?;
-        }
-        let whole = hint_all(operations, &schema)?.transform_up(|node| match node {
-            Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
-            Expr::Literal(ScalarValue::Utf8(Some(text)), _) if self.times_with_offsets.contains(&text) => {
-                Ok(Transformed::yes(local_time(text)))
-            }
-            Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
-            // By the standard it belongs to the enclosing query, and would make that an aggregation.
-            Expr::AggregateFunction(_) if reads_only_outer(&node, scope) => {
-                unsupported("an aggregate of nothing but an enclosing query's columns")
-            }
-            // DataFusion would pass the keys as more arguments, which a count takes for more that must not be NULL.
-            Expr::AggregateFunction(mut call) => {
-                let matters = !ignores_order(call.func.name());
-                call.params.order_by.retain(|key| matters && key.expr.as_literal().is_none());
-                Ok(Transformed::yes(Expr::AggregateFunction(call)))
-            }
-            Expr::WindowFunction(call) => window::checked(*call).map(Transformed::yes),
-            other => Ok(Transformed::no(other)),
-        })?;
-        Ok(whole.data)
+        let fields = leaves.found.iter().map(|(name, leaf)| Field::new(name, leaf.ty.clone(), true));
+        let names = DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))?;
+        let operations =
+            SqlToRel::new(&self.context).sql_to_expr(written, &names, &mut PlannerContext::new())?;
+        let schema = leaves.columns_read()?;
+        Nodes { binder: self, scope, typer: self.typer(&schema), leaves: &leaves.found }
+            .all(operations, wanted)
     }
 
     /// An expression in a clause that sees one row at a time.
@@ -92,13 +71,6 @@ impl Binder<'_> {
     }
 }
 
-/// Whether the call reads columns, itself or in its subqueries, and all of them are an enclosing query's.
-fn reads_only_outer(call: &Expr, scope: &Scope) -> bool {
-    let read = columns_read(call);
-    let reads_own = call.any_column_refs() || scope.attributes.iter().any(|at| read.contains(&at.column));
-    !reads_own && (call.contains_outer() || !read.is_empty())
-}
-
 pub(super) fn refuse_calls(expr: &Expr, place: &str) -> Result<()> {
     match expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_))))? {
         true => Mistake::Grouping.error(format!("{place} cannot hold an aggregate or a window function")),
@@ -110,9 +82,7 @@ pub(super) fn refuse_calls(expr: &Expr, place: &str) -> Result<()> {
 struct Leaves<'a> {
     binder: &'a Binder<'a>,
     scope: &'a Scope<'a>,
-    found: BTreeMap<String, (Expr, DataType)>,
-    /// Of parameters in each subquery. They count where it stands, though it is bound first.
-    uses: BTreeMap<String, Vec<Use>>,
+    found: BTreeMap<String, Leaf>,
 }
 
 impl VisitorMut for Leaves<'_> {
@@ -125,27 +95,40 @@ impl VisitorMut for Leaves<'_> {
             Err(error) => return ControlFlow::Break(error),
         }
         if let ast::Expr::Identifier(leaf) = written
-            && self.binder.count_uses() > before
+            && let Some(leaf) = self.found.get_mut(&leaf.value)
         {
-            self.uses.insert(leaf.value.clone(), self.binder.take_uses(before));
+            leaf.uses = self.binder.take_uses(before);
         }
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, written: &mut ast::Expr) -> ControlFlow<DataFusionError> {
         let ast::Expr::Function(call) = written else { return ControlFlow::Continue(()) };
-        self.whole_rows(call).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
-        // DataFusion's are unsigned, and so could not be negated.
-        if window::gives_number(call) {
-            let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::BigInt(None));
-            let expr = Box::new(replace(written, ast::Expr::value(ast::Value::Null)));
-            *written = ast::Expr::Cast { kind, expr, data_type, array: false, format: None };
-        }
-        ControlFlow::Continue(())
+        self.whole_rows(call).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 }
 
 impl Leaves<'_> {
+    fn columns_read(&self) -> Result<DFSchema> {
+        let mut types = BTreeMap::new();
+        for Leaf { expr, ty, .. } in self.found.values() {
+            let node = if let Expr::Alias(marked) = expr { &*marked.expr } else { expr };
+            if let Expr::Column(column) = node {
+                types.insert(column, ty);
+                continue;
+            }
+            for column in expr.column_refs() {
+                // One that is no attribute tells of a row's presence.
+                let attribute = self.scope.attributes.iter().find(|attribute| attribute.column == *column);
+                types.insert(column, attribute.map_or(&DataType::Boolean, |it| it.field.data_type()));
+            }
+        }
+        let fields = types.into_iter().map(|(column, ty)| {
+            (column.relation.clone(), Arc::new(Field::new(&column.name, ty.clone(), true)))
+        });
+        DFSchema::new_with_metadata(fields.collect(), Default::default())
+    }
+
     /// Binds the argument of `count(t.*)`. Nothing else takes a whole row.
     fn whole_rows(&mut self, call: &mut ast::Function) -> Result<()> {
         let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
@@ -180,14 +163,24 @@ impl Leaves<'_> {
                 window::spell_out(&mut call, self.scope, self.binder)?;
                 return Ok(Sql::Function(call));
             }
+            Sql::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                return Ok(self.leaf(format!("(parameter {name})"), placeholder(name), DataType::Null));
+            }
+            Sql::UnaryOp {
+                op: op @ (UnaryOperator::Not | UnaryOperator::Minus | UnaryOperator::Plus),
+                expr,
+            } if !matches!(&*expr, Sql::Value(it) if matches!(it.value, ast::Value::Number(..))) => {
+                return Ok(as_binary(op, expr));
+            }
             Sql::Tuple(_) => return unsupported("a row value such as (a, b)"),
             Sql::QualifiedWildcard(table, _) => {
                 return unsupported(format!("the whole row {table} as a value"));
             }
             Sql::Subquery(query) => {
                 let value = self.columns(*query, 1)?;
-                let ty = value.subquery.schema().field(0).data_type().clone();
-                return Ok(self.subquery_leaf(Expr::ScalarSubquery(value), ty));
+                let field = value.subquery.schema().field(0).clone();
+                return Ok(self
+                    .subquery_leaf(reading(Expr::ScalarSubquery(value), &field), field.data_type().clone()));
             }
             Sql::Exists { subquery, negated } => {
                 Expr::Exists(Exists::new(self.subquery(*subquery)?, negated))
@@ -209,13 +202,21 @@ impl Leaves<'_> {
     }
 
     /// The name is one that DataFusion's messages can show.
-    fn leaf(&mut self, name: String, expr: Expr, ty: DataType) -> ast::Expr {
-        self.found.insert(name.clone(), (expr, ty));
+    fn add(&mut self, name: String, leaf: Leaf) -> ast::Expr {
+        self.found.insert(name.clone(), leaf);
         ast::Expr::Identifier(Ident::with_quote('"', name))
     }
 
+    fn leaf(&mut self, name: String, expr: Expr, ty: DataType) -> ast::Expr {
+        self.add(name, Leaf { expr, ty, is_untyped: false, uses: Vec::new() })
+    }
+
     fn subquery_leaf(&mut self, expr: Expr, ty: DataType) -> ast::Expr {
-        self.leaf(format!("(subquery {})", self.found.len() + 1), expr, ty)
+        let is_untyped = matches!(expr, Expr::InSubquery(_) | Expr::SetComparison(_));
+        self.add(
+            format!("(subquery {})", self.found.len() + 1),
+            Leaf { expr, ty, is_untyped, uses: Vec::new() },
+        )
     }
 
     fn column(&mut self, path: &[Ident]) -> Result<ast::Expr> {
@@ -223,7 +224,7 @@ impl Leaves<'_> {
         let mut parts = path.iter().rev().map(folded);
         let (name, table) = (parts.next().unwrap_or_default(), parts.next());
         if let Some((expr, field)) = self.scope.column(table.as_deref(), &name)? {
-            return Ok(self.leaf(written, expr, field.data_type().clone()));
+            return Ok(self.leaf(written, reading(expr, &field), field.data_type().clone()));
         }
         if let (None, Some(expr)) = (&table, self.scope.alias(&name)?) {
             let fields =
@@ -259,10 +260,21 @@ impl Leaves<'_> {
 
     /// The two sides of `IN`. The columns of a subquery become a row once they have been typed.
     fn sought_and_set(&self, sought: ast::Expr, query: ast::Query) -> Result<(Expr, Subquery)> {
-        let bind = |value| self.binder.expr(value, self.scope);
-        let ast::Expr::Tuple(fields) = sought else { return Ok((bind(sought)?, self.set(query, 1)?)) };
+        let (fields, is_row) = match sought {
+            ast::Expr::Tuple(fields) => (fields, true),
+            one => (vec![one], false),
+        };
         let values = self.set(query, fields.len())?;
-        Ok((row(fields.into_iter().map(bind).collect::<Result<_>>()?), values))
+        let bind = |(value, column): (_, &FieldRef)| {
+            let wanted = type_for_parameter(column.data_type(), Kind::of_field(column), true);
+            self.binder.expr_as(value, self.scope, Some(&wanted)).map(Expr::unalias)
+        };
+        let mut fields = fields
+            .into_iter()
+            .zip(values.subquery.schema().fields())
+            .map(bind)
+            .collect::<Result<Vec<_>>>()?;
+        Ok((if is_row { row(fields) } else { fields.remove(0) }, values))
     }
 
     /// `IN`, `ANY` and `ALL` do not care how often a value occurs, so their subquery is as good as aggregated.
@@ -282,7 +294,11 @@ impl Leaves<'_> {
         values: ast::Expr,
     ) -> Result<Expr> {
         let ast::Expr::Subquery(values) = values else { unreachable!("the caller has looked") };
-        let (value, values) = (Box::new(self.binder.expr(value, self.scope)?), self.set(*values, 1)?);
+        if matches!(value, ast::Expr::Tuple(_)) {
+            return unsupported("a row value such as (a, b)");
+        }
+        let (value, values) =
+            self.sought_and_set(value, *values).map(|(value, values)| (Box::new(value), values))?;
         let op = match (op, quantifier) {
             (BinaryOperator::Eq, SetQuantifier::Any) | (BinaryOperator::NotEq, SetQuantifier::All) => {
                 return Ok(Expr::InSubquery(InSubquery::new(

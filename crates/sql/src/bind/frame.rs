@@ -8,19 +8,22 @@ use std::mem::take;
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
+use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
 use datafusion::sql::sqlparser::ast::{self, Value};
 use expr::Interval;
 
+use super::nodes::Nodes;
 use super::{Binder, unsupported, wrong};
 use crate::error::to_datafusion;
 use crate::syntax::{interval_literal, parameter_place};
-use crate::typing::TIMESTAMP;
+use crate::typing::{NUMERIC, TIMESTAMP, is_number};
 
 const DAY_MICROS: i128 = 86_400_000_000;
 const MOST_YEARS: i128 = 10_000;
 /// With so many digits, a distance and a key of 38 still add up within 128 bits.
 const MOST_DIGITS: usize = 37;
+/// Likewise within [`crate::typing::RANGE_KEY`].
+const MOST_NUMERIC_DIGITS: usize = 27;
 
 impl Binder<'_> {
     /// DataFusion takes only a literal for a distance, and a parameter has become a cast of a string.
@@ -38,13 +41,17 @@ impl Binder<'_> {
 
     /// In a statement that is only described, any value will do.
     fn literal_distance(&self, distance: &ast::Expr, counts_rows: bool) -> Option<ast::Expr> {
-        use ast::DataType::{BigInt, Int, Interval, SmallInt};
+        use ast::DataType::{BigInt, Float8, Int, Interval, SmallInt};
         let (value, is_interval) = match distance {
-            ast::Expr::Cast { expr, data_type: SmallInt(None) | Int(None) | BigInt(None), .. } => {
-                (&**expr, false)
-            }
+            ast::Expr::Cast {
+                expr, data_type: SmallInt(None) | Int(None) | BigInt(None) | Float8, ..
+            } => (&**expr, false),
             ast::Expr::Cast { expr, data_type: Interval { fields: None, precision: None }, .. } => {
                 (&**expr, true)
+            }
+            // A cast to `NUMERIC`, as `syntax` has left it.
+            ast::Expr::Function(call) => {
+                return call.to_string().strip_prefix("numeric(+")?.strip_suffix(')').and_then(whole_number);
             }
             other if counts_rows => (other, false),
             _ => return None,
@@ -54,39 +61,55 @@ impl Binder<'_> {
             (Value::SingleQuotedString(text), _) => text,
             (Value::Null, Some(_)) => "0",
             (Value::Placeholder(name), Some(unbound)) if !is_interval => {
-                unbound.call_for(parameter_place(name)?, &DataType::Int64);
+                // PostgreSQL comes to a frame last, so any other use decides.
+                unbound.types.borrow_mut().entry(parameter_place(name)?).or_insert(DataType::Int64);
                 "0"
             }
             _ => return None,
         };
         if !is_interval {
-            return Some(ast::Expr::value(Value::Number(text.parse::<u64>().ok()?.to_string(), false)));
+            return whole_number(text);
         }
         interval_literal(text.parse().ok()?).ok()
     }
+}
 
-    pub(super) fn settle_range(&self, call: &mut WindowFunction, input: &LogicalPlan) -> Result<()> {
+impl Nodes<'_> {
+    pub(super) fn settle_range(&self, call: &mut WindowFunction) -> Result<()> {
         let frame = &mut call.params.window_frame;
         let written: Vec<String> = distances(frame).map(|distance| distance.to_string()).collect();
         let ([key], false) = (&mut call.params.order_by[..], written.is_empty()) else { return Ok(()) };
         // `syntax` has written each number as plain digits, and each interval with its units.
         let numbers = written.iter().filter(|text| !text.contains(char::is_alphabetic)).count();
-        let typed = self.project(input.clone(), vec![(String::new(), key.expr.clone())])?;
-        let wide = match typed.schema().field(0).data_type() {
+        key.expr = take(&mut key.expr).unalias();
+        let wide = match &self.type_of(&key.expr)? {
             DataType::Date32 | DataType::Timestamp(..) if numbers > 0 => {
                 return wrong("a RANGE over times takes an interval, such as INTERVAL '6 days' PRECEDING");
             }
             DataType::Date32 | DataType::Timestamp(..) => settle_intervals(frame).map(|()| TIMESTAMP)?,
-            ty if !ty.is_numeric() || numbers < written.len() => {
+            ty if !is_number(ty) || numbers < written.len() => {
                 return unsupported("a RANGE other than of numbers by a number, or of times by an interval,");
             }
-            DataType::Float64 => return Ok(()),
+            &NUMERIC if written.iter().any(|distance| distance.len() > MOST_NUMERIC_DIGITS) => {
+                return unsupported(format!(
+                    "a RANGE whose distance needs more than {MOST_NUMERIC_DIGITS} digits"
+                ));
+            }
+            DataType::Float64 | &NUMERIC => return Ok(()),
             &DataType::Decimal128(_, scale) => wide_decimal(scale, &written)?,
             _ => wide_decimal(0, &written)?,
         };
-        key.expr = cast(take(&mut key.expr), wide);
+        key.expr = self.operation(cast(take(&mut key.expr), wide))?;
         Ok(())
     }
+}
+
+fn whole_number(text: &str) -> Option<ast::Expr> {
+    let whole = text
+        .split_once('.')
+        .filter(|(_, places)| places.bytes().all(|it| it == b'0'))
+        .map_or(text, |it| it.0);
+    Some(ast::Expr::value(Value::Number(whole.parse::<u64>().ok()?.to_string(), false)))
 }
 
 /// Those that are written out, which DataFusion keeps as text until it knows the key's type.

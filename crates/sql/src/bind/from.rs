@@ -15,7 +15,7 @@ use super::{Binder, outputs, shown_names, unsupported, wrong};
 use crate::algebra;
 use crate::context::{Source, own_name};
 use crate::syntax::folded;
-use crate::typing::{built_in, check_name, read_literal};
+use crate::typing::{Kind, built_in, check_name, read_literal, selected};
 
 pub(super) struct Relation {
     pub plan: LogicalPlan,
@@ -195,12 +195,13 @@ impl Binder<'_> {
         keys: Vec<String>,
     ) -> Result<Relation> {
         let (mut tests, mut merged, mut sides) = (Vec::new(), Vec::new(), Vec::new());
+        let both = left.plan.schema().join(right.plan.schema())?;
         for key in &keys {
             let (ours, theirs) = (take_key(&mut left, key)?, take_key(&mut right, key)?);
-            tests.push(ours.expr().eq(theirs.expr()));
-            merged.push(
-                built_in("coalesce").call(vec![ours.expr(), theirs.expr()]).alias(self.names.fresh(key)),
-            );
+            tests.push(self.typer(&both).all(ours.expr().eq(theirs.expr()))?);
+            let either =
+                self.typer(&both).all(built_in("coalesce").call(vec![ours.expr(), theirs.expr()]))?;
+            merged.push(selected(either, self.names.fresh(key), &both)?);
             sides.push(match kind {
                 JoinType::Inner => vec![ours, theirs],
                 JoinType::Left => vec![ours],
@@ -214,7 +215,7 @@ impl Binder<'_> {
         let mut keys = Attribute::all_of(&plan, None, keys);
         // If a side is always there, and has the type, the key *is* its column. So grouping by one groups by the other.
         for (key, sides) in keys.iter_mut().zip(sides) {
-            let ty = |of: &Attribute| (of.field.data_type().clone(), self.names.numerics.has(&of.column));
+            let ty = |of: &Attribute| (of.field.data_type().clone(), Kind::of_field(&of.field));
             if let Some(side) = sides.into_iter().find(|side| ty(side) == ty(key)) {
                 key.column = side.column;
             }

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit, when};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use itertools::Itertools;
 
@@ -26,9 +26,9 @@ use crate::above::is_scalar_operation;
 use crate::algebra::{self, Names};
 use crate::cut::reads_rows;
 use crate::error::to_datafusion;
-use crate::functions::count_rows;
+use crate::functions::{count_rows, named};
 use crate::syntax::folded;
-use crate::typing::check_width;
+use crate::typing::{Kind, NUMERIC, check_width, trimmed};
 
 const MAX_SETS: usize = 64;
 
@@ -115,17 +115,24 @@ impl Binder<'_> {
         }
         for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
             // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
-            let is_repeated = || outputs.iter().filter(|output| ***output == *key).count() > 1;
+            let is_repeated =
+                || outputs.iter().filter(|output| Expr::clone(output).unalias() == *key).count() > 1;
             if is_constant(key) && sets.iter().any(|set| !set.contains(&place)) && is_repeated() {
                 return unsupported("a constant that is selected twice, and is a key of some grouping sets,");
             }
         }
         for output in outputs {
-            **output = grouping.restate(take(output))?;
+            // No scale shows in a `DOUBLE`.
+            let needs_scale = !(matches!(output, Expr::Alias(_))
+                && self.nesting.is_outside()
+                && scope.is_outermost()
+                && Kind::of(output, &grouping.input)? == Some(Kind::Quotient));
+            let output = if let Expr::Alias(marked) = output { &mut *marked.expr } else { &mut **output };
+            *output = grouping.restate(take(output), needs_scale)?;
         }
         let having = having.map(|test| self.expr_as(test, scope, Some(&DataType::Boolean))).transpose()?;
         self.put_back_uses([uses_in_order_by, in_keys].concat());
-        let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test) };
+        let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test, true) };
         let having = having.map(restate).transpose()?;
         let plan = match &sets[..] {
             [set] if !grouping.calls.0.iter().any(|(call, _)| grouping_arguments(call).is_some()) => {
@@ -178,12 +185,16 @@ impl Binder<'_> {
         };
         let key = output.map_or_else(|| self.expr(written, scope), |expr| self.budget.copy(expr))?;
         refuse_calls(&key, "GROUP BY")?;
-        grouping.keys.add(key, self.names)
+        grouping.keys.add(key.unalias(), self.names)
     }
 
     fn aggregate(&self, input: LogicalPlan, set: &Set, grouping: &Grouping) -> Result<LogicalPlan> {
         let named = |(expr, name): &(Expr, String)| Ok(self.budget.copy(expr)?.alias(name));
-        let keys = set.iter().map(|&place| named(&grouping.keys.0[place])).collect::<Result<Vec<_>>>()?;
+        let key = |(key, name): &(Expr, String)| {
+            let key = self.budget.copy(key)?;
+            Ok(if key.get_type(&grouping.input)? == NUMERIC { trimmed(key) } else { key }.alias(name))
+        };
+        let keys = set.iter().map(|&place| key(&grouping.keys.0[place])).collect::<Result<Vec<_>>>()?;
         let calls = grouping.calls.0.iter().filter(|(call, _)| grouping_arguments(call).is_none());
         let mut calls = calls.map(named).collect::<Result<Vec<_>>>()?;
         if keys.is_empty() && calls.is_empty() {
@@ -238,14 +249,24 @@ impl Grouping<'_> {
     fn has_key_and_its_cast(&self) -> bool {
         self.keys.0.iter().any(|(key, _)| {
             matches!(key, Expr::Cast(cast) if self.keys.find(&cast.expr).is_some()
-                && cast.expr.get_type(&self.input).is_ok_and(|ty| ty == *cast.field.data_type()))
+                && cast.expr.get_type(&self.input).is_ok_and(|ty| ty == *cast.field.data_type() || ty.is_integer() && *cast.field.data_type() == DataType::Int64))
         })
     }
 
+    /// Numerics are grouped without their scales. So where the scale may show, one of the group's values is kept too.
+    fn key_value(&mut self, place: usize, needs_scale: bool) -> Result<Expr> {
+        let (key, column) = (&self.keys.0[place].0, Expr::from(self.keys.column(place)));
+        if !needs_scale || key.get_type(&self.input)? != NUMERIC || key.is_volatile() {
+            return Ok(column);
+        }
+        let least = self.calls.add(named("min").call(vec![key.clone()]), self.names)?;
+        when(column.is_not_null(), self.calls.column(least).into()).end()
+    }
+
     /// An expression over the input's rows, as one over the keys and the aggregates, to which it adds its own.
-    fn restate(&mut self, expr: Expr) -> Result<Expr> {
+    fn restate(&mut self, expr: Expr, needs_scale: bool) -> Result<Expr> {
         if let Some(key) = self.keys.find(&expr) {
-            return Ok(self.keys.column(key).into());
+            return self.key_value(key, needs_scale);
         }
         let plain_keys: BTreeMap<_, _> = (self.keys.0.iter().enumerate())
             .filter_map(|(place, (key, _))| Some((key.try_as_col()?.clone(), self.keys.column(place))))
@@ -255,17 +276,17 @@ impl Grouping<'_> {
             let column = match (self.keys.find(&node), &node) {
                 // A constant that is also a key stays a constant, as some functions require.
                 (Some(_), _) if is_constant(&node) => return Ok(Transformed::no(node)),
-                (Some(key), _) => self.keys.column(key),
+                (Some(key), _) => self.key_value(key, true)?,
                 (None, Expr::AggregateFunction(_)) => {
                     node.apply_children(|part| {
                         refuse_calls(part, "an aggregate").map(|()| TreeNodeRecursion::Continue)
                     })?;
                     let place = self.calls.add(node, self.names)?;
-                    self.calls.column(place)
+                    self.calls.column(place).into()
                 }
                 _ => return algebra::redirect_subquery(node, &plain_keys).map(Transformed::yes),
             };
-            Ok(Transformed::new(column.into(), true, TreeNodeRecursion::Jump))
+            Ok(Transformed::new(column, true, TreeNodeRecursion::Jump))
         })?;
         let read = algebra::columns_read(&restated.data);
         let is_loose = |column: &Column| read.contains(column) && self.input.has_column(column);

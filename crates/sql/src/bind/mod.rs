@@ -8,6 +8,7 @@ mod expr;
 mod frame;
 mod from;
 mod group;
+mod nodes;
 mod parameters;
 mod scope;
 mod select;
@@ -21,15 +22,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, cast};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, cast};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
 
 use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
+use crate::functions::named;
 use crate::syntax::folded;
-use crate::typing::{Budget, read_literal, type_operator};
+use crate::typing::{Budget, NUMERIC, Typer, read_literal, reading, selected, trimmed, type_operator};
 use crate::{Session, SqlError};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
@@ -109,7 +111,7 @@ impl Binder<'_> {
             }
             _ => return unsupported("this form of LIMIT"),
         };
-        let whole = |count| Box::new(cast(count, DataType::Int64));
+        let whole = |count: Expr| Box::new(cast(count.unalias(), DataType::Int64));
         let rows = |count| self.expr_as(count, scope, Some(&DataType::Int64)).map(whole);
         let count = |count: Option<_>| count.map(rows).transpose();
         let limit = Limit { skip: count(skip)?, fetch: count(fetch)?, input: Arc::new(input) };
@@ -124,18 +126,45 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        type_operator(operator, self.now, &self.names.numerics, self.budget)
+        type_operator(operator, self.budget)
+    }
+
+    fn typer<'a>(&'a self, schema: &'a DFSchema) -> Typer<'a> {
+        Typer { schema, now: self.now, budget: self.budget }
+    }
+
+    /// Of numerics that are equal, one stays, with its scale.
+    fn distinct(&self, input: LogicalPlan) -> Result<LogicalPlan> {
+        if input.schema().fields().iter().all(|field| *field.data_type() != NUMERIC) {
+            return self.typed(LogicalPlan::Distinct(Distinct::All(Arc::new(input))));
+        }
+        let (mut keys, mut calls, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        for (column, field) in algebra::columns(&input).into_iter().zip(input.schema().fields()) {
+            let (list, computed) = match *field.data_type() {
+                NUMERIC => {
+                    keys.push(self.names.define("", trimmed(column.clone())).0);
+                    (&mut calls, named("min").call(vec![column]))
+                }
+                _ => (&mut keys, column),
+            };
+            let (computed, column) = self.names.define("", computed);
+            list.push(computed);
+            kept.push((shown_name(field.name()).into(), reading(column, field)));
+        }
+        self.project(self.typed(algebra::aggregate(input, keys, calls)?)?, kept)
     }
 
     fn filter(&self, input: LogicalPlan, mut test: Expr) -> Result<LogicalPlan> {
         read_literal(&mut test, &DataType::Boolean)?;
-        self.typed(algebra::filter(input, vec![test])?)
+        self.typed(algebra::filter(input, vec![test.unalias()])?)
     }
 
     /// A projection that gives every column a fresh name.
     fn project(&self, input: LogicalPlan, outputs: Vec<(String, Expr)>) -> Result<LogicalPlan> {
-        let exprs = outputs.into_iter().map(|(name, expr)| expr.alias(self.names.fresh(&name)));
-        self.typed(algebra::project(input, exprs.collect())?)
+        let exprs =
+            outputs.into_iter().map(|(name, expr)| selected(expr, self.names.fresh(&name), input.schema()));
+        let exprs = exprs.collect::<Result<_>>()?;
+        self.typed(algebra::project(input, exprs)?)
     }
 
     /// The first `width` columns.
@@ -171,5 +200,6 @@ fn shown_names(plan: &LogicalPlan) -> Vec<String> {
 
 /// Each column of a query, with the name that the user knows it by.
 fn outputs(plan: &LogicalPlan) -> Vec<(String, Expr)> {
-    shown_names(plan).into_iter().zip(algebra::columns(plan)).collect()
+    let columns = algebra::columns(plan).into_iter().zip(plan.schema().fields());
+    shown_names(plan).into_iter().zip(columns.map(|(column, field)| reading(column, field))).collect()
 }

@@ -91,6 +91,11 @@ impl Scope<'_> {
         self.outward().count()
     }
 
+    /// Whether it is that of a statement's own `SELECT`, inside those of the statement and of its `WITH`.
+    pub fn is_outermost(&self) -> bool {
+        self.depth() == 3
+    }
+
     pub fn define(&mut self, name: String, cte: Cte) -> Result<()> {
         match self.ctes.insert(name.clone(), cte) {
             Some(_) => wrong(format!("WITH defines {name} twice")),

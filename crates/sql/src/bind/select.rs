@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort, SortExpr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::from::Relation;
@@ -81,7 +81,7 @@ impl Binder<'_> {
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;
         if is_distinct {
-            plan = self.typed(LogicalPlan::Distinct(Distinct::All(Arc::new(plan))))?;
+            plan = self.distinct(plan)?;
         } else if !distinct_on.is_empty() {
             plan = self.first_of_each(plan, &distinct_on, &order)?;
         }
@@ -173,7 +173,9 @@ impl Binder<'_> {
         let columns = algebra::columns(&input);
         let partition = keys.iter().map(|&place| columns[place].clone()).collect();
         let (call, number) = self.names.define("", algebra::row_number(partition, sort_exprs(&input, order)));
-        self.filter(self.typed(algebra::window(input, vec![call])?)?, number.eq(lit(1i64)))
+        let numbered = self.typed(algebra::window(input, vec![call])?)?;
+        let is_first = self.typer(numbered.schema()).all(number.eq(lit(1i64)))?;
+        self.filter(numbered, is_first)
     }
 }
 

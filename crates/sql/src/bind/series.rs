@@ -17,7 +17,7 @@ use super::{Binder, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::{Kind, TIMESTAMP};
+use crate::typing::{Kind, TIMESTAMP, fold_all, marked};
 
 const NAME: &str = "generate_series";
 
@@ -84,13 +84,15 @@ impl Binder<'_> {
             .into_iter()
             .zip(algebra::columns(&written))
             .map(|(string, column)| string.unwrap_or(column));
-        let typed = values.zip(types).map(|(value, ty)| cast(value, ty));
-        let typed = typed.map(unnamed).collect();
-        let is_numeric = self.names.numerics.has_any_of(&written);
-        let values = self.narrow(Series::over(self.project(written, typed)?), 1)?;
-        if is_numeric {
-            self.names.numerics.note(values.schema().columns().remove(0), Kind::Numeric);
-        }
+        let kind = written.schema().fields().iter().filter_map(|field| Kind::of_field(field)).max();
+        let ty = types[0].clone();
+        let typed = values
+            .zip(types)
+            .map(|(value, ty)| fold_all(cast(value, ty)).map(unnamed))
+            .collect::<Result<_>>()?;
+        let series = Series::over(self.project(written, typed)?);
+        let value = marked(algebra::columns(&series).remove(0), &ty, kind);
+        let values = self.project(series, vec![unnamed(value)])?;
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
         Ok(Relation::new(values, Some(NAME), vec![column]))
     }

@@ -1,9 +1,7 @@
 //! `UNION`, `INTERSECT`, `EXCEPT` and `VALUES`.
 
-use std::sync::Arc;
-
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::{self, SetOperator, SetQuantifier};
 use itertools::Itertools;
 
@@ -11,7 +9,7 @@ use super::scope::Scope;
 use super::{Binder, outputs, unsupported, wrong};
 use crate::algebra;
 use crate::functions::named;
-use crate::typing::Kind;
+use crate::typing::{Kind, constants, marked, union_of_queries};
 
 impl Binder<'_> {
     pub(super) fn set_operation(
@@ -32,8 +30,8 @@ impl Binder<'_> {
         if op != SetOperator::Union {
             return self.match_up(left, op == SetOperator::Intersect, all, right);
         }
-        let union = self.typed(algebra::union_all(vec![left, right])?)?;
-        if all { Ok(union) } else { self.typed(LogicalPlan::Distinct(Distinct::All(Arc::new(union)))) }
+        let union = union_of_queries(vec![left, right], self.budget)?;
+        if all { Ok(union) } else { self.distinct(union) }
     }
 
     /// The nth copy of a row on the left is *matched* if the right has at least n. `INTERSECT` keeps the copies that
@@ -50,7 +48,7 @@ impl Binder<'_> {
             let marked = [outputs(&side), vec![(String::new(), lit(ScalarValue::Boolean(mark)))]].concat();
             self.project(side, marked)
         };
-        let both = self.typed(algebra::union_all(vec![mark(left, None)?, mark(right, Some(true))?])?)?;
+        let both = union_of_queries(vec![mark(left, None)?, mark(right, Some(true))?], self.budget)?;
         let mut row = algebra::columns(&both);
         let is_right = row.remove(width);
         let left_first = vec![is_right.clone().sort(true, true)];
@@ -60,7 +58,8 @@ impl Binder<'_> {
         let copies = self.typed(algebra::window(both, vec![counted, numbered])?)?;
         let kept = if keep_matched { copy.clone().lt_eq(on_right) } else { copy.clone().gt(on_right) };
         let kept = if all { kept } else { kept.and(copy.eq(lit(1i64))) };
-        self.narrow(self.filter(copies, is_right.is_null().and(kept))?, width)
+        let kept = self.typer(copies.schema()).all(is_right.is_null().and(kept))?;
+        self.narrow(self.filter(copies, kept)?, width)
     }
 
     pub(super) fn values(&self, values: ast::Values, scope: &Scope) -> Result<LogicalPlan> {
@@ -73,28 +72,26 @@ impl Binder<'_> {
         }
         let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
         if let Some((constants, kinds)) = self.constant_rows(&rows)? {
-            let columns = named(algebra::columns(&constants));
-            let plan = self.project(constants, columns)?;
-            for (column, kind) in plan.schema().columns().into_iter().zip(kinds) {
-                self.names.numerics.note(column, kind);
-            }
-            return Ok(plan);
+            let columns =
+                algebra::columns(&constants).into_iter().zip(constants.schema().fields()).zip(kinds);
+            let columns = named(
+                columns.map(|((column, field), kind)| marked(column, field.data_type(), kind)).collect(),
+            );
+            return self.project(constants, columns);
         }
         let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
         match rows.into_iter().map(select).collect::<Result<Vec<_>>>()? {
             mut only if only.len() == 1 => Ok(only.remove(0)),
-            several => self.typed(algebra::union_all(several)?),
+            several => union_of_queries(several, self.budget),
         }
     }
 
     /// Rows of constants take one operator however many they are, and not one each. It also says which columns are `numeric`.
-    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<(LogicalPlan, Vec<Kind>)>> {
+    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<(LogicalPlan, Vec<Option<Kind>>)>> {
         let (mut columns, mut kinds) = (Vec::new(), Vec::new());
         for place in 0..rows[0].len() {
             let column = rows.iter().map(|row| row[place].clone()).collect();
-            let Some((constants, kind)) =
-                crate::typing::constants(column, self.now, &self.names.numerics, self.budget)?
-            else {
+            let Some((constants, kind)) = constants(column)? else {
                 return Ok(None);
             };
             columns.push(constants);

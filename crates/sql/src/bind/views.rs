@@ -29,6 +29,10 @@ pub(crate) struct Nesting {
 }
 
 impl Nesting {
+    pub(super) fn is_outside(&self) -> bool {
+        self.depth == 0
+    }
+
     /// The names of a table's or a view's columns, without those that are newer than the view that reads it.
     /// Outside a view, the last `hidden` are left out.
     pub(super) fn visible<'a>(

@@ -6,11 +6,12 @@ use std::ops::ControlFlow;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit, when};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{
     self, Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
 };
 
+use super::nodes::Nodes;
 use super::scope::Scope;
 use super::{Binder, unsupported, wrong};
 use crate::algebra;
@@ -62,12 +63,6 @@ pub(super) fn spell_out(call: &mut Function, scope: &Scope, binder: &Binder) -> 
     Ok(())
 }
 
-/// Whether the call numbers or ranks its rows.
-pub(super) fn gives_number(call: &Function) -> bool {
-    let name = call.name.0.last().and_then(|part| part.as_ident()).map(folded);
-    matches!(name.as_deref(), Some("row_number" | "rank" | "dense_rank" | "ntile"))
-}
-
 fn has_odd_count(frame: &ast::WindowFrame) -> bool {
     use ast::WindowFrameBound::{Following, Preceding};
     let is_odd = |bound: &_| match bound {
@@ -102,28 +97,34 @@ fn inherit(window: WindowSpec, scope: &Scope, budget: &Budget) -> Result<WindowS
     Ok(WindowSpec { window_name: None, partition_by: base.partition_by, order_by, ..window })
 }
 
-pub(super) fn checked(call: WindowFunction) -> Result<Expr> {
-    let call = Expr::from(call);
-    call.apply_children(|part| match part.exists(|node| Ok(matches!(node, Expr::WindowFunction(_))))? {
-        true => wrong("a window function cannot hold another"),
-        false => Ok(TreeNodeRecursion::Continue),
-    })?;
-    match call {
-        Expr::WindowFunction(call)
-            if matches!(call.fun.name(), "lag" | "lead") && call.params.args.len() == 3 =>
-        {
-            or_default(*call)
+impl Nodes<'_> {
+    pub(super) fn window_function(&self, mut call: WindowFunction) -> Result<Expr> {
+        self.settle_range(&mut call)?;
+        let call = Expr::from(call);
+        call.apply_children(|part| {
+            match part.exists(|node| Ok(matches!(node, Expr::WindowFunction(_))))? {
+                true => wrong("a window function cannot hold another"),
+                false => Ok(TreeNodeRecursion::Continue),
+            }
+        })?;
+        match call {
+            Expr::WindowFunction(call)
+                if matches!(call.fun.name(), "lag" | "lead") && call.params.args.len() == 3 =>
+            {
+                self.or_default(*call)
+            }
+            other => self.operation(other),
         }
-        other => Ok(other),
     }
-}
 
-/// DataFusion's `lag` and `lead` take only a constant for where there is no row, and cut it to the value's type.
-fn or_default(mut call: WindowFunction) -> Result<Expr> {
-    let default = call.params.args.remove(2);
-    let mut has_row = call.clone();
-    has_row.params.args[0] = lit(true);
-    when(has_row.into(), call.into()).otherwise(default)
+    /// DataFusion's `lag` and `lead` take only a constant for where there is no row, and cut it to the value's type.
+    fn or_default(&self, mut call: WindowFunction) -> Result<Expr> {
+        let default = call.params.args.remove(2);
+        let mut has_row = call.clone();
+        has_row.params.args[0] = lit(true);
+        let arm = (self.operation(has_row.into())?.into(), self.operation(call.into())?.into());
+        self.operation(Expr::Case(Case::new(None, vec![arm], Some(default.into()))))
+    }
 }
 
 impl Binder<'_> {
@@ -131,9 +132,9 @@ impl Binder<'_> {
     pub(super) fn windows(&self, mut plan: LogicalPlan, outputs: &mut [&mut Expr]) -> Result<LogicalPlan> {
         let mut by_window: Vec<(_, Vec<Expr>)> = Vec::new();
         for output in outputs {
-            let restated = take(*output).transform_up(|mut node| {
-                let Expr::WindowFunction(call) = &mut node else { return Ok(Transformed::no(node)) };
-                self.settle_range(call, &plan)?;
+            let restated = take(*output).transform_up(|node| {
+                let Expr::WindowFunction(call) = &node else { return Ok(Transformed::no(node)) };
+
                 let window = (call.params.partition_by.clone(), call.params.order_by.clone());
                 let (call, column) = self.names.define("", node);
                 match by_window.iter_mut().find(|(known, _)| *known == window) {

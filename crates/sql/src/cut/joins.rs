@@ -15,7 +15,7 @@ use crate::above::flatten_inner_joins;
 use crate::algebra::{self, columns_read, conjunction, outer_columns};
 use crate::gather::{Join, Parts, subquery};
 use crate::join::JoinKind;
-use crate::typing::is_address;
+use crate::typing::{NUMERIC, is_address};
 
 /// Whether all that the test reads, also in its subqueries, is in these schemas.
 fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
@@ -203,7 +203,9 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -
         (Expr::Cast(cast), _) => cast_to(cast.field.data_type(), &cast.expr),
         (Expr::TryCast(cast), _) => cast_to(cast.field.data_type(), &cast.expr),
         // `AT TIME ZONE`, and a cast to `NUMERIC` with no precision.
-        (Expr::ScalarFunction(call), _) if matches!(call.name(), "timezone" | "local_time" | "numeric") => {
+        (Expr::ScalarFunction(call), _)
+            if matches!(call.name(), "timezone" | "local_time" | "numeric" | "trim_scale") =>
+        {
             whole_column(call.args.last()?, joins, log)
         }
         (Expr::Column(column), None) => Some(&column.name),
@@ -231,7 +233,7 @@ fn keeps_all(from: Type, to: &DataType) -> bool {
     match from {
         _ if to.is_string()
             || is_address(to)
-            || matches!(to, DataType::Timestamp(..) | DataType::Float64) =>
+            || matches!(to, DataType::Timestamp(..) | DataType::Float64 | &NUMERIC) =>
         {
             true
         }

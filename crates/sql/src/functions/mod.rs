@@ -6,6 +6,7 @@
 mod binder;
 mod copied;
 mod moments;
+mod numeric_moments;
 mod only;
 mod pairs;
 mod pick;
@@ -330,7 +331,8 @@ impl AggregateUDFImpl for Ours {
             Function::ApproxTopK(_) => {
                 return Err(SqlError::unsupported("approx_top_k other than over a table's rows").into());
             }
-            function => Box::new(moments::Moments::new(function, argument, result)),
+            function if argument.is_floating() => Box::new(moments::Moments::new(function)),
+            function => Box::new(numeric_moments::NumericMoments::new(function, result)),
         })
     }
 
@@ -351,7 +353,8 @@ impl AggregateUDFImpl for Ours {
             _ if self.keeps_values() => vec![DataType::new_list(args.return_type().clone(), true)],
             Function::Regression(_) => vec![DataType::Binary; pairs::TOTALS],
             Function::Pick(_) => args.input_fields.iter().map(|field| field.data_type().clone()).collect(),
-            _ => vec![DataType::Binary; moments::TOTALS],
+            _ if args.return_type().is_floating() => vec![DataType::Binary; moments::TOTALS],
+            _ => vec![DataType::Binary],
         };
         let field = |(place, ty)| Arc::new(Field::new(format!("{}[{place}]", args.name), ty, true));
         Ok(types.into_iter().enumerate().map(field).collect())

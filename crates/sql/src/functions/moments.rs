@@ -1,16 +1,16 @@
-//! Sums, means and variances of aggregated results, in integers that are as wide as they need to be.
+//! Sums, means and variances of aggregated doubles, in integers that are as wide as they need to be.
 //!
 //! Nothing rounds before the end, so values may cancel, and a sliding window may take them out again.
 
 use aggregate::Function;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 use expr::quotient::ratio;
 use num_bigint::BigInt;
-use num_traits::{Float, ToPrimitive, Zero};
+use num_traits::{Float, Zero};
 
 use crate::SqlError;
 
@@ -28,31 +28,15 @@ pub(super) const TOTALS: usize = 5;
 #[derive(Debug)]
 pub(super) struct Moments {
     function: Function,
-    /// The digits after the point, or `None` for doubles.
-    scale: Option<i8>,
-    result: DataType,
     totals: [BigInt; TOTALS],
 }
 
 impl Moments {
-    pub fn new(function: Function, argument: &DataType, result: DataType) -> Self {
-        let scale = match *argument {
-            DataType::Decimal128(_, scale) => Some(scale),
-            _ => argument.is_integer().then_some(0),
-        };
-        Self { function, scale, result, totals: Default::default() }
+    pub fn new(function: Function) -> Self {
+        Self { function, totals: Default::default() }
     }
 
     fn add_all(&mut self, values: &ArrayRef, sign: i8) -> Result<()> {
-        if let Some(scale) = self.scale {
-            let values = cast(values, &DataType::Decimal128(38, scale))?;
-            values
-                .as_primitive::<Decimal128Type>()
-                .iter()
-                .flatten()
-                .for_each(|value| self.add(value.into(), sign));
-            return Ok(());
-        }
         for value in cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten() {
             if value.is_finite() {
                 self.add(whole(value), sign);
@@ -87,10 +71,7 @@ impl Moments {
             (true, false) if is_linear => return Ok(Some(f64::NEG_INFINITY)),
             _ => return Ok(Some(f64::NAN)),
         }
-        let one = match self.scale {
-            Some(scale) => BigInt::from(10).pow(scale.unsigned_abs().into()),
-            None => BigInt::from(1) << DOUBLE_PLACES,
-        };
+        let one = BigInt::from(1) << DOUBLE_PLACES;
         let variance = || (count * squares - sum * sum, count * &freedom * &one * &one);
         let value = match self.function {
             Function::Sum => ratio(sum, &one),
@@ -132,12 +113,7 @@ impl Accumulator for Moments {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let DataType::Decimal128(precision, scale) = self.result else {
-            return Ok(ScalarValue::Float64(self.double().map_err(SqlError::from)?));
-        };
-        let sum = self.totals[SUM].to_i128().filter(|sum| sum.unsigned_abs() < 10u128.pow(precision.into()));
-        let sum = sum.ok_or_else(|| SqlError::from(expr::Error::TooManyDigits))?;
-        Ok(ScalarValue::Decimal128((!self.totals[COUNT].is_zero()).then_some(sum), precision, scale))
+        Ok(ScalarValue::Float64(self.double().map_err(SqlError::from)?))
     }
 
     fn size(&self) -> usize {

@@ -173,7 +173,7 @@ fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
         } => {
             let is_number = |digits: &&str| digits.parse::<f64>().is_ok_and(f64::is_finite);
             let written = string(value).map(str::trim).filter(is_number);
-            let written = written.map(signed_number).transpose()?;
+            let written = written.and_then(|digits| signed_number(digits).ok());
             *expr = call("numeric", [written.unwrap_or_else(|| take(value))]);
         }
         Expr::Cast {

@@ -40,9 +40,9 @@ pub(super) fn fold(mut expr: Expr) -> Result<Expr> {
         *cast.expr = lit(local);
     }
     let (mut constant, mut bytes) = (is_scalar_operation(&expr), 0);
-    let mut local_times = Vec::new();
+    let mut has_local_time = false;
     expr.apply_children(|operand| {
-        local_times.extend(operand.as_literal().filter(|_| is_local_time(operand)));
+        has_local_time |= is_local_time(operand);
         constant &= matches!(operand, Expr::Literal(..));
         bytes += size_of::<Expr>() + text_bytes(operand);
         Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
@@ -51,8 +51,10 @@ pub(super) fn fold(mut expr: Expr) -> Result<Expr> {
         return Ok(expr);
     }
     match (value(&expr), &expr) {
-        // One that is only handed on, as by `nullif($1, '')`, is still a local time.
-        (Ok(value), _) if local_times.contains(&&value) => Ok(local_time(value.to_string())),
+        // A string that is made from one, as by `nullif($1, '')`, is a local time too.
+        (Ok(ScalarValue::Utf8(Some(text))), _) if has_local_time && text.len() <= bytes => {
+            Ok(local_time(text))
+        }
         (Ok(value), _) => Ok(Some(lit(value)).filter(|value| text_bytes(value) <= bytes).unwrap_or(expr)),
         (Err(SqlError::Aborted), _) => Err(SqlError::Aborted.into()),
         (Err(error), Expr::Cast(cast)) if matches!(*cast.expr, Expr::Literal(ScalarValue::Utf8(_), _)) => {

@@ -1,36 +1,40 @@
-//! Gives every expression of a plan its type, by PostgreSQL's rules.
+//! Gives each node of an expression its type, as the binder makes it, by PostgreSQL's rules.
 //!
 //! DataFusion's coercion does most of it. Where it would choose differently (`rules`), we first write our own
 //! choice as casts, which it then leaves alone. Constants are folded on the way up (`fold`). DataFusion's own
 //! simplifier is never run, because its arithmetic wraps.
 
-mod case;
 mod fold;
-mod numeric;
+mod kind;
+mod numbers;
+mod operators;
 mod rules;
 mod union;
 
 use std::cell::Cell;
-use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_resolution;
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
+
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 use crate::error::to_datafusion;
-pub(crate) use case::{all_terms, hint, hint_all, result_type};
+
 pub(crate) use fold::{fold_all, local_time};
-pub(crate) use numeric::{Kind, Numerics, Tracer};
-pub(crate) use rules::read_literal;
+pub(crate) use kind::{Kind, marked, reading, selected};
+pub(crate) use numbers::is_number;
+pub(crate) use rules::{RANGE_KEY, Typer, read_literal};
+pub(crate) use union::union_of_queries;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
 pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
+/// An [`expr::Numeric`].
+pub(crate) const NUMERIC: DataType = DataType::BinaryView;
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 pub(crate) fn is_address(ty: &DataType) -> bool {
@@ -77,6 +81,20 @@ pub(crate) fn built_in(name: &str) -> &'static ScalarUDF {
         .iter()
         .find(|function| function.name() == name)
         .expect("it is built in")
+}
+
+/// An exact number as a numeric whose bytes are those of any equal one. Whatever is compared or grouped must be so.
+pub(crate) fn trimmed(number: Expr) -> Expr {
+    built_in("trim_scale").call(vec![number])
+}
+
+/// DataFusion knows no cast of a numeric.
+fn cast_to(expr: Expr, ty: &DataType, schema: &DFSchema) -> Result<Expr> {
+    match expr.get_type(schema)? {
+        from if from == *ty => Ok(expr),
+        from if from == NUMERIC || *ty == NUMERIC => Ok(datafusion::logical_expr::cast(expr, ty.clone())),
+        _ => expr.cast_to(ty, schema),
+    }
 }
 
 /// A decimal type that cannot be taken for [`HUGEINT`].
@@ -153,18 +171,11 @@ impl Budget {
 }
 
 /// The values of a column of `VALUES`, in one type, if they are all constants. And what that is in PostgreSQL.
-pub(crate) fn constants(
-    column: Vec<Expr>,
-    now: i64,
-    numerics: &Numerics,
-    budget: &Budget,
-) -> Result<Option<(Vec<Expr>, Kind)>> {
+pub(crate) fn constants(column: Vec<Expr>) -> Result<Option<(Vec<Expr>, Option<Kind>)>> {
     let schema = DFSchema::empty_ref();
-    let tracer = numeric::Tracer { schema, numerics, budget };
-    let kind = tracer.widest(&column)?;
-    let typer = rules::Typer { schema, now, budget };
-    let typed = |value| tracer.typed(value, &typer);
-    let mut values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let kind =
+        numbers::widest(&column.iter().map(|value| Kind::of(value, schema)).collect::<Result<Vec<_>>>()?);
+    let mut values: Vec<_> = column.into_iter().map(Expr::unalias).collect();
     let types_of = |values: &[Expr]| -> Option<Vec<_>> {
         values.iter().map(|value| Some(value.as_literal()?.data_type())).collect()
     };
@@ -172,47 +183,32 @@ pub(crate) fn constants(
         values.iter_mut().try_for_each(|value| rules::read_in_column(value, beside))?;
     }
     let Some(types) = types_of(&values) else { return Ok(None) };
-    let ty = rules::common_type(&types).or_else(|| type_union_resolution(&types));
+    let ty = numbers::type_by_kind(kind, &types).or_else(|| rules::common_type(&types));
+    let ty = ty.or_else(|| type_union_resolution(&types));
     let ty = ty.ok_or_else(|| SqlError::BadSql("the rows of VALUES must have matching types".into()))?;
     // DataFusion refuses a column in which only some have a mark, such as that of a local time.
     let unmarked =
         |value| if let Expr::Literal(value, _) = value { Expr::Literal(value, None) } else { value };
-    let values = values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?).map(unmarked));
+    let values = values.into_iter().map(|value| fold_all(cast_to(value, &ty, schema)?).map(unmarked));
     Ok(Some((values.collect::<Result<_>>()?, kind)))
 }
 
-/// Types an operator whose inputs and subqueries have been typed. `now` is in microseconds since 1970.
-pub(crate) fn type_operator(
-    plan: LogicalPlan,
-    now: i64,
-    numerics: &Numerics,
-    budget: &Budget,
-) -> Result<LogicalPlan> {
+/// Checks an operator whose expressions have been typed, and casts those that must have a certain type.
+pub(crate) fn type_operator(mut plan: LogicalPlan, budget: &Budget) -> Result<LogicalPlan> {
     check_width(plan.schema().fields().len())?;
     budget.spend(Budget::OPERATOR)?;
-    let schema = match (&plan, &plan.inputs()[..]) {
-        (LogicalPlan::TableScan(_), _) => return Ok(plan),
-        (LogicalPlan::Union(union), inputs) => {
-            numerics.note_union(inputs);
-            return union::type_union(union);
+    match &mut plan {
+        LogicalPlan::Union(union) => return union::type_union(union.inputs.clone(), &[]),
+        LogicalPlan::Filter(filter) => {
+            filter.predicate =
+                cast_to(std::mem::take(&mut filter.predicate), &DataType::Boolean, filter.input.schema())?;
+            return Ok(plan);
         }
-        (_, [input]) => input.schema().clone(),
-        (_, inputs) => Arc::new(merge_schema(inputs)),
-    };
-    let typer = rules::Typer { schema: &schema, now, budget };
-    let names = NamePreserver::new(&plan);
-    let is_filter = matches!(plan, LogicalPlan::Filter(_));
-    let tracer = numeric::Tracer { schema: &schema, numerics, budget };
-    let plan = plan.map_expressions(|expr| {
-        let name = names.save(&expr);
-        tracer.note(&expr)?;
-        let mut typed = tracer.typed(expr, &typer)?;
-        if is_filter {
-            typed = typed.cast_to(&DataType::Boolean, &schema)?;
-        }
-        Ok(Transformed::yes(name.restore(typed)))
-    })?;
-    match TypeCoercionRewriter::new(&schema).coerce_plan(plan.data)? {
+        LogicalPlan::Join(_) | LogicalPlan::Limit(_) => {}
+        LogicalPlan::Projection(list) => return budget.spend_on_columns(&list.schema).map(|()| plan),
+        _ => return Ok(plan),
+    }
+    match TypeCoercionRewriter::new(&merge_schema(&plan.inputs())).coerce_plan(plan)? {
         limit @ LogicalPlan::Limit(_) => {
             Ok(limit.map_expressions(|count| fold_all(count).map(Transformed::yes))?.data)
         }

@@ -1,36 +1,37 @@
 //! Where PostgreSQL's typing of one operation differs from DataFusion's.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, WindowFrameUnits,
-    binary_expr, lit,
+    BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, WindowFrameBound,
+    WindowFrameUnits, binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use expr::ValueType;
 
-use super::case::drop_hint;
 use super::fold::{fold, is_local_time};
+use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
-use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal, is_address};
+use super::{
+    Budget, HUGEINT, Kind, NUMERIC, TIMESTAMP, built_in, cast_to, decimal, is_address, reading, trimmed,
+};
 use crate::functions::{ROW, row, row_fields};
 use crate::{SqlError, algebra};
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
-pub(super) struct Typer<'a> {
+/// DataFusion can add a frame's distance only to a key of one scale. A numeric that does not fit this one is refused.
+pub(crate) const RANGE_KEY: DataType = DataType::Decimal256(76, 48);
+
+pub(crate) struct Typer<'a> {
     pub schema: &'a DFSchema,
     pub now: i64,
     pub budget: &'a Budget,
-}
-
-fn is_integer(ty: &DataType) -> bool {
-    ty.is_integer() || *ty == HUGEINT
 }
 
 fn has_zone(ty: &DataType) -> bool {
@@ -41,8 +42,10 @@ fn has_zone(ty: &DataType) -> bool {
 /// DOUBLE to a decimal, which rounds, and a string or a date to a timestamp in nanoseconds.
 pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
     let all = |test: fn(&DataType) -> bool| types.iter().all(|ty| ty.is_null() || test(ty));
-    if types.contains(&DataType::Float64) && all(|ty| ty.is_numeric() || ty.is_string()) {
+    if types.contains(&DataType::Float64) && all(|ty| is_number(ty) || ty.is_string()) {
         Some(DataType::Float64)
+    } else if need_numeric(types) && all(|ty| is_number(ty) || ty.is_string()) {
+        Some(NUMERIC)
     } else if (types.contains(&TIMESTAMP) || types.iter().any(has_zone))
         && all(|ty| has_zone(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
     {
@@ -61,57 +64,50 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
 pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
     let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return Ok(()) };
     let ty = match beside {
-        // As without the quotes. A wider literal counts as `numeric`, and would be divided as one.
+        // As without the quotes.
         &HUGEINT if text.trim().parse::<i64>().is_ok() => DataType::Int64,
         DataType::Decimal128(..) => {
             let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
             let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-            let exponent = exponent.parse::<i8>().map_or(0, i64::from);
-            let scale = (fraction.len() as i64 - exponent).clamp(0, 38);
-            match scale {
-                0 if *beside == HUGEINT => HUGEINT,
-                _ => {
-                    decimal((scale + (whole.len() as i64 + exponent).max(0)).clamp(1, 38) as u8, scale as i8)
-                }
+            let exponent = exponent.parse::<i32>().map_or(0, i64::from);
+            let scale = (fraction.len() as i64 - exponent).max(0);
+            match scale + (whole.trim_start_matches(['+', '-']).len() as i64 + exponent).max(0) {
+                39.. => NUMERIC,
+                _ if scale == 0 && *beside == HUGEINT => HUGEINT,
+                digits => decimal(
+                    (digits + i64::from(whole.starts_with(['+', '-']))).clamp(1, 38) as u8,
+                    scale as i8,
+                ),
             }
         }
         _ if beside.is_integer() => beside.clone(),
         _ if is_address(beside) => ValueType::Inet.arrow(),
-        DataType::Float64 | DataType::Boolean | DataType::Interval(_) | DataType::Time64(_) => beside.clone(),
+        &NUMERIC | DataType::Float64 | DataType::Boolean | DataType::Interval(_) | DataType::Time64(_) => {
+            beside.clone()
+        }
         _ => return Ok(()),
     };
     *expr = fold(datafusion::logical_expr::cast(take(expr), ty))?;
     Ok(())
 }
 
-/// A decimal's scale must be known before its rows are, and a `DOUBLE` would drop digits. So only a constant can be read.
+/// A constant is a decimal with the digits written.
 fn read_as_numeric(text: &mut Expr) -> Result<()> {
-    let is_number = |digits: &str| digits.trim().parse::<f64>().is_ok_and(f64::is_finite);
-    let has_room = |(mantissa, exponent): (&str, &str)| {
-        exponent.parse::<i8>().is_ok_and(|exponent| mantissa.len() as i64 - i64::from(exponent) <= 38)
-    };
     match text.as_literal().and_then(ScalarValue::try_as_str) {
         // A parameter is NULL until it is bound, and must be described as the decimal that it will be.
-        Some(None) => {
-            *text = lit(ScalarValue::Decimal128(None, 2, 1));
-            return Ok(());
-        }
-        // NaN, or no number at all.
-        Some(Some(other)) if !is_number(other) => return Ok(()),
-        Some(Some(digits)) if digits.trim().split_once(['e', 'E']).is_none_or(has_room) => {
-            return read_literal(text, &decimal(38, 0));
-        }
-        _ => {}
+        Some(None) => *text = lit(ScalarValue::Decimal128(None, 2, 1)),
+        Some(Some(_)) => read_literal(text, &decimal(38, 0))?,
+        None => *text = datafusion::logical_expr::cast(take(text), NUMERIC),
     }
-    let advice = "text cannot be cast to NUMERIC without a precision and a scale; write NUMERIC(38, 6), say, or DOUBLE";
-    Err(SqlError::Unsupported(advice.into()).into())
+    Ok(())
 }
 
 /// The type that literals in quotes take among values of these types: the widest that is not a string.
 pub(super) fn leading_type(types: &[DataType]) -> Option<&DataType> {
     let known = types.iter().filter(|ty| !ty.is_string() && !ty.is_null());
-    known
-        .max_by_key(|ty| (**ty == DataType::Float64 || **ty == ValueType::Inet.arrow(), ty.primitive_width()))
+    known.max_by_key(|ty| {
+        (**ty == DataType::Float64 || **ty == ValueType::Inet.arrow(), **ty == NUMERIC, ty.primitive_width())
+    })
 }
 
 /// For one of the values that make up a column. Among networks it is one too, though it would be compared with them as an address.
@@ -131,18 +127,68 @@ fn read_beside_column(value: &mut Expr, beside: &DataType) -> Result<()> {
 }
 
 impl Typer<'_> {
+    /// Types an expression that the binder has written itself, of a query's columns and constants.
+    pub fn all(&self, expr: Expr) -> Result<Expr> {
+        let typed = |node| match &node {
+            Expr::Column(column) => {
+                let field = self.schema.qualified_field_from_column(column)?.1;
+                Ok(reading(self.standardise(node)?, field))
+            }
+            _ => self.node(node),
+        };
+        Ok(expr.transform_up(|node| typed(node).map(Transformed::yes))?.data)
+    }
+
     /// Types one node, whose operands have been typed.
-    pub fn node(&self, expr: Expr) -> Result<Expr> {
+    pub fn node(&self, node: Expr) -> Result<Expr> {
+        self.budget.spend_on(&node)?;
+        let mut kinds = Vec::new();
+        let is_logic = matches!(&node, Expr::BinaryExpr(both) if both.op.is_logic_operator());
+        let node = node.map_children(|operand| {
+            kinds.push(if is_logic { None } else { Kind::of(&operand, self.schema)? });
+            Ok(Transformed::yes(operand.unalias()))
+        })?;
+        let kind = match &node.data {
+            // A double that is cast to `NUMERIC` is still one in an answer.
+            Expr::ScalarFunction(call)
+                if let ("numeric", [number]) = (call.name(), &call.args[..])
+                    && self.type_of(number)? == DataType::Float64 =>
+            {
+                Some(Kind::Quotient)
+            }
+            other => kind_of(other, &kinds),
+        };
+        self.with_kind(self.operation(node.data, &kinds, kind)?, kind)
+    }
+
+    /// The operands have these `kinds`, and the result that `kind`.
+    fn operation(&self, expr: Expr, kinds: &[Option<Kind>], kind: Option<Kind>) -> Result<Expr> {
         match expr {
             Expr::Literal(value, None) => Ok(lit(literal(value)?)),
-            Expr::Column(_) => self.standardise(expr),
-            Expr::Between(between) => self.between(between),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
+                self.arithmetic(*left, op, *right, kinds)
+            }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.binary(*left, op, *right),
-            Expr::Case(case) => self.case(case),
-            Expr::ScalarFunction(call) => self.call(call),
+            Expr::Negative(ref number) if self.type_of(number)? == NUMERIC => fold(expr),
+            Expr::Not(ref test)
+                if let ty = self.type_of(test)?
+                    && !matches!(ty, DataType::Boolean | DataType::Null) =>
+            {
+                Err(SqlError::BadSql("NOT needs a BOOLEAN".into()).into())
+            }
+            Expr::Case(case) => self.case(case, kind),
+            Expr::ScalarFunction(mut call) => {
+                self.choose_overload(&mut call, kinds)?;
+                self.call(call, kind)
+            }
+            Expr::AggregateFunction(mut call) => {
+                self.numeric_arguments(call.func.name(), call.params.distinct, &mut call.params.args)?;
+                self.standardise(self.coerce(Expr::AggregateFunction(call))?)
+            }
+            Expr::WindowFunction(call) => self.standardise(self.window_function(*call)?),
             Expr::InList(test) if test.list.is_empty() => Ok(lit(test.negated)),
             Expr::InList(mut test) => {
-                self.unify([&mut *test.expr].into_iter().chain(&mut test.list).collect())?;
+                self.unify_compared([&mut *test.expr].into_iter().chain(&mut test.list).collect())?;
                 self.coerce(Expr::InList(test))
             }
             Expr::InSubquery(mut test) if let Some(fields) = row_fields(&test.expr).map(<[_]>::to_vec) => {
@@ -159,33 +205,48 @@ impl Typer<'_> {
             }
             // DataFusion would read the number as a count of microseconds.
             Expr::Cast(cast)
-                if cast.field.data_type().is_temporal() && self.type_of(&cast.expr)?.is_numeric() =>
+                if cast.field.data_type().is_temporal() && is_number(&self.type_of(&cast.expr)?) =>
             {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
             Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
-            // DataFusion has no `RANGE` of these. It has no distances by now, and so takes the rows that `GROUPS` does.
-            Expr::WindowFunction(mut call) if call.params.window_frame.units == WindowFrameUnits::Range => {
-                let key = call.params.order_by.first().map(|key| self.type_of(&key.expr)).transpose()?;
-                if key.is_some_and(|ty| matches!(ty, INTERVAL | DataType::Time64(_)) || is_address(&ty)) {
-                    call.params.window_frame.units = WindowFrameUnits::Groups;
-                }
-                self.coerce(Expr::WindowFunction(call))
-            }
-            Expr::Placeholder(parameter) => {
-                Err(SqlError::BadSql(format!("{} has no value", parameter.id)).into())
-            }
-            Expr::ScalarSubquery(_) | Expr::Exists(_) => Ok(expr),
             other => self.coerce(other),
         }
     }
 
-    fn type_of(&self, expr: &Expr) -> Result<DataType> {
+    fn window_function(&self, mut call: WindowFunction) -> Result<Expr> {
+        let window = &mut call.params;
+        self.numeric_arguments(call.fun.name(), window.distinct, &mut window.args)?;
+        let (frame, mut numeric_key) = (&mut window.window_frame, None);
+        if let (WindowFrameUnits::Range, Some(key)) = (frame.units, window.order_by.first_mut()) {
+            match self.type_of(&key.expr)? {
+                // The distances get the type that the key will have when it runs.
+                NUMERIC => numeric_key = Some(replace(&mut key.expr, lit(ScalarValue::try_from(RANGE_KEY)?))),
+                // DataFusion has no `RANGE` of these. It has no distances by now, and so takes the rows that `GROUPS` does.
+                ty if matches!(ty, INTERVAL | DataType::Time64(_)) || is_address(&ty) => {
+                    frame.units = WindowFrameUnits::Groups
+                }
+                _ => {}
+            }
+            let is_distance =
+                |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+            if numeric_key.is_some() && !is_distance(&frame.start_bound) && !is_distance(&frame.end_bound) {
+                frame.units = WindowFrameUnits::Groups;
+            }
+        }
+        let mut typed = self.coerce(call.into())?;
+        if let (Expr::WindowFunction(call), Some(key)) = (&mut typed, numeric_key) {
+            call.params.order_by[0].expr = key;
+        }
+        Ok(typed)
+    }
+
+    pub(super) fn type_of(&self, expr: &Expr) -> Result<DataType> {
         expr.get_type(self.schema)
     }
 
-    fn cast(&self, expr: Expr, ty: &DataType) -> Result<Expr> {
-        fold(expr.cast_to(ty, self.schema)?)
+    pub(super) fn cast(&self, expr: Expr, ty: &DataType) -> Result<Expr> {
+        fold(cast_to(expr, ty, self.schema)?)
     }
 
     /// The peers know no timestamp with a zone, so its offset is added here. That comes before the era.
@@ -197,16 +258,34 @@ impl Typer<'_> {
         self.coerce(built_in("replace").call(vec![marked, lit(" BC+00"), lit("+00 BC")]))
     }
 
-    fn unify(&self, mut operands: Vec<&mut Expr>) -> Result<()> {
-        let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
-        // Only a literal in quotes may stand for a number.
+    /// Only a literal in quotes may stand for a number.
+    pub(super) fn refuse_text(&self, operands: &[&mut Expr], types: &[DataType]) -> Result<()> {
         let is_text =
             |(operand, ty): (&&mut Expr, &DataType)| ty.is_string() && operand.as_literal().is_none();
-        if types.iter().any(DataType::is_numeric) && operands.iter().zip(&types).any(is_text) {
+        if types.iter().any(is_number) && operands.iter().zip(types).any(is_text) {
             return Err(
                 SqlError::BadSql("a VARCHAR cannot be used as a number; cast one of them".into()).into()
             );
         }
+        Ok(())
+    }
+
+    fn unify_compared(&self, operands: Vec<&mut Expr>) -> Result<()> {
+        let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
+        if common_type(&types) != Some(NUMERIC) {
+            return self.unify(operands);
+        }
+        self.refuse_text(&operands, &types)?;
+        for operand in operands {
+            read_literal(operand, &NUMERIC)?;
+            *operand = fold(trimmed(take(operand)))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn unify(&self, mut operands: Vec<&mut Expr>) -> Result<()> {
+        let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
+        self.refuse_text(&operands, &types)?;
         if let Some(ty) = common_type(&types) {
             for operand in operands {
                 *operand = self.cast(take(operand), &ty)?;
@@ -220,10 +299,16 @@ impl Typer<'_> {
     }
 
     /// For values of which one is chosen as the result.
-    fn unify_results(&self, mut results: Vec<&mut Expr>) -> Result<()> {
+    fn unify_results(&self, mut results: Vec<&mut Expr>, kind: Option<Kind>) -> Result<()> {
         let types = results.iter().map(|result| self.type_of(result)).collect::<Result<Vec<_>>>()?;
         if let Some(network) = leading_type(&types).filter(|ty| **ty == ValueType::Cidr.arrow()) {
             results.iter_mut().try_for_each(|result| read_in_column(result, network))?;
+        }
+        if let Some(ty) = type_by_kind(kind, &types) {
+            self.refuse_text(&results, &types)?;
+            return results
+                .into_iter()
+                .try_for_each(|result| self.cast(take(result), &ty).map(|cast| *result = cast));
         }
         self.unify(results)
     }
@@ -231,7 +316,13 @@ impl Typer<'_> {
     fn unify_with_rows(&self, value: &mut Expr, rows: &mut Subquery) -> Result<()> {
         let found = rows.subquery.schema().field(0).data_type().clone();
         read_beside_column(value, &found)?;
-        if let Some(ty) = common_type(&[self.type_of(value)?, found]) {
+        let common = common_type(&[self.type_of(value)?, found]);
+        if common == Some(NUMERIC) {
+            *value = fold(trimmed(take(value)))?;
+            let column = rows.subquery.schema().columns().remove(0);
+            let column = trimmed(column.clone().into()).alias(column.name);
+            rows.subquery = Arc::new(algebra::project(LogicalPlan::clone(&rows.subquery), vec![column])?);
+        } else if let Some(ty) = common {
             *value = self.cast(take(value), &ty)?;
             rows.subquery = cast_columns(rows.subquery.clone(), &[Some(ty)])?;
         }
@@ -246,7 +337,7 @@ impl Typer<'_> {
             read_beside_column(field, &found)?;
             let types = [self.type_of(field)?, found];
             if let Some(ty) = common_type(&types) {
-                (*field, *column) = (self.cast(take(field), &ty)?, take(column).cast_to(&ty, schema)?);
+                (*field, *column) = (self.cast(take(field), &ty)?, cast_to(take(column), &ty, schema)?);
             } else if !(types[0] == types[1]
                 || types.iter().all(DataType::is_numeric)
                 || types.contains(&DataType::Null))
@@ -261,13 +352,13 @@ impl Typer<'_> {
     }
 
     /// DataFusion's coercion, and then the folding of the casts that it added and of the node itself.
-    fn coerce(&self, expr: Expr) -> Result<Expr> {
+    pub(super) fn coerce(&self, expr: Expr) -> Result<Expr> {
         let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
         fold(coerced.map_children(|operand| fold(operand).map(Transformed::yes))?.data)
     }
 
     /// Keeps out the types that only DataFusion has, such as the unsigned result of `rank()`.
-    fn standardise(&self, expr: Expr) -> Result<Expr> {
+    pub(super) fn standardise(&self, expr: Expr) -> Result<Expr> {
         let ty = match self.type_of(&expr)? {
             DataType::UInt32 | DataType::UInt64 => DataType::Int64,
             DataType::Float32 => DataType::Float64,
@@ -279,14 +370,7 @@ impl Typer<'_> {
         self.cast(expr, &ty)
     }
 
-    fn between(&self, Between { expr, negated, low, high }: Between) -> Result<Expr> {
-        let low = self.binary(self.budget.copy(&expr)?, Operator::GtEq, *low)?;
-        let within = self.binary(low, Operator::And, self.binary(*expr, Operator::LtEq, *high)?)?;
-        if negated { fold(!within) } else { Ok(within) }
-    }
-
-    fn case(&self, mut case: Case) -> Result<Expr> {
-        drop_hint(&mut case);
+    fn case(&self, mut case: Case, kind: Option<Kind>) -> Result<Expr> {
         if let Some(subject) = case.expr.as_deref_mut().filter(|subject| algebra::has_volatile(subject)) {
             // Each copy would have another value.
             let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
@@ -297,65 +381,21 @@ impl Typer<'_> {
             }
         }
         let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
-        self.unify_results(results.map(|result| &mut **result).collect())?;
+        self.unify_results(results.map(|result| &mut **result).collect(), kind)?;
         self.coerce(Expr::Case(case))
     }
 
     fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
         use Operator::*;
         match op {
-            Plus | Minus | Multiply | Divide | Modulo => return self.arithmetic(left, op, right),
             StringConcat => (left, right) = (self.as_text(left)?, self.as_text(right)?),
             BitwiseShiftLeft | BitwiseShiftRight if self.type_of(&left)?.is_integer() => {
                 right = self.cast(right, &self.type_of(&left)?)?
             }
             And | Or => {}
-            _ => self.unify(vec![&mut left, &mut right])?,
+            _ => self.unify_compared(vec![&mut left, &mut right])?,
         }
         self.coerce(binary_expr(left, op, right))
-    }
-
-    /// Arithmetic that is `numeric` in PostgreSQL. If it is on doubles here, they are taken for the decimals that they stand for.
-    pub fn numeric_arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
-        if common_type(&[self.type_of(&left)?, self.type_of(&right)?]) != Some(DataType::Float64) {
-            return self.arithmetic(left, op, right);
-        }
-        let name = match op {
-            Operator::Plus => "numeric_add",
-            Operator::Minus => "numeric_sub",
-            Operator::Multiply => "numeric_mul",
-            Operator::Divide => "numeric_div",
-            _ => "numeric_mod",
-        };
-        self.unify(vec![&mut left, &mut right])?;
-        self.coerce(built_in(name).call(vec![left, right]))
-    }
-
-    /// Likewise for `width_bucket`.
-    pub fn numeric_bucket(&self, mut call: ScalarFunction) -> Result<Expr> {
-        if call.args.iter().any(|argument| matches!(self.type_of(argument), Ok(DataType::Float64))) {
-            call.func = built_in("numeric_width_bucket").clone().into();
-        }
-        self.call(call)
-    }
-
-    fn arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
-        let types = [self.type_of(&left)?, self.type_of(&right)?];
-        let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());
-        if op == Operator::Divide && integers && types.contains(&HUGEINT) {
-            return self.coerce(built_in("div").call(vec![left, right]));
-        }
-        if op == Operator::Divide && !integers && !types.contains(&DataType::Float64) {
-            // A decimal quotient would have a fixed, and often too small, number of digits.
-            return self.coerce(built_in("/").call(vec![left, right]));
-        }
-        self.unify(vec![&mut left, &mut right])?;
-        let result = self.coerce(binary_expr(left, op, right))?;
-        match self.type_of(&result)? {
-            DataType::Decimal128(_, 0) if integers => self.cast(result, &HUGEINT),
-            HUGEINT => self.cast(result, &decimal(38, 0)),
-            _ => self.standardise(result),
-        }
     }
 
     /// A function would read a string by itself, and count its offset.
@@ -375,10 +415,13 @@ impl Typer<'_> {
         Ok(())
     }
 
-    fn call(&self, mut call: ScalarFunction) -> Result<Expr> {
+    fn call(&self, mut call: ScalarFunction, kind: Option<Kind>) -> Result<Expr> {
         let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
         let function = call.func.clone();
         self.read_local_times(&mut call)?;
+        if let Some(ty) = rounded_cast(&call) {
+            return self.cast(call.args.swap_remove(0), &ty);
+        }
         match (function.name(), &mut call.args[..]) {
             ("now", []) => return self.cast(now(), &ValueType::timestamptz()),
             // `AT TIME ZONE` takes the zone off a time that has one, or that would be given one to fit.
@@ -388,6 +431,10 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
+            // Where the two are alike they have one name, so that a key or a rollup of one serves the other.
+            ("extract", [field, _]) if !has_fraction(field) => {
+                call.func = built_in("date_part").clone().into()
+            }
             // A date's epoch has no places.
             ("extract", [_, day]) if self.type_of(day)? == DataType::Date32 => {
                 return self.cast(self.coerce(Expr::ScalarFunction(call))?, &decimal(18, 0));
@@ -401,13 +448,13 @@ impl Typer<'_> {
             }
             ("nullif", both) => self.unify(both.iter_mut().collect())?,
             ("coalesce" | "greatest" | "least" | "nvl", all) => {
-                self.unify_results(all.iter_mut().collect())?
+                self.unify_results(all.iter_mut().collect(), kind)?
             }
             ("numeric", [text]) if self.type_of(text)?.is_string() => read_as_numeric(text)?,
             // As a DOUBLE, a bound in quotes would move the edges of a decimal's buckets.
             ("width_bucket", [numbers @ .., _]) => {
                 let types = numbers.iter().map(|number| self.type_of(number)).collect::<Result<Vec<_>>>()?;
-                if let Some(decimal @ DataType::Decimal128(..)) = leading_type(&types) {
+                if let Some(decimal @ (DataType::Decimal128(..) | &NUMERIC)) = leading_type(&types) {
                     numbers.iter_mut().try_for_each(|number| read_literal(number, decimal))?;
                 }
             }
@@ -417,13 +464,6 @@ impl Typer<'_> {
                         *part = self.as_text(take(part))?;
                     }
                 }
-            }
-            // A double that is cast to NUMERIC has no scale until it is rounded.
-            (
-                "round",
-                [Expr::ScalarFunction(inner), Expr::Literal(ScalarValue::Int64(Some(places @ 0..=18)), _)],
-            ) if inner.name() == "numeric" => {
-                return self.cast(take(&mut inner.args[0]), &decimal(38, *places as i8));
             }
             _ => {}
         }
