@@ -3,6 +3,7 @@
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
 //! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
 
+use std::borrow::Borrow;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,34 +11,19 @@ use std::time::Duration;
 use host::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Kind, Undecodable, encode, encode_after, record, v22};
 
 const DIRECTORY: &str = "catalog";
-/// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
-pub const VERSION: u32 = 22;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub const MOST_BYTES: u64 = 1 << 31;
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
 pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
-}
-
 pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    let payload = encode(value);
-    bytes.extend(u32::try_from(payload.len()).expect("a record is under 4 GiB").to_le_bytes());
-    bytes.extend(xxh3_64(&payload).to_le_bytes());
-    bytes.extend(payload);
-}
-
-fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (length, rest) = bytes.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    *bytes = rest;
-    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
+    *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
 }
 
 /// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
@@ -68,36 +54,44 @@ pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
 }
 
 /// The sound records at the start of a file. One that is missing, or for ever unreadable, has none.
-pub fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
-    Ok(parse(&read_bytes(disk, name)?, name)?.0)
+pub fn read<T: DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>) -> io::Result<Vec<T>> {
+    Ok(parse(&read_bytes(disk, kind.name)?, kind)?.records)
 }
 
-/// The sound records at the start of a file, and where they end.
-pub fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result<(Vec<T>, usize)> {
-    let mut rest = bytes;
+/// The sound records at the start of a file.
+pub struct Parsed<T> {
+    /// In the present version's types.
+    pub records: Vec<T>,
+    /// Where they end.
+    pub end: usize,
+    /// The version in which they were written.
+    pub version: u32,
+}
+
+pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Parsed<T>> {
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
-    let header = next_payload(&mut rest).and_then(|header| postcard::take_from_bytes::<u32>(header).ok());
-    match header.filter(|&(_, own)| own.is_empty() || own == encode(&name)) {
-        Some((VERSION, _)) => {
-            let (mut records, mut end) = (Vec::new(), bytes.len() - rest.len());
-            while let Some(payload) = next_payload(&mut rest) {
-                // Its checksum is right, so it is no damage, and must not be written over.
-                let foreign = |_| {
-                    io::Error::other(format!(
-                        "{DIRECTORY}/{name} was written by another version of this program"
-                    ))
-                };
-                records.push(postcard::from_bytes(payload).map_err(foreign)?);
-                end = bytes.len() - rest.len();
-            }
-            Ok((records, end))
-        }
-        Some((other, _)) => Err(io::Error::other(format!(
-            "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
-        ))),
-        None => Ok((Vec::new(), 0)),
+    let header = record::split(bytes).and_then(|(header, rest)| {
+        let (version, name) = postcard::take_from_bytes::<u32>(header).ok()?;
+        (name.is_empty() || name == encode(&kind.name)).then_some((version, rest))
+    });
+    let mut records = Vec::new();
+    let Some((version, mut rest)) = header else {
+        return Ok(Parsed { records, end: 0, version: kind.version });
+    };
+    if !(v22::VERSION..=kind.version).contains(&version) {
+        return Err(refusal(kind.name, Undecodable::Version(version)));
     }
+    while let Some((payload, after)) = record::split(rest) {
+        records.push(kind.decode(version, payload).map_err(|why| refusal(kind.name, why))?);
+        rest = after;
+    }
+    Ok(Parsed { records, end: bytes.len() - rest.len(), version })
+}
+
+/// The error for a file that is sound, and so must not be written over.
+pub fn refusal(name: &str, why: Undecodable) -> io::Error {
+    io::Error::other(why.in_file(&format!("{DIRECTORY}/{name}")))
 }
 
 /// The length and checksum of what this process has written to a file.
@@ -144,10 +138,10 @@ pub fn warn_of_change(name: &str) {
 }
 
 /// Writes a file of one record anew if it has changed.
-pub fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
-    if Written::of(&contents(name, [record])).is_lost(disk, name) {
-        warn_of_change(name);
-        replace(disk, name, [record])?;
+pub fn mend<T: Serialize>(disk: &dyn Disk, kind: Kind<T>, record: &T) -> io::Result<()> {
+    if Written::of(&contents(kind, [record])).is_lost(disk, kind.name) {
+        warn_of_change(kind.name);
+        replace(disk, kind, [record])?;
     }
     Ok(())
 }
@@ -161,29 +155,29 @@ pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
     disk.sync_dir(DIRECTORY)
 }
 
-fn contents<T: Serialize>(name: &str, records: impl IntoIterator<Item = T>) -> Vec<u8> {
+fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>) -> Vec<u8> {
     let mut bytes = Vec::new();
-    push_record(&mut bytes, &(VERSION, name));
-    records.into_iter().for_each(|record| push_record(&mut bytes, &record));
+    push_record(&mut bytes, &(kind.version, kind.name));
+    records.into_iter().for_each(|record| push_record(&mut bytes, record.borrow()));
     bytes
 }
 
 /// Replaces a file, atomically and durably, and leaves it open.
 pub fn replace<T: Serialize>(
     disk: &dyn Disk,
-    name: &str,
-    records: impl IntoIterator<Item = T>,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
 ) -> io::Result<(Arc<dyn File>, Written)> {
-    replace_in_chunks(disk, name, records, &|| {})
+    replace_in_chunks(disk, kind, records, &|| {})
 }
 
 pub fn replace_in_chunks<T: Serialize>(
     disk: &dyn Disk,
-    name: &str,
-    records: impl IntoIterator<Item = T>,
+    kind: Kind<T>,
+    records: impl IntoIterator<Item: Borrow<T>>,
     before_chunk: &dyn Fn(),
 ) -> io::Result<(Arc<dyn File>, Written)> {
-    let bytes = contents(name, records);
+    let (name, bytes) = (kind.name, contents(kind, records));
     let draft = format!("{DIRECTORY}/{name}.new");
     let file = disk.create(&draft)?;
     let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());
@@ -203,14 +197,20 @@ mod tests {
 
     use super::*;
 
+    const VERSION: u32 = v22::VERSION;
+
+    fn kind<T: DeserializeOwned>(name: &'static str) -> Kind<T> {
+        Kind::first(name, VERSION)
+    }
+
     #[test]
     fn a_file_under_another_name_counts_as_lost() {
         let dir = tempfile::tempdir().unwrap();
         let disk = LocalDisk::new(dir.path());
-        replace(&disk, "tokens", [7u32]).unwrap();
-        assert_eq!(read::<u32>(&disk, "tokens").unwrap(), [7]);
+        replace(&disk, kind::<u32>("tokens"), [7u32]).unwrap();
+        assert_eq!(read::<u32>(&disk, kind("tokens")).unwrap(), [7]);
         disk.rename("catalog/tokens", "catalog/roster").unwrap();
-        assert!(read::<u32>(&disk, "roster").unwrap().is_empty());
+        assert!(read::<u32>(&disk, kind("roster")).unwrap().is_empty());
     }
 
     /// A link to itself cannot be opened, and a directory in the trial's place stands for a disk that fails.
@@ -220,9 +220,9 @@ mod tests {
         let disk = LocalDisk::new(dir.path());
         disk.sync_dir(DIRECTORY)?;
         std::os::unix::fs::symlink("log", dir.path().join("catalog/log"))?;
-        assert!(read::<u32>(&disk, "log")?.is_empty());
+        assert!(read::<u32>(&disk, kind("log"))?.is_empty());
         disk.sync_dir("catalog/log.trial")?;
-        assert!(read::<u32>(&disk, "log").is_err());
+        assert!(read::<u32>(&disk, kind("log")).is_err());
         Ok(())
     }
 
@@ -234,7 +234,7 @@ mod tests {
             push_record(&mut bytes, &first);
             push_record(&mut bytes, &7u32);
             disk.create("catalog/log")?.write_at(&bytes, 0)?;
-            read(&disk, "log")
+            read(&disk, kind("log"))
         }
         assert!(read_after((1u32, 5u64)).unwrap().is_empty());
         assert!(read_after(1u32).is_err());
@@ -245,7 +245,7 @@ mod tests {
     fn a_change_in_any_chunk_is_noticed_and_a_longer_file_is_none() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
         let disk = LocalDisk::new(dir.path());
-        let (file, written) = replace(&disk, "log", [vec![1u8; 2 * CHUNK_BYTES]])?;
+        let (file, written) = replace(&disk, kind::<Vec<u8>>("log"), [vec![1u8; 2 * CHUNK_BYTES]])?;
         file.write_at(b"a later record", written.len)?;
         for place in [0, CHUNK_BYTES as u64, written.len - 1] {
             assert!(!written.is_lost(&disk, "log"));
@@ -261,8 +261,8 @@ mod tests {
 
     #[test]
     fn a_sound_record_of_another_shape_is_not_taken_for_a_torn_end() {
-        let bytes = contents("roster", [7u8]);
-        assert_eq!(parse::<u8>(&bytes, "roster").unwrap().0, [7]);
-        assert!(parse::<(u8, u8)>(&bytes, "roster").is_err());
+        let bytes = contents(kind::<u8>("roster"), [7u8]);
+        assert_eq!(parse::<u8>(&bytes, kind("roster")).unwrap().records, [7]);
+        assert!(parse::<(u8, u8)>(&bytes, kind("roster")).is_err());
     }
 }
