@@ -20,10 +20,10 @@ def test_a_size_is_not_printed_as_null(calls, sql):
     assert refused(calls.ask, sql).code == "unsupported"
 
 
-@pytest.mark.parametrize("sql", ["SELECT count(DISTINCT (version || '0000000000000001')::NUMERIC) FROM calls", "SELECT sum((version || '.1')::DECIMAL) FROM calls"])
-def test_text_does_not_become_a_numeric_by_way_of_a_double(calls, sql):
-    error = refused(calls.ask, sql)
-    assert error.code == "unsupported" and "a precision and a scale" in error.message
+@pytest.mark.parametrize("sql, value", [("SELECT count(DISTINCT ('1000000000000000000' || version)::NUMERIC) FROM calls", 2),
+                                        ("SELECT sum((version || '.10000000000000000001')::DECIMAL) FROM calls", "9.20000000000000000002")])
+def test_text_does_not_become_a_numeric_by_way_of_a_double(calls, sql, value):
+    assert calls.rows(sql) == [[value]]
 
 
 @pytest.mark.parametrize("text", ["('12345678901234567891')", "'12345678901234567891'::TEXT", "('1234567890' || '1234567891')"])
@@ -33,8 +33,8 @@ def test_constant_text_keeps_its_digits_as_a_numeric(calls, text):
 
 def test_constant_text_may_have_an_exponent_if_no_digit_is_lost(calls):
     assert calls.rows("SELECT '1e3'::TEXT::NUMERIC::TEXT, ('-1.25E-3')::NUMERIC::TEXT") == [["1000", "-0.00125"]]
-    for text in ("1e-50", "1e200", "1e40"):
-        refused(calls.ask, f"SELECT '{text}'::TEXT::NUMERIC")
+    for text, digits in (("1e-50", "0." + "0" * 49 + "1"), ("1e200", "1" + "0" * 200), ("1e40", "1" + "0" * 40)):
+        assert calls.rows(f"SELECT '{text}'::TEXT::NUMERIC") == [[digits]]
 
 
 def test_the_size_of_a_table_is_unknown(calls):

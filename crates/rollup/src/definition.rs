@@ -169,10 +169,11 @@ impl Definition {
     }
 
     /// The catalog keeps a definition's bytes as they were made, so this runs each time that an old one is read. Its sheets
-    /// were built by the old definition, and are added to new ones: the converted definition must compute the same.
+    /// were built by the old definition, and are added to new ones: the converted definition must compute the same wherever it serves.
     fn upgrade(version: u32, payload: &[u8]) -> Result<Definition, Undecodable> {
         match version {
-            rollup1::VERSION => format::carry(format::decode::<rollup1::Definition>(payload)?),
+            rollup1::VERSION => format::carry(format::decode::<rollup1::Definition>(payload)?)
+                .map(crate::former_quotients::retire_all),
             other => Err(Undecodable::Version(other)),
         }
     }

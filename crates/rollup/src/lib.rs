@@ -14,6 +14,7 @@ mod cells;
 mod defaults;
 mod definition;
 mod fit;
+mod former_quotients;
 mod keys;
 mod names;
 mod sheet;

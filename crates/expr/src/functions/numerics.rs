@@ -4,7 +4,7 @@ use super::kernel::{Overload, overloads};
 use super::numbers::{finite, log, positive, power};
 use super::width_bucket::of_numerics;
 use crate::decimal::Rounding::{Down, HalfAwayFromZero, TowardZero, Up};
-use crate::{Expr, Numeric, ValueType};
+use crate::{Error, Expr, Numeric, ValueType};
 
 /// With more, a decimal would have too few of its 38 digits left for the whole part.
 const MOST_FIXED_PLACES: i128 = 8;
@@ -29,6 +29,9 @@ pub(super) const ALL: &[Overload] = overloads! {
     "sqrt"(x: Numeric) -> Numeric = x.sqrt()?;
     "power"(x: Numeric, y: Numeric) -> Numeric = match x.whole_power(&y) {
         Some(exact) => exact?,
+        None if x.signum() < 0 && y.clone().trimmed().scale() > 0 => {
+            return Err(Error::Invalid("a negative number has no fractional power".into()));
+        }
         None => Numeric::approximately(power(x.to_double()?, y.to_double()?)?)?,
     };
     "exp"(x: Numeric) -> Numeric = Numeric::approximately(finite(true, x.to_double()?.exp())?)?;

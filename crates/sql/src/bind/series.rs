@@ -67,7 +67,7 @@ impl Binder<'_> {
         };
         let mut arguments = arguments.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
         match arguments.len() {
-            2 => arguments.push(lit(1i64)),
+            2 => arguments.push(lit(1i32)),
             3 => {}
             _ => return wrong("generate_series takes a start, a stop and perhaps a step"),
         }
