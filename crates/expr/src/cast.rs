@@ -47,6 +47,12 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
     // What does not fit becomes NULL here, and an error below.
     let cast: ArrayRef = match (from, to) {
         _ if array.null_count() == array.len() => return Ok(new_null_array(&to.physical(), array.len())),
+        (T::Numeric, _) | (_, T::Numeric)
+            if from.is_exact()
+                && let Some(cast) = numeric::quick::cast(array, to) =>
+        {
+            return Ok(cast);
+        }
         (T::Numeric, T::Varchar) => return Ok(Arc::new(spelling::write_numerics(array, |number| number)?)),
         (_, T::Numeric) if from.is_exact() => return map_numerics(array, |number| number),
         (T::Double, T::Numeric) => {

@@ -21,7 +21,7 @@ use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
 use crate::limits::{check_result, check_size, check_steps, checkpoint};
-use crate::numeric::{Numerics, settled};
+use crate::numeric::{Numerics, quick, settled};
 use crate::words::{Words, gather};
 use crate::{
     Comparison, Error, Expr, Literal, Node, Op, Result, ValueType, arithmetic, cast, functions, rows,
@@ -524,6 +524,15 @@ fn compare(how: Comparison, left: &Value, right: &Value) -> Result<BooleanArray>
 }
 
 fn compare_numerics(how: Comparison, left: &Value, right: &Value, rows: usize) -> Result<BooleanArray> {
+    if !matches!(how, Comparison::Distinct | Comparison::NotDistinct)
+        && let Some(signs) = quick::compare(left, right)
+    {
+        return compare(
+            how,
+            &Value::each(signs),
+            &Value { array: Arc::new(Int8Array::from(vec![0])), constant: true },
+        );
+    }
     let (lefts, rights) = (Numerics::new(&left.array)?, Numerics::new(&right.array)?);
     // The sign of each difference is compared with 0, and each is NULL where its side is.
     let (mut signs, mut zeros) = (Int8Array::builder(rows), Int8Array::builder(rows));

@@ -289,9 +289,12 @@ fn add_numerics(
 ) -> Result<()> {
     let numerics = Numerics::new(values)?;
     for row in 0..values.len() {
-        let Some(value) = numerics.get(row)? else { continue };
-        let value = if squares { value.times(&value)? } else { value };
-        sums[groups.map_or(0, |groups| groups[row] as usize)].add(&value);
+        let sum = &mut sums[groups.map_or(0, |groups| groups[row] as usize)];
+        if let Some((digits, scale)) = numerics.parts(row).filter(|(digits, _)| *digits != i128::MIN) {
+            sum.add_short(digits, scale, squares);
+        } else if let Some(value) = numerics.get(row)? {
+            sum.add(&if squares { value.times(&value)? } else { value });
+        }
     }
     Ok(())
 }

@@ -25,16 +25,17 @@ impl NumericSum {
     }
 
     #[inline]
+    pub fn add_short(&mut self, digits: i128, scale: u32, squared: bool) {
+        let sum = self.of_scale((scale << u8::from(squared)) as u16);
+        sum.count += 1;
+        if squared { sum.add_wide_square(digits) } else { sum.add_wide(digits, 0) }
+    }
+
     pub fn add(&mut self, value: &Numeric) {
         let sum = self.of_scale(value.scale() as u16);
         sum.count += 1;
-        match value.small() {
-            Some(digits) => sum.add_wide(digits, 0),
-            None => {
-                for (place, word) in (0..).zip(value.large_at(value.scale()).iter_u64_digits()) {
-                    sum.add_wide(value.signum() * i128::from(word), 64 * place);
-                }
-            }
+        for (place, word) in (0..).zip(value.large_at(value.scale()).iter_u64_digits()) {
+            sum.add_wide(value.signum() * i128::from(word), 64 * place);
         }
     }
 

@@ -238,5 +238,10 @@ pub(super) fn call(
     rows: usize,
 ) -> Result<ArrayRef> {
     let (overload, _) = resolve(name, operands)?;
+    if overload.parameters.first() == Some(&Parameter::Of(ValueType::Numeric))
+        && let Some(numbers) = crate::numeric::quick::call(name, ty, values)
+    {
+        return Ok(numbers);
+    }
     (overload.kernel)(&Call { operands, values, rows, ty })
 }

@@ -12,6 +12,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int64Type, i256};
 
 use super::Numeric;
+use super::rules::Scaled;
 use crate::limits::{check_result, checkpoint};
 use crate::{Error, Result, ValueType, logical};
 
@@ -47,21 +48,41 @@ impl<'a> Numerics<'a> {
         Ok(Self { values, nulls: array.nulls() })
     }
 
+    /// `None` if the digits do not fit. That of a NULL is arbitrary.
+    #[inline(always)]
+    pub(super) fn short(&self, row: usize) -> Option<Scaled<i128>> {
+        let (digits, scale) = match self.values {
+            Values::Integers(values) => (values[row].into(), 0),
+            Values::Decimals(values, scale) => (values[row], scale),
+            Values::Working(values) => (values[row].to_parts().1, values[row].to_parts().0 as u32),
+            _ => super::held::read(self.held(row)).map(|it| (it.digits, it.scale))?,
+        };
+        Some(Scaled { digits, scale })
+    }
+
+    fn held(&self, row: usize) -> &[u8] {
+        match self.values {
+            Values::Held(values) => values.value(row).as_bytes(),
+            Values::Logical(values) => values.value(row),
+            _ => unreachable!("all other forms are short"),
+        }
+    }
+
+    /// The digits and the scale, unless the value is NULL or is longer. It is quicker than [`Self::get`].
+    #[inline(always)]
+    pub fn parts(&self, row: usize) -> Option<(i128, u32)> {
+        self.short(row)
+            .filter(|_| self.nulls.is_none_or(|nulls| nulls.is_valid(row)))
+            .map(|it| (it.digits, it.scale))
+    }
+
     #[inline(always)]
     pub fn get(&self, row: usize) -> Result<Option<Numeric>> {
-        if self.nulls.is_some_and(|nulls| nulls.is_null(row)) {
-            return Ok(None);
+        match self.parts(row) {
+            Some((digits, scale)) => Ok(Some(Numeric::new(digits, scale))),
+            None if self.nulls.is_some_and(|nulls| nulls.is_null(row)) => Ok(None),
+            None => Numeric::from_held(self.held(row)).map(Some),
         }
-        Ok(Some(match self.values {
-            Values::Integers(values) => Numeric::new(values[row].into(), 0),
-            Values::Decimals(values, scale) => Numeric::new(values[row], scale),
-            Values::Working(values) => {
-                let (scale, digits) = values[row].to_parts();
-                Numeric::new(digits, scale as u32)
-            }
-            Values::Held(values) => Numeric::from_held(values.value(row).as_bytes())?,
-            Values::Logical(values) => Numeric::from_held(values.value(row))?,
-        }))
     }
 }
 
@@ -73,7 +94,6 @@ impl Numeric {
 }
 
 /// In the working form, if all fit that.
-#[inline(always)]
 pub(crate) fn collect(
     rows: usize,
     mut of_row: impl FnMut(usize) -> Result<Option<Numeric>>,
@@ -84,7 +104,7 @@ pub(crate) fn collect(
         let number = of_row(row)?;
         nulls.append(number.is_some());
         let number = number.unwrap_or(Numeric::new(0, 0));
-        values.push(i256::from_parts(number.scale.into(), number.small().unwrap_or(0)));
+        values.push(i256::from_parts(number.scale().into(), number.small().unwrap_or(0)));
         if number.small().is_none() {
             long.push((row, number));
             if long.len().is_multiple_of(ROWS_PER_CHECK) {

@@ -5,6 +5,8 @@
 
 mod arrays;
 mod held;
+pub(crate) mod quick;
+mod rules;
 mod wide;
 
 use std::cmp::Ordering;
@@ -13,10 +15,12 @@ use std::io::{Cursor, Write};
 use std::str::FromStr;
 
 use num_bigint::BigInt;
+use num_traits::Float;
 
 pub use self::arrays::Numerics;
 pub(crate) use self::arrays::{collect, settled};
-pub(crate) use self::wide::POWERS_OF_TEN;
+pub(crate) use self::rules::POWERS_OF_TEN;
+use self::rules::{Digits, Scaled};
 use self::wide::Wide::{self, Large, Small};
 use crate::decimal::{DOUBLE_DIGITS, Decimal, Rounding, Written};
 use crate::{Error, Result, quotient};
@@ -24,17 +28,13 @@ use crate::{Error, Result, quotient};
 /// The most digits, and the most places. It bounds the work on one row.
 const MAX_DIGITS: u32 = 1000;
 const MAX_BITS: u64 = MAX_DIGITS as u64 * 3322 / 1000;
-/// An inexact result has at least so many digits.
-const SIGNIFICANT: i32 = 16;
 /// A power that would be longer before it is rounded is not computed exactly.
 const MAX_POWER_BITS: u64 = 8192;
 
-/// `digits / 10^scale`.
 #[derive(Clone, Debug)]
-pub struct Numeric {
-    digits: Wide,
-    scale: u32,
-}
+pub struct Numeric(Scaled<Wide>);
+
+const ALWAYS: &str = "wide digits never run out";
 
 fn too_long() -> Error {
     Error::Unsupported(format!("a NUMERIC beyond the range of {MAX_DIGITS} digits"))
@@ -46,208 +46,157 @@ impl From<u64> for Numeric {
     }
 }
 
+impl Scaled<i128> {
+    #[inline(always)]
+    fn to_double(self) -> Option<f64> {
+        Some(quotient::within_128_bits(self.digits, i128::power_of_ten(self.scale)?)? + 0.0)
+    }
+}
+
 impl Numeric {
     #[inline(always)]
     pub fn new(digits: i128, scale: u32) -> Self {
-        Self { digits: Small(digits), scale }
+        Self(Scaled { digits: Small(digits), scale })
     }
 
     pub fn of_large(digits: BigInt, scale: u32) -> Result<Self> {
-        Self::checked(digits.into(), scale)
+        Self::checked(Some(Scaled { digits: digits.into(), scale }))
     }
 
-    #[inline(always)]
-    fn checked(digits: Wide, scale: u32) -> Result<Self> {
-        if scale > MAX_DIGITS || matches!(&digits, Large(large) if large.bits() > MAX_BITS) {
-            return Err(too_long());
+    /// From the result of a rule.
+    fn checked(result: Option<Scaled<Wide>>) -> Result<Self> {
+        match result {
+            None => Err(Error::DivisionByZero),
+            Some(Scaled { digits: Large(large), .. }) if large.bits() > MAX_BITS => Err(too_long()),
+            Some(number) if number.scale > MAX_DIGITS => Err(too_long()),
+            Some(number) => Ok(Self(number)),
         }
-        Ok(Self { digits, scale })
     }
 
     /// A negative scale stands for zeros before the point.
-    #[inline(always)]
     fn of_any_scale(digits: Wide, scale: i64) -> Result<Self> {
         match scale {
-            ..0 if digits.signum() == 0 => Ok(Self::new(0, 0)),
+            ..0 if digits.sign() == 0 => Ok(Self::new(0, 0)),
             _ if scale.unsigned_abs() > MAX_DIGITS.into() => Err(too_long()),
-            ..0 => Self::checked(digits.with_zeros(-scale as u32), 0),
-            _ => Self::checked(digits, scale as u32),
+            _ => Self::checked(
+                digits
+                    .with_zeros(-scale.min(0) as u32)
+                    .map(|digits| Scaled { digits, scale: scale.max(0) as u32 }),
+            ),
         }
     }
 
+    #[inline(always)]
     pub fn scale(&self) -> u32 {
-        self.scale
+        self.0.scale
     }
 
     /// Its digits, if they fit 128 bits.
     #[inline(always)]
     pub fn small(&self) -> Option<i128> {
-        if let Small(digits) = self.digits { Some(digits) } else { None }
+        if let Small(digits) = self.0.digits { Some(digits) } else { None }
     }
 
     /// Its digits at a scale that is at least its own.
     pub fn large_at(&self, scale: u32) -> BigInt {
-        self.digits.with_zeros(scale - self.scale).large().into_owned()
+        self.0.digits.with_zeros(scale - self.scale()).expect(ALWAYS).large().into_owned()
     }
 
-    /// The digits of both at one scale, and that scale.
-    #[inline(always)]
-    fn aligned(&self, other: &Self) -> (Wide, Wide, u32) {
-        let scale = self.scale.max(other.scale);
-        (self.digits.with_zeros(scale - self.scale), other.digits.with_zeros(scale - other.scale), scale)
-    }
-
-    #[inline(always)]
     pub fn compare(&self, other: &Self) -> Ordering {
-        let (a, b, _) = self.aligned(other);
-        a.compare(&b)
+        self.0.minus(&other.0).expect(ALWAYS).digits.sign().cmp(&0)
     }
 
-    #[inline(always)]
     pub fn signum(&self) -> i128 {
-        self.digits.signum()
+        self.0.digits.sign()
     }
 
     pub(crate) fn negated(&self) -> Self {
-        Self { digits: Small(0).minus(&self.digits), scale: self.scale }
+        Self(Self::new(0, 0).0.minus(&self.0).expect(ALWAYS))
     }
 
-    #[inline(always)]
     pub fn plus(&self, other: &Self) -> Result<Self> {
-        let (a, b, scale) = self.aligned(other);
-        Self::checked(a.plus(&b), scale)
+        Self::checked(self.0.plus(&other.0))
     }
 
-    #[inline(always)]
     pub fn minus(&self, other: &Self) -> Result<Self> {
-        let (a, b, scale) = self.aligned(other);
-        Self::checked(a.minus(&b), scale)
+        Self::checked(self.0.minus(&other.0))
     }
 
-    #[inline(always)]
     pub fn times(&self, other: &Self) -> Result<Self> {
-        Self::checked(self.digits.times(&other.digits), self.scale + other.scale)
+        Self::checked(self.0.times(&other.0))
     }
 
-    #[inline(always)]
-    fn as_divisor(&self) -> Result<&Self> {
-        if self.signum() == 0 { Err(Error::DivisionByZero) } else { Ok(self) }
-    }
-
-    /// The scale follows from an estimate of the quotient's size, by the first digit of each in base 10,000.
-    #[inline(always)]
     pub fn over(&self, divisor: &Self) -> Result<Self> {
-        let ((power, first), (its_power, its_first)) =
-            (self.digits.leading(self.scale), divisor.digits.leading(divisor.scale));
-        let size = power - its_power - i32::from(first <= its_first);
-        self.over_at(divisor, self.scale_for(4 * size).max(divisor.scale))
-    }
-
-    /// For an inexact result of about `10^size` that is made from this.
-    #[inline(always)]
-    fn scale_for(&self, size: i32) -> u32 {
-        ((SIGNIFICANT - size).max(0) as u32).max(self.scale).min(MAX_DIGITS)
-    }
-
-    #[inline(always)]
-    fn over_at(&self, divisor: &Self, scale: u32) -> Result<Self> {
-        let dividend = self.digits.with_zeros(scale + divisor.scale - self.scale);
-        Self::checked(dividend.rounded_over(&divisor.as_divisor()?.digits), scale)
+        Self::checked(self.0.over(&divisor.0))
     }
 
     /// Toward zero.
     pub(crate) fn whole_quotient(&self, divisor: &Self) -> Result<Self> {
-        let (a, b, _) = self.aligned(divisor.as_divisor()?);
-        Self::checked(a.over(&b), 0)
+        Self::checked(self.0.in_line(&divisor.0, Wide::over).map(|whole| Scaled { scale: 0, ..whole }))
     }
 
     pub(crate) fn remainder(&self, divisor: &Self) -> Result<Self> {
-        let (a, b, scale) = self.aligned(divisor.as_divisor()?);
-        Self::checked(a.remainder(&b), scale)
+        Self::checked(self.0.remainder(&divisor.0))
     }
 
     /// With just so many places, or with none if they are negative.
-    #[inline(always)]
     pub(crate) fn rounded(&self, places: i64, how: Rounding) -> Result<Self> {
-        let most = i64::from(MAX_DIGITS) + 2;
-        let places = places.clamp(-most, most);
-        let Ok(dropped @ 1..) = u32::try_from(i64::from(self.scale) - places) else {
-            return Self::checked(self.digits.with_zeros(places as u32 - self.scale), places as u32);
-        };
-        let unit = Wide::power_of_ten(dropped);
-        let kept = match (how, self.signum()) {
-            (Rounding::HalfAwayFromZero, _) => self.digits.rounded_over(&unit),
-            (Rounding::Down, away @ -1) | (Rounding::Up, away @ 1) => {
-                self.digits.minus(&Small(away)).over(&unit).plus(&Small(away))
-            }
-            _ => self.digits.over(&unit),
-        };
-        Self::of_any_scale(kept, places)
+        Self::checked(self.0.rounded(places, how))
     }
 
     /// Its digits in a decimal of that scale.
-    #[inline(always)]
     pub(crate) fn digits_at(&self, scale: u8) -> Result<i128> {
         self.rounded(scale.into(), Rounding::HalfAwayFromZero)?.small().ok_or(Error::Overflow)
     }
 
     /// With no zero at the end of its fraction. Equal values are then alike.
-    pub fn trimmed(mut self) -> Self {
-        for zeros in [16, 8, 4, 2, 1] {
-            let unit = Wide::power_of_ten(zeros);
-            while self.scale >= zeros
-                && self.small().is_none_or(|digits| digits.trailing_zeros() >= zeros)
-                && self.digits.remainder(&unit).signum() == 0
-            {
-                self = Self { digits: self.digits.over(&unit), scale: self.scale - zeros };
-            }
-        }
-        self
+    pub fn trimmed(self) -> Self {
+        Self(self.0.trimmed().expect(ALWAYS))
     }
 
     pub fn sqrt(&self) -> Result<Self> {
         if self.signum() < 0 {
             return Err(Error::Invalid(format!("sqrt is not defined for {:.60}", self.to_string())));
         }
-        let scale = self.scale_for(2 * self.digits.leading(self.scale).0 + 1);
+        let scale = self.0.scale_for(2 * self.0.leading().expect(ALWAYS).0 + 1);
         // One more place, to round by.
-        let root = match self.digits.with_zeros(2 * (scale + 1) - self.scale) {
+        let digits = match self.0.digits.with_zeros(2 * (scale + 1) - self.scale()).expect(ALWAYS) {
             Small(small) => Small(small.isqrt()),
             Large(large) => large.sqrt().into(),
         };
-        Self::checked(root.rounded_over(&Small(10)), scale)
+        Self(Scaled { digits, scale: scale + 1 }).rounded(scale.into(), Rounding::HalfAwayFromZero)
     }
 
     /// `None` unless the exponent is whole, and small enough for the power to be computed exactly.
     pub(crate) fn whole_power(&self, exponent: &Self) -> Option<Result<Self>> {
-        let whole = Some(exponent.clone().trimmed()).filter(|whole| whole.scale == 0)?;
+        let whole = Some(exponent.clone().trimmed()).filter(|whole| whole.scale() == 0)?;
         let (count, base) = (i32::try_from(whole.small()?).ok()?, self.clone().trimmed());
         let times = count.unsigned_abs();
         let size =
             if self.signum() == 0 { 0.0 } else { f64::from(count) * self.to_double().ok()?.abs().log10() };
-        if !size.is_finite() || 4 * u64::from(base.scale) * u64::from(times) > MAX_POWER_BITS {
+        if !size.is_finite() || 4 * u64::from(base.scale()) * u64::from(times) > MAX_POWER_BITS {
             return None;
         }
         let digits = match base.small().and_then(|small| small.checked_pow(times)) {
             Some(small) => Small(small),
-            None if base.digits.large().bits() * u64::from(times) > MAX_POWER_BITS => return None,
-            None => base.digits.large().pow(times).into(),
+            None if base.0.digits.large().bits() * u64::from(times) > MAX_POWER_BITS => return None,
+            None => base.0.digits.large().pow(times).into(),
         };
-        let (power, scale) =
-            (Self { digits, scale: base.scale * times }, self.scale_for(size as i32).max(exponent.scale));
-        Some(match count {
-            ..0 => Self::new(1, 0).over_at(&power, scale),
+        let (power, scale) = (
+            Scaled { digits, scale: base.scale() * times },
+            self.0.scale_for(size as i32).max(exponent.scale()),
+        );
+        Some(Self::checked(match count {
+            ..0 => Self::new(1, 0).0.over_at(&power, scale),
             _ => power.rounded(scale.into(), Rounding::HalfAwayFromZero),
-        })
+        }))
     }
 
     /// The nearest double.
     pub fn to_double(&self) -> Result<f64> {
-        let unit = Wide::power_of_ten(self.scale);
-        let nearest = match (&self.digits, &unit) {
-            (&Small(a), &Small(b)) if let Some(nearest) = quotient::within_128_bits(a, b) => nearest,
-            _ => quotient::ratio(&self.digits.large(), &unit.large()),
-        };
+        let quick = self.small().and_then(|digits| Scaled { digits, scale: self.scale() }.to_double());
+        let nearest = quick
+            .unwrap_or_else(|| quotient::ratio(&self.0.digits.large(), &BigInt::from(10).pow(self.scale())));
         if nearest.is_finite() { Ok(nearest + 0.0) } else { Err(Error::Overflow) }
     }
 
@@ -256,11 +205,21 @@ impl Numeric {
         Self::read(format_args!("{x:.0$e}", DOUBLE_DIGITS - 1)).map(Self::trimmed)
     }
 
-    /// The result of a function that was computed in doubles, with all the digits that the double has.
+    /// The result of a function that was computed in doubles. It has 15 digits if those give the double back, and else 17.
     pub(crate) fn approximately(x: f64) -> Result<Self> {
-        let shortest = Self::read(format_args!("{x:e}"))?;
-        let size = if x == 0.0 { 0 } else { x.abs().log10() as i32 };
-        shortest.rounded(shortest.scale_for(size).into(), Rounding::TowardZero)
+        let size = if x == 0.0 { 0 } else { x.abs().log10().floor() as i32 };
+        let (mantissa, exponent, sign) = x.integer_decode();
+        let with_digits = |count: i32| {
+            let (scale, shift) = (u32::try_from(count - 1 - size).ok()?, u32::try_from(-1 - exponent).ok()?);
+            let halves = i128::from(mantissa).with_zeros(scale)?.checked_shr(shift)?;
+            Some(Scaled { digits: i128::from(sign) * ((halves + 1) >> 1), scale })
+                .filter(|it| it.to_double() == Some(x))
+        };
+        let number = match with_digits(15).or_else(|| with_digits(17)) {
+            Some(Scaled { digits, scale }) => Self::new(digits, scale),
+            None => Self::read(format_args!("{x:e}"))?,
+        };
+        number.rounded(number.0.scale_for(size).into(), Rounding::TowardZero)
     }
 
     fn read(double: fmt::Arguments) -> Result<Self> {
@@ -289,13 +248,11 @@ impl FromStr for Numeric {
 
 impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (sign, size) = if self.signum() < 0 { ("-", self.negated()) } else { ("", self.clone()) };
-        let unit = Wide::power_of_ten(self.scale);
-        write!(f, "{sign}{}", size.digits.over(&unit))?;
-        match self.scale as usize {
-            0 => Ok(()),
-            places => write!(f, ".{:0places$}", size.digits.remainder(&unit)),
-        }
+        let (sign, places) = (if self.signum() < 0 { "-" } else { "" }, self.scale() as usize);
+        let figures: String =
+            self.0.digits.with_figures(|all| all.iter().map(|it| char::from(b'0' + it)).collect());
+        let (whole, fraction) = figures.split_at(figures.len().saturating_sub(places));
+        write!(f, "{sign}{whole:0>1}{}{fraction:0>places$}", if places > 0 { "." } else { "" })
     }
 }
 
