@@ -59,6 +59,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Above the aggregate: binding names and unnesting subqueries](relational.md)
 - [Scalar expressions](expressions.md)
 - [Scalar functions](scalar-functions.md)
+- [`numeric` as a type](numeric.md)
 - [The SQL of the field](field-sql.md)
 - [Look-up tables, joins under the aggregate, and views](lookups.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)

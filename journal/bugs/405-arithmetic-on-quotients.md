@@ -1,6 +1,6 @@
 # 405. Arithmetic on quotients of decimals is slightly off
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** Found by a tester of the clients. `floor(29 / 100.0 * 100)` was 28, `round((1005::NUMERIC / 1000 - 1) * 100)` was 0, and `now::NUMERIC / was - 1 >= threshold` was false at the threshold in a third of the rows. That breaks promise 14.
 
@@ -35,3 +35,5 @@ Only a type with a scale for each value would mend these.
 In 1,511 statements that aimed at exact edges, 6,231 values became PostgreSQL's and 1,433 ceased to be, mostly by chance. Since the operators are now exact and `sum`, `avg`, `power` and `sqrt` are not,
 `power(q, 2)` and `q * q` can differ in the last digit, where both used to be equally wrong. So can `avg(q)` and `sum(q) / count(*)`. Arithmetic on `date_part` is also exact now, and that of doubles in PostgreSQL.
 The fix was kept, since it mends more, and plainer, statements than it breaks.
+
+**The rest.** A quotient is now a [real `numeric`](../numeric.md), and the functions above are gone. All six cases that were left pass. `tests/numeric` has the tests.

@@ -12,3 +12,5 @@ A new string that is made from the parameter, or a column that holds it, is a st
 **Cost.** None.
 
 **Tests.** `test_local_times_of_drivers.py`.
+
+**The rest.** A string that is made from the parameter now keeps the mark too. A cast of a computed column to `TIMESTAMP` is refused in a statement that has such a parameter. `tests/numeric` has the tests.

@@ -17,3 +17,5 @@ Those that come through a subquery's column, and a quotient of a whole field suc
 
 **Checked.** The check of the promises found that this went too far: a `date_part` anywhere below `width_bucket` made it compute in doubles, even under `::NUMERIC`, under another cast, or in the condition of a `CASE`.
 Now only the path of the value is followed. The test is `test_but_not_a_numeric_that_is_made_from_them`.
+
+**The rest.** Since `numeric` became [a type](../numeric.md), `date_part` is a double wherever it has been, and `numeric_width_bucket` is gone. `tests/numeric` has the tests.

@@ -1,6 +1,6 @@
 # 450. A `CASE` passes for its first result
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** Found by a tester of the clients, with the usual guard `CASE WHEN n = 0 THEN 0 ELSE a / b END`. A cast of it to `INT` rounded halves to even, and dividing it was refused.
 A parameter beside it was described as an integer, so asyncpg sent 0 for 0.5, and got the wrong rows. Beside a date and a timestamp, also in `coalesce` and `greatest`, one lost its time of day.
@@ -24,3 +24,5 @@ A parameter beside a guarded interval could no longer be described, and now take
 
 **What is left.** A sum that comes from a subquery or a view. Nothing says there whether it was one of `INT`s, which PostgreSQL divides as an integer, or of `BIGINT`s, which it does not. The parameter is described as `NUMERIC`, so the fraction is kept.
 Under a guard that is new, and is right for `BIGINT`s, as the old way was for `INT`s. The origin of each column would have to be traced, which was not tried.
+
+**The rest.** Each node is now [typed as it is bound](../numeric.md), and a column carries its type out of a subquery or a view. The hints above are gone. `tests/numeric` has the tests.

@@ -16,3 +16,5 @@ Likewise asyncpg sent 0 for 0.5 in `SELECT sum(load * $1) FROM t WHERE k > $1`. 
 **Attacked.** A tester found that a use in a window's keys now came before `WHERE`, and one in `GROUP BY` before `ORDER BY`. PostgreSQL comes to both later, and now so does the binder.
 The next found that this mend took twice as long for each window inside another, that `DISTINCT ON` had come before `GROUP BY`, and that a frame's size could no longer be a divisor too. All three have tests.
 A frame's size therefore counts where it is written, though PostgreSQL comes to it last.
+
+**The rest.** A frame's size now gives its parameter a type only if no other use does. `tests/numeric` has the tests.

@@ -187,7 +187,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [402](402-column-alike-but-for-case.md) | A new column's values are stored in an old one whose name differs only in case | Fixed |
 | [403](403-rows-set-aside-come-twice.md) | `--resume` stores rows that had been set aside and loaded | Fixed |
 | [404](404-tally-of-a-run-taken-over.md) | A load that was taken over tells a false count | Fixed |
-| [405](405-arithmetic-on-quotients.md) | Arithmetic on quotients of decimals is slightly off | **Partly fixed** |
+| [405](405-arithmetic-on-quotients.md) | Arithmetic on quotients of decimals is slightly off | Fixed |
 | [406](406-small-wrong-values-of-listeners.md) | Four small wrong values in the listeners | Fixed |
 | [407](407-offset-through-nullif.md) | A parameter's offset counted after `nullif` | Fixed |
 | [408](408-look-up-table-unreadable.md) | A look-up table's rows can become unreadable for good | Fixed |
@@ -218,7 +218,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
 | [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
 | [444](444-torn-at-a-line-end.md) | `--resume` refuses a row that was torn at a line end | Fixed |
-| [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | **Partly fixed** |
+| [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | Fixed |
 | [451](451-parameter-typed-by-the-wrong-use.md) | A parameter that is written twice takes its type from the wrong use | Fixed |
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |

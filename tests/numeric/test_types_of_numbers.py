@@ -12,7 +12,7 @@ from relational.tables import Twins, agrees
 
 COLUMNS = {"ts": "TIMESTAMP", "k": "INT", "s": "SMALLINT", "bytes": "BIGINT", "price": "DECIMAL(8, 2)", "load": "DOUBLE PRECISION", "day": "DATE"}
 #: All are a half, some with 16 places and some with 20.
-HALF = "(k * 1000 / (k * 2000.0))"
+HALF = "(k * 1500 / (k * 1000.0) - 1)"
 LONG = "0.1000000000000000055511151231257827021181583404541015625"
 
 

@@ -55,7 +55,7 @@ struct Converter<'a> {
     schema: &'a DFSchema,
     column: &'a dyn Fn(&Column) -> Option<ColumnId>,
     depth: usize,
-    /// Of all that has been made. `CASE x` repeats an operand, so nesting it multiplies it.
+    /// Of all that has been made. `BETWEEN` and `CASE x` repeat an operand, so nesting them multiplies it.
     bytes: &'a Cell<usize>,
 }
 
@@ -93,6 +93,11 @@ impl Converter<'_> {
             L::IsNotTrue(operand) => is(operand, true)?.negated_if(true),
             L::IsNotFalse(operand) => is(operand, false)?.negated_if(true),
             L::Negative(operand) => Expr::apply(ty()?, Op::Negate, vec![self.convert(operand)?]),
+            L::Between(range) => {
+                let low = test(Op::Compare(Comparison::AtLeast), self.alike([&*range.expr, &range.low])?);
+                let high = test(Op::Compare(Comparison::AtMost), self.alike([&*range.expr, &range.high])?);
+                test(Op::And, vec![low, high]).negated_if(range.negated)
+            }
             L::Case(case) => self.case(case, ty()?)?,
             L::Cast(cast) => match (&*cast.expr, ty()?) {
                 // A cast to a decimal does all that one to `NUMERIC` would have.

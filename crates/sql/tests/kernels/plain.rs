@@ -7,7 +7,7 @@ use aggregate::*;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
-use expr::{Expr, Literal, ValueType};
+use expr::{Expr, Literal, Numerics, ValueType};
 use num_bigint::BigInt;
 use num_traits::{Float, ToPrimitive};
 
@@ -53,6 +53,9 @@ pub fn values(array: &ArrayRef) -> Vec<Value> {
         _ if array.is_null(row) => Value::Null,
         DataType::Utf8 => Value::Text(array.as_string::<i32>().value(row).into()),
         DataType::Float64 => Value::Double(array.as_primitive::<Float64Type>().value(row)),
+        DataType::BinaryView => {
+            Value::Double(Numerics::new(array).unwrap().get(row).unwrap().unwrap().to_double().unwrap())
+        }
         DataType::Decimal128(..) => Value::Number(array.as_primitive::<Decimal128Type>().value(row)),
         _ => Value::Number(integers.as_ref().unwrap().as_primitive::<Int64Type>().value(row).into()),
     };

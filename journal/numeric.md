@@ -1,0 +1,81 @@
+# `numeric` as a type
+
+## The problem
+
+With `BIGINT` columns, `sum(drops) / sum(packets)` was 0, where PostgreSQL gives 0.01. A loss alert would never have fired.
+
+That could not be mended alone. A sum of `INT`s is a `bigint` there and must still truncate, and here both sums had one type. And the quotient would have been one more double that had to pass for a `numeric`.
+A second type system followed those around: a table of columns' names, `round(x, 400)` and `power(x, 1)` as marks, and arms in a `CASE` that never matched. At run time a double's decimal digits were guessed back from its bits.
+Bugs [347](bugs/347-arithmetic-on-epochs.md), [405](bugs/405-arithmetic-on-quotients.md), [440](bugs/440-quotient-in-the-wrong-bucket.md) and [450](bugs/450-case-passes-for-its-first-result.md) each added a case to it, and each left something wrong.
+
+## What was built
+
+**A value.** `expr::Numeric` has up to 1,000 digits and a scale of its own. 128 bits would not do: a quotient has 16 to 20 digits, so the product of two can have 40, and asyncpg sends 0.1 with 55.
+
+**A kind.** A number's type has two halves. Arrow's type says how it is held. `typing::Kind` says what it is in PostgreSQL, and whether it leaves as a `DOUBLE`. The binder types each node as it makes it, from its operands alone,
+and a select list writes the kind into its column's field. A small literal is an `int` by kind, though it is held in 64 bits. Otherwise `sum(CASE WHEN c THEN 1 ELSE 0 END) / count(*)` would have begun to keep its fraction.
+
+Expressions with no quotient are bound to the same `Expr` as before, so their rollups serve, and they run the same code.
+
+**Two forms of array.** Outside an expression a numeric is a string whose bytes order as the numbers do, so the code for strings' extremes, keys and look-ups serves unchanged. Between two operations it is 128 bits and a scale.
+
+**Equal values with different scales** are common: `3 / 2.0` has 16 places, and `15000 / 10000.0` has 20. The binder wraps whatever is compared or grouped in `trim_scale`, so every join and `IN` can go on comparing bytes.
+Where a key's scale could show, the aggregation also keeps `min(key)`.
+
+**Sums** keep one exact total for each scale. Nothing is aligned for a row, the states add up as rollups need, and the greatest scale is known even after a sliding window has dropped values.
+
+**Exact quantiles** rank the nearest doubles, and then fetch the values behind the doubles found. That is one more scan. Sending all distinct values, as for strings, would have failed on millions of them.
+
+**`floor` and `round(x, 2)`** of a numeric give a plain decimal, since their scale is known. So Grafana's `floor(epoch / 3600) * 3600` is grouped as a word.
+
+## Options that were only reasoned about
+
+| option | why not |
+| --- | --- |
+| Keep the double, and refuse where an inexact one reaches `floor` or `=` | It refuses `floor(100.0 * a / b)`, and keeps the second type system |
+| One fixed scale, in 256 bits | Text and further quotients depend on each value's scale |
+| An Arrow type for each kind, such as `Decimal64` for a field of a time | Every literal would need one, and DataFusion computes its own types from them |
+| A struct of digits and scale | DataFusion would sort and group it field by field |
+
+## Time for each row
+
+`cargo run --release --example kernels -- 2000000 QUERY`, in nanoseconds, as the least of three runs. The machine was busy, and the first column moved by up to 20% between two such measurements.
+
+| under the aggregate | doubles | numerics, row by row | with loops over batches |
+| --- | ---: | ---: | ---: |
+| key `floor(extract(epoch FROM ts) / 3600) * 3600` | 136 | 114 | 71 |
+| `sum(bytes / 1000.0)` | 26 | 76 | 38 |
+| `avg(100.0 * bytes / nullif(packets, 0) - 1)` | 131 | 129 | 62 |
+| filter `bytes / 1000.0 > 5` | 21 | 128 | 28 |
+| key `round(bytes / 1000000.0, 1)` | 30 | 114 | 36 |
+| `approx_quantile(bytes / 1000.0, 0.5)` | 24 | 113 | 47 |
+| `stddev(bytes / 1000.0)` | 56 | 206 | 71 |
+| key `width_bucket(bytes / 1000.0, 0, 100, 10)` | 198 | 183 | 197 |
+| `max(bytes * 8 / 300.0)` | 22 | 150 | 78 |
+| `count(DISTINCT bytes / 1000.0)` | 45 | 293 | 215 |
+| key `floor(log(2, bytes + 1))` | 29 | 385 | 186 |
+| `sum(bytes * 8)`, for comparison | 0.7 | 0.9 | 0.8 |
+
+The first version allocated nothing for a row either. The guess was that it would take 25 ns, and that dividing 128 bits would be most of that. In a profile the division was under 3% of all samples.
+The hottest instructions were 32-byte copies of an enum that had just been written in parts. So the rules are now generic over their digits, and a batch is first tried in plain `i128`.
+The last column also has a quicker way to write digits, which bears on `max` and `count(DISTINCT)`, and one to convert a logarithm. Those two were not measured apart.
+
+A quotient needs two divisions and about three multiplications, which should be some 10 ns, so there is room left. Extremes and distinct values pay for writing the ordered bytes of every row, and `log(2, x)` for going from a double to digits and back.
+A cast to `DOUBLE` avoids both, and so does dividing after the aggregate.
+
+## Where it is still not PostgreSQL's
+
+- `exp`, logarithms and fractional powers are computed in doubles. Exact ones would take series of long numbers for each row.
+- A standard deviation keeps 16 digits. PostgreSQL gives it the variance's scale, which from 1e8 up is no places at all, and that would break the interface's 1e-9.
+- A choice among plain decimals has one scale: `CASE WHEN c THEN 1.50 ELSE 0 END` is `0.00`. Answers give such a column the type `DECIMAL(p, s)`, which programs rely on.
+- `mode` of numerics, and a numeric key of `GROUP BY` that a correlated subquery reads, lose their trailing zeros.
+
+## Old rollups
+
+A stored definition may call `numeric_mul`, or `/` with a `DOUBLE` result. Its sheets hold sums of rounded quotients, so it cannot give today's answers, and its constants have lost their scales, so it cannot be converted into the definition that its SQL now means.
+`rollup::former_quotients` makes those keys and measures match no query, and leaves the others in service.
+
+## How it was checked
+
+`tests/numeric/test_numeric_fuzz.py` compares the text of random arithmetic with PostgreSQL's, after 19 kinds of passage through subqueries, joins, set operations and windows.
+Its first run found that the two sides of `IN (subquery)` were no longer brought to one type. The fuzzer of scalars found a fractional power of a negative number whose exponent was whole as a double.
