@@ -77,5 +77,7 @@ A stored definition may call `numeric_mul`, or `/` with a `DOUBLE` result. Its s
 
 ## How it was checked
 
-`tests/numeric/test_numeric_fuzz.py` compares the text of random arithmetic with PostgreSQL's, after 19 kinds of passage through subqueries, joins, set operations and windows.
+`tests/numeric/test_numeric_fuzz.py` compares the text of random arithmetic with PostgreSQL's, after 24 kinds of passage through subqueries, joins, set operations and windows.
 Its first run found that the two sides of `IN (subquery)` were no longer brought to one type. The fuzzer of scalars found a fractional power of a negative number whose exponent was whole as a double.
+Some forty statements were also run on the former program and on this one. That found what no test had: `SELECT *` dropped a column's kind, and a sort of 950,000 sums of quotients ran out of memory.
+On those 950,000 groups, queries with means took from 0.9 to 3.5 times as long as before, in one run of each on a busy machine. A mean now takes 16 bytes at the root, and took 8.

@@ -20,6 +20,11 @@ CONSTANTS = ["2", "3", "7", "100", "(-4)", "1024", "3000000000", "0.5", "1000.0"
 #: Each gives the columns g and x from those of `rows`.
 PASSAGES = [
     "SELECT g, x FROM rows",
+    "SELECT * FROM rows",
+    "SELECT g, again.* FROM rows, LATERAL (VALUES (x), (x + 1)) AS again",
+    "SELECT * FROM rows NATURAL FULL JOIN rows AS again",
+    "(SELECT * FROM rows EXCEPT ALL SELECT * FROM rows WHERE g = 1) ORDER BY 2",
+    "SELECT DISTINCT ON (x) * FROM rows ORDER BY x, g",
     "SELECT DISTINCT g, x FROM rows",
     "SELECT g, x FROM rows GROUP BY 1, 2",
     "SELECT g, x FROM rows GROUP BY ROLLUP (g, x)",

@@ -11,7 +11,7 @@ use super::scope::{Attribute, Scope};
 use super::{Binder, outputs, series, shown_names, unsupported, window, wrong};
 use crate::algebra;
 use crate::syntax::{default_name, folded};
-use crate::typing::{check_name, check_width};
+use crate::typing::{check_name, check_width, reading};
 
 /// The select list, and after it whatever else the later clauses need to have computed.
 struct Outputs {
@@ -186,7 +186,9 @@ fn sort_exprs(plan: &LogicalPlan, order: &[Key]) -> Vec<SortExpr> {
 
 fn wildcard(table: Option<&str>, scope: &Scope) -> Result<Vec<(String, Expr)>> {
     let meant = scope.attributes.iter().filter(|attribute| attribute.is_of(table));
-    let columns: Vec<_> = meant.map(|attribute| (attribute.name.clone(), attribute.expr())).collect();
+    let columns: Vec<_> = meant
+        .map(|attribute| (attribute.name.clone(), reading(attribute.expr(), &attribute.field)))
+        .collect();
     match table {
         _ if !columns.is_empty() => Ok(columns),
         Some(table) if scope.sees_table(table) => unsupported(format!("{table}.* of an enclosing query")),

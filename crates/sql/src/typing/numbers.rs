@@ -155,9 +155,12 @@ impl Typer<'_> {
     ) -> Result<Expr> {
         let (types, kind) = ([self.type_of(&left)?, self.type_of(&right)?], widest(kinds));
         let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());
+        // A rounded quotient times a constant stays a decimal, since that is the usual key of a time series.
+        let may_grow = kind == Some(Kind::Quotient) && left.as_literal().or(right.as_literal()).is_none();
         let is_long_product = || {
             let [Some(a), Some(b)] = types.each_ref().map(digits) else { return false };
-            kinds == [Some(Kind::Seconds); 2] || a.1 + b.1 > MOST_FIXED_PLACES && a.0 + a.1 + b.0 + b.1 > 38
+            kinds == [Some(Kind::Seconds); 2]
+                || (may_grow || a.1 + b.1 > MOST_FIXED_PLACES) && a.0 + a.1 + b.0 + b.1 > 38
         };
         let function = match op {
             _ if kind == Some(Kind::Double) && (op == Operator::Divide || !integers) => {
