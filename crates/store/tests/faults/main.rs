@@ -125,7 +125,9 @@ async fn any_flipped_bit_or_truncation_is_noticed_and_gives_nothing_wrong() {
             store.seal(&sample.name()).await.unwrap();
             store.tidy().await.unwrap();
         }
-        for (at, truncate) in (0..sound.bytes_under(if seal { "fragments" } else { "log" })).flat_map(|at| [(at, false), (at, true)]) {
+        for (at, truncate) in (0..sound.bytes_under(if seal { "fragments" } else { "log" }))
+            .flat_map(|at| [(at, false), (at, true)])
+        {
             let disk = sound.after_power_loss(false);
             let running = open(&disk).await;
             running.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
