@@ -39,4 +39,5 @@ pub use records::{
     seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
+pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};

@@ -251,6 +251,11 @@ impl Schema {
         self.altered
     }
 
+    /// The same, as if any added columns had come at this snapshot. Nothing is read at one that `recover` has given up.
+    pub fn altered_at(&self, at: Snapshot) -> Schema {
+        Schema { altered: if self.altered == Snapshot(0) { self.altered } else { at }, ..self.clone() }
+    }
+
     fn resolve(&self, names: Vec<String>) -> Result<Vec<ColumnId>, SchemaError> {
         names.into_iter().map(|name| self.find(&name).ok_or(SchemaError::UnknownColumn(name))).collect()
     }

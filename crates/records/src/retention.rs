@@ -63,7 +63,7 @@ pub struct Expired {
 pub struct Retention {
     /// How long rows are kept. With `None` none expire.
     pub period: Option<Duration>,
-    /// No more rows expire until the period is set again, since a recovery has given up a longer one.
+    /// The period is in doubt until it is set again or expiry is resumed, since a recovery may have given up a longer one.
     pub is_held: bool,
     /// Rows before this time may have been deleted.
     pub floor: i64,

@@ -10,7 +10,7 @@ use crate::connect::{Connect, block_on};
 pub struct Args {
     // Off by default, since a recovery cannot be undone. Turn it on to get a catalog back whose voters are gone
     // for good. There is no gain to measure. See journal/two-recoveries.md.
-    /// Appends that only the lost voters knew of will be lost, though they were acknowledged
+    /// Appends that only the lost voters knew of will leave their tables for the trash, though they were acknowledged
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -20,7 +20,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(
         args.accept_loss,
-        "this gives up every voter that does not answer, and may lose acknowledged appends; \
+        "this gives up every voter that does not answer, and may move acknowledged appends to the trash; \
          start every peer that you can, then run it with --accept-loss"
     );
     block_on(async {
@@ -30,10 +30,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let reply = client.post_once("/v1/catalog/recover", &json!({})).await?;
         let given_up =
             reply["given_up"].as_array().into_iter().flatten().filter_map(Value::as_str).join(", ");
-        println!("The catalog goes on from snapshot {}. Any later append is lost.", reply["kept"]);
+        println!("The catalog goes on from snapshot {}. Any later append has left its table.", reply["kept"]);
         println!("Never start these with their old disks: {given_up}");
         println!(
-            "Set again any retention that was changed since. `status` names those that were made longer."
+            "Those rows are being collected in the trash, where `status` lists them. Restore them into a new table with \
+             UNDROP TABLE name AS new_name."
+        );
+        println!(
+            "Nothing expires and nothing is purged until you run RESUME EXPIRY. First set again any retention that was \
+             changed since."
         );
         Ok(())
     })

@@ -78,6 +78,19 @@ fn describe(status: &Value) {
             entry["rows"]
         );
     }
+    for (key, what) in [
+        ("cells_searching", "cells are still searching for rows that the recovery gave up"),
+        ("silent_peers", "peers have not been searched for rows that the recovery gave up: start them"),
+        (
+            "undecodable_rows",
+            "given-up rows cannot be restored: no peer that answers has their table's definition",
+        ),
+        ("unreadable_rows", "given-up rows cannot be restored: too few of their peers answer"),
+    ] {
+        if let Some(count @ 1..) = status["salvage"][key].as_u64() {
+            println!("salvage   {count} {what}");
+        }
+    }
     match status["expiry_held"].as_str() {
         Some("clocks") => println!(
             "expiry    held, since the clocks have jumped by {} seconds or all peers were off: check the clocks, and run RESUME EXPIRY",
@@ -89,6 +102,8 @@ fn describe(status: &Value) {
         None => {}
     }
     for table in status["retentions_held"].as_array().into_iter().flatten().filter_map(Value::as_str) {
-        println!("          nothing in {table} expires since the recovery: set its retention again");
+        println!(
+            "          the retention of {table} may have been longer before the recovery: set it again, or confirm it with RESUME EXPIRY"
+        );
     }
 }

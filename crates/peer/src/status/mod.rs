@@ -40,13 +40,15 @@ pub struct Status {
     pub stripes: StripeCounts,
     pub rollups: RollupStatus,
     pub catalog: CatalogStatus,
-    /// The tables in which nothing expires until their retention is set again, after a recovery.
+    /// The tables whose retention has been neither set again nor confirmed since a recovery.
     pub retentions_held: Vec<String>,
     /// Why no table's rows expire until an administrator confirms.
     pub expiry_held: Option<Hold>,
     /// How far the clocks have moved beyond the time that was seen to pass. Rows expire that much later.
     pub clock_lead_seconds: i64,
     pub trash: Vec<trash::TrashEntry>,
+    /// From a recovery until what it gave up is purged.
+    pub salvage: Option<crate::salvage::SalvageStatus>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -273,6 +275,7 @@ impl Peer {
             }),
             clock_lead_seconds: view.clock().lead / 1_000_000,
             trash: trash::list(&view, surveys.iter().map(|survey| &survey.trash)),
+            salvage: crate::salvage::SalvageStatus::of(&view),
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),

@@ -148,8 +148,9 @@ impl Rig {
         let batch = RecordBatch::try_new(self.table.schema.arrow(), arrays).unwrap();
         let (Encoded { pieces, summary }, append) = (encode(&self.table, batch).unwrap(), AppendId(born.0));
         let pieces = pieces.into_iter().filter(|piece| !deaf.contains(&piece.slot));
-        let puts = pieces
-            .map(|piece| self.member(piece.slot).store.put(Staged { append, table, group, born, piece }));
+        let puts = pieces.map(|piece| {
+            self.member(piece.slot).store.put(Staged { append, table, group, born, provenance: None, piece })
+        });
         futures::future::try_join_all(puts).await.unwrap();
         let commit = Commit {
             table,

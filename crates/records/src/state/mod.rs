@@ -14,6 +14,7 @@ mod recent;
 mod recovery;
 mod retention;
 mod rollups;
+mod salvage;
 mod sql_views;
 #[cfg(test)]
 mod tests;
@@ -176,6 +177,7 @@ impl State {
             Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
+            Command::Salvage(finds) => self.salvage(*finds),
             Command::Tick(tick) => self.tick(tick),
             Command::ResumeExpiry => self.resume_expiry(born),
             Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),

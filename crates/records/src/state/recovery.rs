@@ -7,17 +7,91 @@
 
 use std::sync::Arc;
 
-use layout::{Slot, SlotSet, Snapshot, StripeId, TableId};
+use layout::log::EntryId;
+use layout::{Slot, SlotSet, Snapshot, StripeId, Table};
 use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::{CellId, Outcome, Panels, Refusal, Target};
+use crate::{CellId, Cuts, Outcome, Panels, Refusal, Salvage, Stripe, Target};
 
 /// More moves than one stripe can have had in the lost entries.
-const MOVES_GAP: u32 = 1 << 16;
+pub(super) const MOVES_GAP: u32 = 1 << 16;
+
+impl Stripe {
+    /// As it was at the snapshot `cut`, if it has grown since and that is known. Its summary still covers the later appends.
+    fn cut_back(&self, cut: Snapshot, cuts: &Cuts) -> Option<Stripe> {
+        let noted = cuts.stripes.iter().rfind(|(name, last)| name.id == self.id && *last <= cut).copied();
+        let (name, last) = match &self.entries {
+            Some(entries) => {
+                self.name_at(cut).map(|name| (name, entries[name.appends as usize - 1].0.snapshot))
+            }
+            None => noted,
+        }?;
+        let entries = self.entries.as_ref().map(|entries| Box::new(entries.take(name.appends as usize)));
+        Some(Stripe {
+            appends: name.appends,
+            digest: name.digest,
+            last,
+            entries,
+            closed: false,
+            ..self.clone()
+        })
+    }
+}
 
 impl State {
+    /// Goes on after the entry `kept`, which is this state's last. Nothing expires, and nothing that was given up is deleted,
+    /// until an administrator says so.
+    pub fn recover(&mut self, kept: EntryId, gap: u64) {
+        let earlier = self.common.salvage.take();
+        for (cell, before) in self.holdings.clone() {
+            let floors =
+                before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
+            self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
+            let open = before.stripes.values().filter(|it| !it.closed).map(|it| (it.name(), it.last));
+            self.holdings[&cell].cut =
+                before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
+        }
+        let mut serials = earlier.map_or_else(Vec::new, |salvage| salvage.serials);
+        serials.push(self.serial + 1..self.serial + gap + 1);
+        self.skip(gap);
+        self.hold_after_recovery();
+        self.common.cuts.push(kept);
+        self.common.salvage = Some(Salvage { since: self.snapshot, serials, ..Salvage::default() });
+    }
+
+    /// Gives up the appends after `cut`, where an earlier recovery cut this history, in a checkpoint that is past it.
+    /// Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
+    pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
+        let mut first_lost = self.serial + 1;
+        for (cell, before) in self.holdings.clone() {
+            let holdings = &mut self.holdings[&cell];
+            holdings.chains.clear();
+            holdings.floors_at_cut = before.groups.keys().map(|&group| (group, Snapshot(0))).collect();
+            for (id, stripe) in before.stripes.iter().filter(|(_, stripe)| stripe.last > cut) {
+                if stripe.first > cut {
+                    holdings.stripes.remove(id);
+                    holdings.salvaged.remove(id);
+                    first_lost = first_lost.min(CellId::serial_of(*id));
+                } else if let Some(kept) = stripe.cut_back(cut, cuts) {
+                    holdings.stripes.insert(*id, Arc::new(kept));
+                }
+            }
+        }
+        self.common.salvage.get_or_insert_default().serials.push(first_lost..self.serial + 1);
+        self.producers.forget_after(cut);
+        for (id, table) in self.common.tables.clone().into_iter().filter(|(_, it)| it.schema.altered() > cut)
+        {
+            self.common.tables[&id] =
+                Arc::new(Table { schema: table.schema.altered_at(cut), ..Table::clone(&table) });
+        }
+        for (id, contents) in self.common.lookups.clone() {
+            self.common.lookups[&id].last_append = contents.last_append.min(cut);
+        }
+        self.snapshot = cut;
+    }
+
     /// Passes over `gap` snapshots and ids. No view can follow this change by change: each is sent anew.
     pub fn skip(&mut self, gap: u64) {
         let resumed = Snapshot(self.snapshot.0 + gap);
@@ -43,11 +117,6 @@ impl State {
                 stripe.moves += MOVES_GAP;
             }
         }
-    }
-
-    /// Goes with [`Self::skip`], for a table that has a retention.
-    pub fn hold_retention(&mut self, table: TableId) {
-        self.common.retentions[&table].is_held = true;
     }
 
     pub(super) fn set_panels(&mut self, panels: Arc<Panels>) -> Decision {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use layout::*;
-use shardcount_store::{FragmentError, Staged, Store};
+use shardcount_store::{BatchId, FragmentError, Provenance, Staged, Store};
 
 pub struct Sample {
     id: StripeId,
@@ -33,7 +33,14 @@ impl Sample {
             let piece = encode(&table, batch).unwrap().pieces[usize::from(slot)].clone();
             let append = AppendId(id * 1000 + index);
             entries.push(Entry { append, snapshot: Snapshot(5 + index / 2) });
-            staged.push(Staged { append, table: table.id, group: GroupId(1), born: Snapshot(index), piece });
+            staged.push(Staged {
+                append,
+                table: table.id,
+                group: GroupId(1),
+                born: Snapshot(index),
+                provenance: Some(Provenance { batch: BatchId(append.0), edition: table.edition().into() }),
+                piece,
+            });
         }
         Sample { id: StripeId(id), entries, staged }
     }
