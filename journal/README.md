@@ -42,6 +42,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The log holds effects](logged-effects.md)
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
+- [Keeping the rows that `recover` gives up](salvage.md)
 - [Two recoveries at once](two-recoveries.md)
 
 ## Placement and repair
@@ -63,6 +64,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Above the aggregate: binding names and unnesting subqueries](relational.md)
 - [Scalar expressions](expressions.md)
 - [Scalar functions](scalar-functions.md)
+- [`numeric` as a type](numeric.md)
 - [The SQL of the field](field-sql.md)
 - [Look-up tables, joins under the aggregate, and views](lookups.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)

@@ -16,6 +16,7 @@ mod names;
 mod pauses;
 mod producers;
 mod running;
+mod salvage;
 pub mod scram;
 mod statement;
 mod status;
@@ -62,6 +63,7 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
+    definitions: salvage::Definitions,
     looks: status::Looks,
     pauses: pauses::Pauses,
     statements: Semaphore,
@@ -109,6 +111,7 @@ impl Peer {
             engine,
             writer,
             intake: Default::default(),
+            definitions: Default::default(),
             looks: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
@@ -124,6 +127,7 @@ impl Peer {
         peer.serve_kills();
         peer.serve_escrows();
         peer.start_upkeep();
+        peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         tokio::spawn(host::vital(peer.clone().keep_ticking()));

@@ -99,7 +99,13 @@ impl Converter<'_> {
                 test(Op::And, vec![low, high]).negated_if(range.negated)
             }
             L::Case(case) => self.case(case, ty()?)?,
-            L::Cast(cast) => self.convert(&cast.expr)?.cast(ty()?),
+            L::Cast(cast) => match (&*cast.expr, ty()?) {
+                // A cast to a decimal does all that one to `NUMERIC` would have.
+                (L::ScalarFunction(call), ty @ ValueType::Decimal { .. }) if call.name() == "numeric" => {
+                    self.convert(&call.args[0])?.cast(ty)
+                }
+                (operand, ty) => self.convert(operand)?.cast(ty),
+            },
             L::TryCast(cast) => {
                 Expr::apply(ty()?, Op::Cast { or_null: true }, vec![self.convert(&cast.expr)?])
             }

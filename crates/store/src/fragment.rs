@@ -168,9 +168,14 @@ impl Fragment {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| open.manifest(joined, name)),
             Source::Sealed(sealed) if sealed.name != name => Err(FragmentError::Stale),
-            Source::Sealed(sealed) => self
-                .shared
-                .read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()? })),
+            Source::Sealed(sealed) => self.shared.read(sealed, |file| {
+                Ok(Manifest {
+                    name,
+                    digests: file.digests(),
+                    checks: file.checks()?,
+                    edition: file.edition(),
+                })
+            }),
         }
     }
 

@@ -1,7 +1,8 @@
 //! Getting rid of the pieces of appends that were hedged, refused or cut short.
 //!
 //! Time only decides when to ask. A piece is dropped only once the catalog has made its commit impossible, and only
-//! by a view that does not have it in any stripe that is still to be sealed here.
+//! by a view that does not have it in any stripe that is still to be sealed here. One from before a `recover` may
+//! have been committed by an entry that is lost, so it is withheld for as long as the salvage is open.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,9 @@ pub(super) fn is_doomed(born: Snapshot, seen: Snapshot, group: Option<&Group>) -
 
 /// A view lacks all other cells' groups, so it dooms only its own cell's pieces.
 pub(super) fn drop_doomed(store: &Store, view: &View) {
+    if view.salvage().is_none() {
+        store.stage_withheld();
+    }
     let mut doomed = store.staged_where(|_, _| true);
     doomed.retain(|_, &mut (group, born)| {
         CellId::of_group(group) == view.cell() && is_doomed(born, view.snapshot(), view.group(group))
@@ -32,6 +36,8 @@ pub(super) fn drop_doomed(store: &Store, view: &View) {
             store.keep_for(stripe.id, entry.append);
         }
     }
+    let given_up = doomed.iter().filter(|&(_, &(group, born))| view.salvages_piece(group, born));
+    store.withhold(given_up.map(|(&append, _)| append));
     store.drop_staged(|append, _, _| doomed.contains_key(&append));
 }
 

@@ -1,0 +1,115 @@
+//! Finding the rows that `recover` gave up, and having the catalog put them into the trash.
+//!
+//! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
+//! - `survey` adds up what a cell's peers have.
+//! - `plan` decides which of that is given-up rows, and where they can be kept.
+//!
+//! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
+//! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
+
+mod notes;
+mod plan;
+mod survey;
+
+use std::time::Duration;
+
+use catalog::{Command, Outcome, Remainder, View, seniority};
+use host::vital;
+use layout::Snapshot;
+use net::PeerId;
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::notes::Definitions;
+use crate::Peer;
+
+/// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// How far the rows that `recover` gave up have been brought into the trash. See [`Remainder`].
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SalvageStatus {
+    pub cells_searching: u64,
+    pub silent_peers: u64,
+    pub undecodable_rows: u64,
+    pub unreadable_rows: u64,
+}
+
+impl SalvageStatus {
+    pub(crate) fn of(view: &View) -> Option<SalvageStatus> {
+        let (salvage, mut status) = (view.salvage()?, SalvageStatus::default());
+        for cell in view.cells().filter(|&cell| view.peers_of(cell).next().is_some()) {
+            let left =
+                salvage.remainder(cell).unwrap_or(Remainder { has_more: true, ..Remainder::default() });
+            status.cells_searching += u64::from(left.has_more);
+            status.silent_peers += left.silent_peers;
+            status.undecodable_rows += left.undecodable_rows;
+            status.unreadable_rows += left.unreadable_rows;
+        }
+        Some(status)
+    }
+
+    /// Why some of the rows are not in the trash.
+    pub(crate) fn caveat(&self) -> Option<String> {
+        match *self {
+            SalvageStatus { cells_searching: 1.., .. } => Some("some are still being searched for".into()),
+            SalvageStatus { undecodable_rows: rows @ 1.., .. } => Some(format!(
+                "{rows} cannot be decoded, since no peer that answers has their table's definition"
+            )),
+            SalvageStatus { unreadable_rows: rows @ 1.., .. } => {
+                Some(format!("{rows} are on peers that do not answer"))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The recovery and the peers that are up, if it is this peer's turn to search.
+fn duty(view: &View, me: PeerId) -> Option<(Snapshot, Vec<PeerId>)> {
+    let since = view.salvage()?.since;
+    let up = Vec::from_iter(view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id));
+    (up.iter().copied().min_by_key(|&peer| seniority(peer)) == Some(me)).then_some((since, up))
+}
+
+impl Peer {
+    pub(crate) fn start_salvage(&self) {
+        self.serve_inventories();
+        tokio::spawn(vital(self.clone().keep_definitions()));
+        tokio::spawn(vital(self.clone().remove_obsolete_notes()));
+        tokio::spawn(vital(self.clone().search_when_on_duty()));
+    }
+
+    async fn search_when_on_duty(self) {
+        let (mut views, me, mut pause) = (self.0.catalog.watch(), self.id(), FIRST_PAUSE);
+        while let Ok(before) =
+            views.wait_for(|view| duty(view, me).is_some()).await.map(|view| duty(&view, me))
+        {
+            let is_done = self.search().await.unwrap_or(false);
+            sleep(FIRST_PAUSE).await;
+            let is_quiet =
+                is_done && timeout(pause, views.wait_for(|view| duty(view, me) != before)).await.is_err();
+            pause = if is_quiet { LONGEST_PAUSE.min(pause * 3) } else { FIRST_PAUSE };
+        }
+    }
+
+    /// Returns whether the catalog has all that the peers who answered can give.
+    async fn search(&self) -> Option<bool> {
+        let view = self.fresh_view().await.ok()?;
+        let reported = view.salvage()?.remainder(view.cell());
+        let survey = self.survey_disks(&view).await;
+        let finds =
+            self.0.host.compute(host::Priority::Background, move || plan::finds(&view, &survey)).await;
+        let remainder = finds.remainder;
+        if finds.finds.is_empty() && reported == Some(remainder) {
+            return Some(true);
+        }
+        tracing::warn!(
+            finds = finds.finds.len(),
+            ?remainder,
+            "searched the cell for rows that were given up"
+        );
+        let (_, outcome) = self.0.catalog.propose(Command::Salvage(Box::new(finds))).await.ok()?;
+        Some(outcome == Outcome::Done && !remainder.has_more)
+    }
+}
