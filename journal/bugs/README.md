@@ -230,3 +230,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [560](560-query-just-after-healing.md) | A query just after a partition had healed called rows unavailable | Fixed |

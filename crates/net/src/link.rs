@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Call, Connection};
 use crate::driver::Driver;
@@ -115,6 +115,20 @@ impl Net {
         peers.into_iter().filter_map(|peer| Some((peer, self.connected_at(peer)?))).collect()
     }
 
+    /// Whether a peer that was Down is connected again, once a dial begun after `since` has had its chance.
+    ///
+    /// For callers that would otherwise fail. An earlier dial may have been sent into a partition that has healed,
+    /// and TCP repeats it only after seconds. This waits for at most two [`HOPEFUL_DIAL`]s.
+    pub async fn is_back(&self, peer: PeerId, since: Instant) -> bool {
+        let link = self.link(peer);
+        for _ in 0..2 {
+            let changed = link.changed.notified();
+            let Some(dialled) = link.hopeful_dial(self, since) else { break };
+            _ = timeout_at(dialled + HOPEFUL_DIAL, changed).await;
+        }
+        !self.is_down(peer)
+    }
+
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
         self.0.revoked.lock().insert(peer);
@@ -175,6 +189,18 @@ impl Link {
         if !state.is_down || !state.dialled_within(REDIAL_ON_DEMAND) {
             self.dial(net, state);
         }
+    }
+
+    /// When the dial began that is worth waiting for, if any is. It starts one if none has begun after `since`.
+    fn hopeful_dial(self: &Arc<Self>, net: &Net, since: Instant) -> Option<Instant> {
+        let mut state = self.state.lock();
+        let is_hopeful = |state: &State| state.current.is_some() && state.dialled_within(HOPEFUL_DIAL);
+        if state.is_down && !is_hopeful(&state) && state.dialled.is_none_or(|dialled| dialled < since) {
+            // The earlier dial goes on, since the link may only be slow. If both succeed, one is retired.
+            state.current = None;
+            self.dial(net, &mut state);
+        }
+        state.dialled.filter(|_| state.is_down && is_hopeful(&state))
     }
 
     fn dial(self: &Arc<Self>, net: &Net, state: &mut State) {

@@ -13,8 +13,9 @@ use aggregate::{Batch, Grouper, Input, Job, Kind, Partial, Predicate, States};
 use catalog::{Group, Stripe};
 use code::DATA;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use layout::{ColumnId, GroupId, Lane, Part, Schema, SlotSet, Table, Type, join_sums};
+use net::PeerId;
 use pack::Selection;
 
 use super::{Relay, Wanted, back_off};
@@ -84,6 +85,7 @@ impl Relay<'_> {
         let Relay { node, round, .. } = *self;
         let sum = async move {
             let question = Sum::new(self.share(group, &Vec::from_iter(&wanted), linear), &round.job, linear);
+            let down = Vec::from_iter(group.members.into_iter().filter(|&peer| node.net.is_down(peer)));
             let shortfall = match first_ten(node, group, &question).await {
                 Ok(_) if linear.is_none() => return Ok(Gathered::default()),
                 Ok(quorum) => match self.decode(&question, &quorum) {
@@ -93,11 +95,21 @@ impl Relay<'_> {
                     }
                     decoded => return decoded,
                 },
-                Err(shortfall) => Some(shortfall).filter(|shortfall| !shortfall.outdated),
+                Err(shortfall) => {
+                    let is_loss = wanted.iter().any(|stripe| shortfall.holders(stripe.name.id).len() < DATA);
+                    let is_stale =
+                        shortfall.outdated || is_loss && tries < RETRIES && self.is_any_back(&down).await;
+                    (!is_stale).then_some(shortfall)
+                }
             };
             self.sum_again(group.id, wanted, linear, shortfall, tries).await
         };
         sum.boxed()
+    }
+
+    /// Calls to a peer that is Down fail at once, though the network may have healed before the query began.
+    async fn is_any_back(&self, down: &[PeerId]) -> bool {
+        join_all(down.iter().map(|&peer| self.node.net.is_back(peer, self.began))).await.contains(&true)
     }
 
     /// Follows the stripes that have moved meanwhile. If members lack different stripes, each stripe
