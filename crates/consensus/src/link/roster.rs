@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use format::files;
+use format::{Kind, files, v22};
 use host::Disk;
 use layout::log::ClusterId;
 use net::PeerId;
@@ -17,9 +17,10 @@ use tokio::sync::watch;
 use super::Link;
 use crate::VOTERS;
 
-const FILE: &str = "roster";
+/// Every peer writes this file as it starts, so its version keeps earlier programs out of a directory that was upgraded.
+const FILE: Kind<Roster> = Kind { name: "roster", version: 23, upgrade: v22::carried::<v22::Roster, _> };
 /// While it is there, the catalog's other files are to be deleted.
-const OUTLIVED: &str = "outlived";
+const OUTLIVED: Kind<u64> = Kind::first("outlived", 22);
 /// How far a recovery leaps ahead. More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 pub const GAP: u64 = 1 << 30;
 
@@ -61,8 +62,8 @@ pub(crate) fn note_outlived(disk: &dyn Disk, roster: u64) -> io::Result<()> {
 
 /// Comes before any of the catalog's files is read.
 pub(super) fn forget_if_outlived(disk: &dyn Disk) -> io::Result<()> {
-    if !files::read::<u64>(disk, OUTLIVED)?.is_empty()
-        && let Err(error) = files::remove_all(disk, OUTLIVED)
+    if !files::read(disk, OUTLIVED)?.is_empty()
+        && let Err(error) = files::remove_all(disk, OUTLIVED.name)
     {
         tracing::warn!(%error, "cannot delete the files of the catalog that was lost");
     }
@@ -149,7 +150,7 @@ impl Link {
         let Some(latest) = self.roster().filter(|it| Some(it.index) != *saved) else { return Ok(()) };
         let disk = self.host.disk().clone();
         // The lock goes with the work, which runs to its end even if the caller hangs up.
-        let save = move || files::replace(&*disk, FILE, [&latest]).map(|_| *saved = Some(latest.index));
+        let save = move || files::replace(&*disk, FILE, [&*latest]).map(|_| *saved = Some(latest.index));
         self.host.blocking(save).await
     }
 }
@@ -157,6 +158,12 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(FILE);
+        format::shape::check_upgrade::<v22::Roster, _>(v22::VERSION, FILE);
+    }
 
     #[test]
     fn news_of_a_recovery_is_never_held_back() {

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::ids::log_id;
-use super::image::{self, Checkpoint, Storage};
+use super::image::{Checkpoint, Storage};
+use super::stored::CHECKPOINT;
 use super::{LogId, Membership, Types};
 use crate::{Link, StateMachine};
 
@@ -122,11 +123,11 @@ impl<S: StateMachine> Machine<S> {
     pub(crate) async fn mend(&self) -> io::Result<()> {
         let saved = self.saved.lock().await;
         let (disk, left) = (self.link.host.disk().clone(), self.storage.checkpoint.lock().clone());
-        if !self.link.host.blocking(move || left.is_lost(&*disk, image::FILE)).await {
+        if !self.link.host.blocking(move || left.is_lost(&*disk, CHECKPOINT)).await {
             return Ok(());
         }
         drop(saved);
-        files::warn_of_change(image::FILE);
+        files::warn_of_change(CHECKPOINT);
         self.rewrite().await
     }
 
@@ -177,7 +178,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
             }
             self.replica.snapshot.send_replace(snapshot);
             if let Some(responder) = responder {
-                responder.send(files::encode(&receipts));
+                responder.send(format::encode(&receipts));
             }
         }
         Ok(())

@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::files;
+use format::{Kind, files};
 use futures::future::join_all;
 use host::Disk;
 use net::{PeerId, Request};
@@ -23,7 +23,7 @@ use super::Seat;
 use super::survey::{Heard, Standing};
 use crate::StateMachine;
 
-const FILE: &str = "term";
+const FILE: Kind<u64> = Kind::first("term", 22);
 const FENCE_LIMIT: Duration = Duration::from_secs(3);
 /// How far above the highest term heard a fence goes.
 pub(super) const MARGIN: u64 = 2;
