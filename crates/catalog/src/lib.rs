@@ -33,10 +33,10 @@ pub use consensus::VOTERS;
 pub use error::CatalogError;
 pub use handle::Catalog;
 pub use records::{
-    Access, AccessChange, Author, Build, BuildId, CellId, Command, Commit, Condition, Fingerprint, Group,
-    Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose, ROOT_TOKEN, Rechain,
-    Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target, Ticket, Verifier, View,
-    seats, seniority,
+    Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
+    Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose,
+    ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target,
+    Ticket, Undated, Verifier, View, seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
 pub use recovery::{RecoverError, Recovered};

@@ -10,6 +10,9 @@ use serde_json::Value;
 pub struct Ack {
     pub snapshot: u64,
     pub rows: u64,
+    /// How many of the rows were already past the table's retention.
+    #[serde(default)]
+    pub expired: u64,
 }
 
 /// `Cell` is how values are held. [`Value`] rounds integers of over 64 bits; a `Box<RawValue>` does not.

@@ -141,7 +141,7 @@ mod tests {
                     latest.set(latest.get().max(sequence));
                     std::future::ready(match latest.get() {
                         latest if latest > sequence => Err(Error::StaleSequence { latest }),
-                        _ => Ok(Ack { snapshot: Snapshot(1), rows: 0 }),
+                        _ => Ok(Ack { snapshot: Snapshot(1), rows: 0, expired: 0 }),
                     })
                 };
                 let first = first_sequence(append_nothing).await.unwrap();

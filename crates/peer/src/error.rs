@@ -43,7 +43,9 @@ pub enum Error {
         "the catalog has been recovered since, and this attempt stored nothing; look which of your appends were kept"
     )]
     Recovered,
-    #[error("this producer has committed sequence {latest}; go on from there")]
+    #[error(
+        "this producer has committed sequence {latest}, and this is no retry of that append, so nothing was stored; send new rows under a later sequence"
+    )]
     StaleSequence { latest: u64 },
     #[error(
         "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers"
@@ -87,6 +89,14 @@ pub enum Error {
         "another change of the same thing came in between, and this one was not made; send it again if it is still wanted"
     )]
     Overtaken,
+    #[error(
+        "this change was not made, since it would undo a recent one and may have been held up on its way; send it again if it is still wanted"
+    )]
+    MayBeLate,
+    #[error(
+        "nothing was stored, since a table of this name that was just dropped had this very append; send it again, or add table_id, if it is meant for the new table"
+    )]
+    MayBeForDroppedTable,
 }
 
 impl Error {
@@ -107,7 +117,7 @@ impl Error {
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
-            Self::Overloaded | Self::Overtaken => "overloaded",
+            Self::Overloaded | Self::Overtaken | Self::MayBeLate | Self::MayBeForDroppedTable => "overloaded",
             Self::TooFewPeers | Self::DisksFull | Self::NoMeetingPlace => "too_few_peers",
             Self::RangeUnavailable(_) | Self::Expired(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",

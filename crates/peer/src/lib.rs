@@ -9,6 +9,7 @@ mod define;
 mod detector;
 mod error;
 mod explain;
+mod late;
 mod membership;
 mod metrics;
 mod names;
@@ -36,7 +37,7 @@ use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint};
-pub use append::{Ack, Admission};
+pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
@@ -62,6 +63,7 @@ struct Parts {
     intake: upkeep::Intake,
     looks: status::Looks,
     pauses: pauses::Pauses,
+    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -108,6 +110,7 @@ impl Peer {
             writer,
             intake: Default::default(),
             looks: Default::default(),
+            heard: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),

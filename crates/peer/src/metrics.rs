@@ -18,6 +18,7 @@ pub(crate) struct Metrics {
     pub appends: Requests,
     pub statements: Requests,
     pub rows_appended: Counter,
+    pub rows_expired_on_arrival: Counter,
     pub append_hedges: Counter,
     pub fragments_repaired: Counter,
     others: Mutex<Vec<Source>>,
@@ -59,6 +60,11 @@ impl Peer {
         }
         let counters = [
             ("rows_appended", "Rows acknowledged by this peer", metrics.rows_appended.get()),
+            (
+                "rows_expired_on_arrival",
+                "Acknowledged rows that were already past their retention",
+                metrics.rows_expired_on_arrival.get(),
+            ),
             ("rows_scanned", "Rows that steps of queries evaluated here", self.0.engine.rows_scanned()),
             ("append_hedges", "Appends sent to a further group", metrics.append_hedges.get()),
             ("fragments_repaired", "Fragments copied or rebuilt here", metrics.fragments_repaired.get()),

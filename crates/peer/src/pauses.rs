@@ -72,6 +72,12 @@ impl Peer {
         self.look_for_a_pause(Snapshot(0))
     }
 
+    /// The latest snapshot that this peer knows of. A request that follows a reply was sent after what was known then.
+    pub fn heard_of(&self) -> Snapshot {
+        let told = self.0.pauses.0.lock().looked.map(|(_, known)| known.snapshot);
+        self.0.catalog.view().snapshot().max(told.unwrap_or_default())
+    }
+
     /// What this peer knew before it was paused, if the request may have waited through that. Its sender may have given
     /// it up, and so it must not act on anything newer.
     pub fn before_a_pause(&self, arrival: Arrival) -> Option<Known> {
@@ -106,6 +112,7 @@ impl Peer {
     pub(crate) async fn keep_ticking(self) {
         loop {
             self.arrival();
+            self.0.heard.note(self.heard_of());
             sleep(TICK).await;
         }
     }

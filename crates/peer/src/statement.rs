@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Ticket, View};
+use catalog::{Command, Outcome, Ticket, Undated, View};
 use futures::future::{Either, select};
 use futures::{FutureExt, TryFutureExt};
 use layout::Snapshot;
@@ -17,7 +17,7 @@ use query::{Halt, Report};
 use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tables};
 use tokio::time::{Instant, timeout};
 
-use crate::{Arrival, Error, Peer, Permit, Role, names};
+use crate::{Arrival, Error, Peer, Permit, Role, late, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -35,6 +35,8 @@ pub struct Options {
     pub once: Option<Ticket>,
     /// If its request began to arrive before this call.
     pub arrival: Option<Arrival>,
+    /// If its request may have been held up on its way: a snapshot from before it was sent.
+    pub sent_after: Option<Snapshot>,
 }
 
 impl Default for Options {
@@ -46,6 +48,7 @@ impl Default for Options {
             session: Arc::default(),
             once: None,
             arrival: None,
+            sent_after: None,
         }
     }
 }
@@ -190,12 +193,19 @@ impl Peer {
         }
         told.check_dates(&view, snapshot)?;
         let statement = statement?;
-        let asked = match options.once {
-            Some(ticket) => ticket.after.min(told_first),
-            // A mere suspicion refuses nothing that can do no harm.
-            None if only_adds(&statement) => told_first,
-            None => if_it_waited,
+        let undated = late::undated(&statement, &view).filter(|_| options.once.is_none());
+        let (asked, sent_after) = match (options.once, &undated) {
+            (Some(ticket), _) => (ticket.after.min(told_first), None),
+            // An addition takes nothing away. It is doubted only after a pause, and only if a drop came meanwhile.
+            (None, Some(Undated::Addition { .. })) => (told_first, Some(if_it_waited)),
+            (None, _) => (if_it_waited, options.sent_after),
         };
+        if let Some((change, sent_after)) = undated.zip(sent_after)
+            && permit.require(Role::Admin).is_ok()
+            && at.is_none()
+        {
+            self.vet(change, sent_after, asked).await?;
+        }
         match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
@@ -304,16 +314,6 @@ impl Peer {
         }
         Ok(latest.max(needed))
     }
-}
-
-fn only_adds(statement: &Statement) -> bool {
-    matches!(
-        statement,
-        Statement::CreateTable { .. }
-            | Statement::CreateRollup { .. }
-            | Statement::CreateView { or_replace: false, .. }
-            | Statement::AlterTable { change: sql::Alteration::AddColumn { .. }, .. }
-    )
 }
 
 #[cfg(test)]

@@ -223,6 +223,30 @@ pub enum Command {
     Tick(crate::Tick),
     /// An administrator confirms that the clocks and the retentions are right, which ends any [`crate::Hold`].
     ResumeExpiry,
+    /// Comes before a change that has no ticket, and is refused if that change may be late. See `state::late`.
+    Vet {
+        change: Undated,
+        sent_after: Snapshot,
+    },
+}
+
+/// A change whose request does not say when it was sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Undated {
+    DropTable(TableId),
+    SetRetention {
+        table: TableId,
+        period: Duration,
+    },
+    ReplaceView(Box<SqlView>),
+    DropView(TableId),
+    /// A new table, view, rollup or column, which may have waited through a pause of its peer.
+    Addition {
+        relation: Option<String>,
+        rollup: Option<String>,
+        /// The tables that it builds on.
+        to: Vec<TableId>,
+    },
 }
 
 /// What a new group is for.
@@ -273,8 +297,31 @@ pub struct Commit {
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
     pub author: Author,
-    /// Of a producer's rows. It tells a retry from other rows once the producer's token has been replaced.
+    /// Of a producer's rows. It tells a retry from other rows.
     pub digest: u64,
+    /// Logs of version 22 have none. There any rows count as a retry if they have their producer's sequence and token.
+    #[serde(default)]
+    pub request: Option<AppendRequest>,
+}
+
+/// What a writer knows of the request that brought an append.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AppendRequest {
+    /// A digest of its bytes. It tells a retry whose rows no longer fit, or read otherwise, since a column was added.
+    pub body: Option<u64>,
+    /// It may have been meant for any table that has had the name since this snapshot. `None` if it names the table's id.
+    pub sent_after: Option<Snapshot>,
+    /// How many of its rows are behind the horizon, as far as the writer has heard.
+    pub expired: u64,
+}
+
+/// Some of an append's rows were behind the horizon when it was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Behind {
+    /// Whoever has the rows can count them exactly by this.
+    pub horizon: i64,
+    /// The first [`AppendRequest::expired`], for a retry whose rows can no longer be read.
+    pub rows: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -282,10 +329,12 @@ pub enum Outcome {
     Done,
     Table(TableId),
     Group(GroupId),
-    /// The acknowledgement. For a producer's repeated sequence it is the first one, and nothing was added.
+    /// The acknowledgement. For a producer's retry it is the first one, and nothing was added.
     Committed {
         snapshot: Snapshot,
         rows: u64,
+        #[serde(default)]
+        behind: Option<Behind>,
     },
     Refused(Refusal),
     /// How many producers.
@@ -302,7 +351,7 @@ pub enum Refusal {
     RollupExists,
     #[error("there is no such table")]
     UnknownTable,
-    #[error("the producer has committed the later sequence {latest}")]
+    #[error("the producer has committed other rows under sequence {latest}")]
     StaleSequence { latest: u64 },
     #[error("the group is closed or gone, or its floor has passed the append")]
     GroupClosed,
@@ -342,6 +391,8 @@ pub enum Refusal {
     TooFewPeers,
     #[error("another change of the same thing came in between")]
     Overtaken,
+    #[error("the request may have been held up on its way, and must be sent again")]
+    MayBeLate,
 }
 
 /// A command as it is stored in the log.

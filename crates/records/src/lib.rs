@@ -29,7 +29,10 @@ mod view;
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
-pub use command::{Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket};
+pub use command::{
+    AppendRequest, Behind, Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket,
+    Undated,
+};
 pub use feeders::seniority;
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;

@@ -65,6 +65,7 @@ impl Peer {
             producer,
             author: shardcount_catalog::Author::Peer,
             digest: 0,
+            request: Some(Default::default()),
         };
         match self.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),

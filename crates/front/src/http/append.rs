@@ -13,14 +13,15 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Ack, Admission, Arrival, Error, Permit, Role};
+use peer::{Ack, Admission, Arrival, Envelope, Error, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
-use super::{Bearer, Front};
+use super::{Bearer, Front, SentAfter};
 use crate::FREE_BYTES;
 use crate::body::{self, BodyError, Compression, Flaw, Format, MAX_BODY_BYTES, parquet};
 use crate::connections::{Connection, Stage};
@@ -60,7 +61,11 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
-    (Extension(connection), Extension(arrival)): (Extension<Connection>, Extension<Arrival>),
+    (Extension(connection), Extension(arrival), Extension(SentAfter(sent_after))): (
+        Extension<Connection>,
+        Extension<Arrival>,
+        Extension<SentAfter>,
+    ),
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
@@ -86,12 +91,29 @@ pub async fn append(
     let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
-        Append { permit, format, bytes, producer, recovered_at }
-            .deliver(&front, admission, table, sender)
-            .await
+        let envelope = Envelope {
+            permit: Some(permit),
+            body: if producer.is_some() { Some(digest(&front, bytes.clone()).await) } else { None },
+            producer,
+            last_recovery: recovered_at,
+            sent_after: table_id.is_none().then_some(sent_after),
+        };
+        Append { permit, format, bytes, envelope }.deliver(&front, admission, table, sender).await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
-    Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
+    let mut reply = json!({"snapshot": ack.snapshot.0, "rows": ack.rows});
+    if ack.expired > 0 {
+        reply["expired"] = ack.expired.into();
+    }
+    Ok(Json(reply))
+}
+
+/// The catalog stores it, so the function must never change.
+async fn digest(front: &Front, body: Bytes) -> u64 {
+    if body.len() <= SMALL_BODY_BYTES {
+        return xxh3_64(&body);
+    }
+    front.host.compute(Priority::Normal, move || xxh3_64(&body)).await
 }
 
 #[derive(Clone)]
@@ -99,8 +121,7 @@ struct Append {
     permit: Permit,
     format: Format,
     bytes: Bytes,
-    producer: Option<(String, u64)>,
-    recovered_at: Option<u64>,
+    envelope: Envelope,
 }
 
 /// What is known of the client that sent an append.
@@ -157,17 +178,17 @@ impl Append {
     }
 
     async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let (permit, producer, recovered_at) = (self.permit, self.producer.clone(), self.recovered_at);
+        let envelope = self.envelope.clone();
         match self.store(front, admission, table).await {
             Err(refusal @ (Error::BadRows(_) | Error::TooLarge(_))) => {
-                front.peer.first_reply(permit, table, producer, recovered_at).await?.ok_or(refusal)
+                front.peer.first_reply(table, &envelope).await?.ok_or(refusal)
             }
             settled => settled,
         }
     }
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, bytes, producer, recovered_at } = self;
+        let Self { permit, format, bytes, envelope } = self;
         let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {
@@ -188,7 +209,7 @@ impl Append {
             }
         };
         drop(bytes);
-        front.peer.append_admitted(admission, Some(permit), table, rows, producer, recovered_at).await
+        front.peer.append_admitted(admission, table, rows, &envelope).await
     }
 }
 

@@ -21,7 +21,7 @@ use sql::OutputColumn;
 use tokio::time::{Instant, timeout_at};
 
 use super::error::Refusal;
-use super::{Bearer, Front, trace};
+use super::{Bearer, Front, SentAfter, trace};
 use crate::cells::{Cell, Dialect, bound_in_json};
 use crate::connections::{Connection, Stage};
 use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
@@ -50,6 +50,7 @@ pub async fn ask(
     Bearer(permit): Bearer,
     Extension(connection): Extension<Connection>,
     Extension(arrival): Extension<Arrival>,
+    Extension(SentAfter(sent_after)): Extension<SentAfter>,
     body: Body,
 ) -> Result<Response, Refusal> {
     permit.require(Role::Read)?;
@@ -58,7 +59,7 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let options = Options { arrival: Some(arrival), ..question.options() };
+    let options = Options { arrival: Some(arrival), sent_after: Some(sent_after), ..question.options() };
     let deadline = Instant::now() + options.timeout;
     let answer = front.peer.sql(permit, &question.sql, options).await?;
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));

@@ -45,7 +45,9 @@ impl IntoResponse for Refusal {
         let mut response = (status(&error), Json(json!({"error": body}))).into_response();
         let headers = response.headers_mut();
         match error {
-            Error::Overloaded | Error::Overtaken => headers.insert(RETRY_AFTER, HeaderValue::from(1)),
+            Error::Overloaded | Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => {
+                headers.insert(RETRY_AFTER, HeaderValue::from(1))
+            }
             Error::Unauthorized => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
             _ => None,
         };
@@ -82,7 +84,9 @@ fn status(error: &Error) -> StatusCode {
         | Error::Recovered => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
-        Error::Overloaded | Error::Overtaken => StatusCode::TOO_MANY_REQUESTS,
+        Error::Overloaded | Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => {
+            StatusCode::TOO_MANY_REQUESTS
+        }
         Error::TooFewPeers
         | Error::DisksFull
         | Error::NoMeetingPlace

@@ -31,6 +31,8 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use layout::Snapshot;
+use parking_lot::Mutex;
 use peer::{Error, Order, Peer, Permit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -51,6 +53,10 @@ struct Front {
     host: Host,
     intake: Intake,
 }
+
+/// A snapshot from before the request was sent, however long it was held up on its connection.
+#[derive(Clone, Copy)]
+struct SentAfter(Snapshot);
 
 /// Never returns.
 pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
@@ -90,6 +96,7 @@ async fn converse(
     private: Router,
     public: Router,
 ) {
+    let sent_after = Mutex::new(SentAfter(peer.heard_of_long_ago()));
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
@@ -100,7 +107,11 @@ async fn converse(
         connection.keeps(0);
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(peer.arrival());
-        router.call(request).inspect(|_| connection.enter(Stage::Waiting))
+        request.extensions_mut().insert(*sent_after.lock());
+        router.call(request).inspect(|_| {
+            *sent_after.lock() = SentAfter(peer.heard_of());
+            connection.enter(Stage::Waiting);
+        })
     });
     let outcome = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -165,7 +165,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::ListForgotten { .. } => "42P01",
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
-        Error::Overtaken => "40001",
+        Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => "40001",
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
         Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",

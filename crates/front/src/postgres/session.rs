@@ -37,6 +37,8 @@ pub struct Session<'a> {
     pub kept: Kept,
     /// The snapshot of the last answer, and its bounds in JSON.
     pub last_answer: Option<(Snapshot, String)>,
+    /// What the peer had heard of at its last reply. The client's next statement is sent after that.
+    pub replied_at: Snapshot,
     canceller: Arc<ConnectionHandle>,
     /// The settings as the client last heard of them.
     reported: BTreeMap<&'static str, String>,
@@ -49,7 +51,17 @@ impl<'a> Session<'a> {
         let (pid, secret) = ((key >> 33) as i32, SecretKey::I32(key as i32));
         let (canceller, _registered) = port.sessions.register(pid, secret.clone());
         let (state, kept, reported) = (State::new(settings), Kept::default(), BTreeMap::new());
-        let mut session = Self { port, wire, permit, state, kept, last_answer: None, canceller, reported };
+        let mut session = Self {
+            port,
+            wire,
+            permit,
+            state,
+            kept,
+            last_answer: None,
+            replied_at: Snapshot(0),
+            canceller,
+            reported,
+        };
         session.wire.put(Backend::Authentication(Authentication::Ok));
         session.wire.put(Backend::BackendKeyData(BackendKeyData::new(pid, secret)));
         match session.requests().await {
@@ -132,6 +144,7 @@ impl<'a> Session<'a> {
                 self.reported.insert(name, value);
             }
         }
+        self.replied_at = self.port.peer.heard_of();
         self.wire.put(Backend::ReadyForQuery(ReadyForQuery::new(self.state.status())));
         self.wire.flush().await
     }

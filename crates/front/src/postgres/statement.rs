@@ -40,6 +40,8 @@ impl Session<'_> {
                     self.state.allow_deletion(is_last)?;
                 }
                 let answer = self.ask(text, parameters, None).await?;
+                // The statements of one message do not stand in each other's way.
+                self.replied_at = answer.snapshot;
                 self.state.note_definition();
                 self.note_answer(&answer);
                 return Ok(Outcome::Done(answer.command));
@@ -188,7 +190,13 @@ impl Session<'_> {
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
         let session = Arc::new(sql::Session { parameters, settings, now: self.state.began() });
-        Options { snapshot, timeout: self.state.settings.timeout(), session, ..Options::default() }
+        Options {
+            snapshot,
+            timeout: self.state.settings.timeout(),
+            session,
+            sent_after: Some(self.replied_at),
+            ..Options::default()
+        }
     }
 
     fn note_answer(&mut self, answer: &Answer) {

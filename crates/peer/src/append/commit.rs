@@ -2,24 +2,40 @@
 
 use std::time::UNIX_EPOCH;
 
-use catalog::{Author, Command, Commit, Outcome, Refusal};
+use catalog::{AppendRequest, Command, Commit, Outcome, Refusal};
 use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
-use super::{Ack, Producer, lookup};
+use super::times::Times;
+use super::{Ack, Envelope, Producer, lookup};
 use crate::{Error, Peer};
 
 /// Rows may be dated an hour and this part of their retention ahead, and still share a stripe with the others.
 const USUAL_LEAD_PARTS: u32 = 4;
 
 impl Peer {
-    /// The inner error is the snapshot at which the group would not take the append.
-    pub(super) async fn commit(&self, table: &Table, commit: Commit) -> Result<Result<Ack, Snapshot>, Error> {
+    /// The inner error is the snapshot at which the group would not take the append. There are no `times` if the rows
+    /// could not be read.
+    pub(super) async fn commit(
+        &self,
+        table: &Table,
+        commit: Commit,
+        times: Option<&Times<'_>>,
+    ) -> Result<Result<Ack, Snapshot>, Error> {
         // The table may have come back from the trash under another name than the one that these rows were sent to.
         if self.0.catalog.view().table_by_id(table.id).is_some_and(|now| now.name != table.name) {
             return Err(Error::UnknownTable(table.name.clone()));
         }
         match self.0.catalog.propose(Command::Commit(commit)).await? {
-            (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
+            (_, Outcome::Committed { snapshot, rows, behind }) => {
+                let expired =
+                    behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
+                Ok(Ok(Ack { snapshot, rows, expired }))
+            }
+            (snapshot, Outcome::Refused(Refusal::MayBeLate)) => {
+                // The next copy counts only if it is born after the refusal.
+                _ = self.0.catalog.view_at(snapshot, None).await;
+                Err(Error::MayBeForDroppedTable)
+            }
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
             (_, Outcome::Refused(Refusal::ForeignProducer)) => Err(Error::ForeignProducer),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
@@ -38,13 +54,12 @@ impl Peer {
         table: &Table,
         rows: u64,
         digest: u64,
-        producer: Producer,
-        author: Author,
-        last_recovery: Option<u64>,
+        envelope: &Envelope,
+        times: Option<&Times<'_>>,
     ) -> Result<Ack, Error> {
-        let commit = Commit { digest, ..self.nowhere(table.id, rows, producer, author) };
-        self.check_last_recovery(last_recovery)?;
-        self.commit(table, commit).await?.map_err(|_| Error::TooFewPeers)
+        let commit = Commit { digest, ..self.nowhere(table.id, rows, envelope) };
+        self.check_last_recovery(envelope.last_recovery)?;
+        self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
     }
 
     /// The first snapshot after the last `recover` that this peer has heard of, or 0.
@@ -60,7 +75,7 @@ impl Peer {
 
     /// Whether the producer has committed this sequence or a later one, as of some moment during the call.
     pub(super) async fn is_committed(&self, table: TableId, producer: Producer) -> Result<bool, Error> {
-        let commit = self.nowhere(table, 1, producer, Author::Peer);
+        let commit = self.nowhere(table, 1, &Envelope { producer, ..Envelope::default() });
         let (_, outcome) = self.0.catalog.propose(Command::Commit(commit)).await?;
         Ok(matches!(outcome, Outcome::Committed { .. } | Outcome::Refused(Refusal::StaleSequence { .. })))
     }
@@ -76,7 +91,7 @@ impl Peer {
     }
 
     /// A commit in no group, which can add no rows.
-    fn nowhere(&self, table: TableId, rows: u64, producer: Producer, author: Author) -> Commit {
+    fn nowhere(&self, table: TableId, rows: u64, envelope: &Envelope) -> Commit {
         let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
         let summary = Summary { rows, ..Summary::default() };
         Commit {
@@ -89,9 +104,10 @@ impl Peer {
             outlasts: false,
             times: Vec::new(),
             no_rows_in: 0..0,
-            producer,
-            author,
+            producer: envelope.producer.clone(),
+            author: self.author_of(envelope),
             digest: 0,
+            request: Some(AppendRequest { body: envelope.body, ..AppendRequest::default() }),
         }
     }
 }

@@ -7,6 +7,7 @@
 mod admission;
 mod commit;
 mod deliver;
+mod digest;
 mod encode;
 mod lookup;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use catalog::{Author, Commit};
+use catalog::{AppendRequest, Author, Commit, Retention};
 use layout::{Snapshot, Table};
 use net::Net;
 use store::Store;
@@ -37,6 +38,22 @@ pub struct Ack {
     /// The first snapshot that contains the append.
     pub snapshot: Snapshot,
     pub rows: u64,
+    /// How many of the rows were already past the table's retention, so that this snapshot does not show them.
+    pub expired: u64,
+}
+
+/// What an append says besides its rows.
+#[derive(Clone, Default)]
+pub struct Envelope {
+    /// Its client's. The append is refused if that token is revoked before the commit.
+    pub permit: Option<Permit>,
+    pub producer: Producer,
+    /// See [`Peer::recovered_at`]. The append is refused if there is a later recovery.
+    pub last_recovery: Option<u64>,
+    /// See [`AppendRequest::body`].
+    pub body: Option<u64>,
+    /// See [`AppendRequest::sent_after`].
+    pub sent_after: Option<Snapshot>,
 }
 
 /// What a peer's appends share.
@@ -92,7 +109,7 @@ impl Peer {
         producer: Producer,
     ) -> Result<Ack, Error> {
         let admission = self.admit_append(rows.get_array_memory_size()).await?;
-        self.append_admitted(&admission, None, table, rows, producer, None).await
+        self.append_admitted(&admission, table, rows, &Envelope { producer, ..Envelope::default() }).await
     }
 
     /// Waits for a turn, for rows of about this size. Reading them only then makes a refusal cheap.
@@ -111,64 +128,54 @@ impl Peer {
         _ = self.0.host.memory().room(bytes, WAIT_FOR_ROOM).await;
     }
 
-    /// For the client with this `permit`, unless its token is revoked before the commit, or it names the
-    /// `last_recovery` (see [`Peer::recovered_at`]) and there is a later one.
     pub async fn append_admitted(
         &self,
         admission: &Admission,
-        permit: Option<Permit>,
         table: &Arc<Table>,
         rows: RecordBatch,
-        producer: Producer,
-        last_recovery: Option<u64>,
+        envelope: &Envelope,
     ) -> Result<Ack, Error> {
+        let Envelope { permit, producer, .. } = envelope;
         if permit.is_some() && producer.as_ref().is_some_and(|(name, _)| is_of_a_listener(name)) {
             return Err(Error::ForeignProducer);
         }
-        let author = permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token));
-        let ack = self.write(table, rows, producer, author, last_recovery).await;
-        self.0.metrics.appends.record(&ack, admission.asked.elapsed());
-        ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
+        let (ack, metrics) = (self.write(table, rows, envelope).await, &self.0.metrics);
+        metrics.appends.record(&ack, admission.asked.elapsed());
+        ack.inspect(|ack| {
+            metrics.rows_appended.inc_by(ack.rows);
+            metrics.rows_expired_on_arrival.inc_by(ack.expired);
+        })
     }
 
     /// For rows that do not fit the table: they may have fitted, and been committed, before it got another column.
-    pub async fn first_reply(
-        &self,
-        permit: Permit,
-        table: &Table,
-        producer: Producer,
-        last_recovery: Option<u64>,
-    ) -> Result<Option<Ack>, Error> {
-        if producer.is_none() || table.schema.altered() == Snapshot(0) {
+    pub async fn first_reply(&self, table: &Table, envelope: &Envelope) -> Result<Option<Ack>, Error> {
+        if envelope.producer.is_none() || table.schema.altered() == Snapshot(0) {
             return Ok(None);
         }
-        let author = Author::of(permit.token, self.0.config.root_token);
-        match self.commit_nowhere(table, 1, 0, producer, author, last_recovery).await {
+        match self.commit_nowhere(table, 1, 0, envelope, None).await {
             Err(Error::TooFewPeers | Error::TooManyProducers) => Ok(None),
             earlier => earlier.map(Some),
         }
     }
 
-    async fn write(
-        &self,
-        table: &Arc<Table>,
-        rows: RecordBatch,
-        producer: Producer,
-        author: Author,
-        last_recovery: Option<u64>,
-    ) -> Result<Ack, Error> {
+    fn author_of(&self, envelope: &Envelope) -> Author {
+        envelope.permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
+    }
+
+    async fn write(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<Ack, Error> {
+        let &Envelope { ref producer, last_recovery, body, sent_after, .. } = envelope;
         if rows.num_rows() == 0 {
-            return self.commit_nowhere(table, 0, 0, producer, author, last_recovery).await;
+            return self.commit_nowhere(table, 0, 0, envelope, None).await;
         }
         let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
         let runs = self.runs_of_times(table, &rows).await;
-        let digest = if producer.is_some() { self.digest(&rows).await } else { 0 };
+        let digest = if producer.is_some() { self.work_on(rows.clone(), digest::of).await } else { 0 };
         let (pieces, summary) = self.encode(table, rows).await?;
 
-        let mut delivery = Delivery::new(self, table.id, &producer, pieces);
+        let mut delivery = Delivery::new(self, table.id, producer, pieces);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.
@@ -177,6 +184,9 @@ impl Peer {
             if view.recovered_at() != recovered_at || view.has_lost(table.schema.altered()) {
                 break;
             }
+            let horizon = view.retention(table.id).map_or(i64::MIN, Retention::horizon);
+            let is_behind = summary.time.is_some_and(|(first, _)| first < horizon);
+            let expired = if is_behind { times.count_before(horizon) } else { 0 };
             let commit = Commit {
                 table: table.id,
                 group,
@@ -188,10 +198,11 @@ impl Peer {
                 times: runs.clone(),
                 no_rows_in: times.gap(&view),
                 producer: producer.clone(),
-                author,
+                author: self.author_of(envelope),
                 digest,
+                request: Some(AppendRequest { body, sent_after, expired }),
             };
-            match self.commit(table, commit).await? {
+            match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
@@ -202,7 +213,7 @@ impl Peer {
         if producer.is_none() {
             return Err(refusal);
         }
-        let recall = self.commit_nowhere(table, summary.rows, digest, producer, author, last_recovery);
+        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, Some(&times));
         match timeout(RECALL, recall).await {
             Ok(
                 earlier @ (Ok(_)

@@ -79,6 +79,11 @@ impl<'a> Times<'a> {
         Times { table, column }
     }
 
+    pub fn count_before(&self, horizon: i64) -> u64 {
+        let times = self.column.iter().flat_map(|(_, times)| times.iter().flatten());
+        times.filter(|&time| time < horizon).count() as u64
+    }
+
     /// The closed times as `view` has them, unless a row is among them.
     pub fn gap(&self, view: &View) -> Range<i64> {
         if self.check(view).is_ok() { self.closed(view) } else { 0..0 }

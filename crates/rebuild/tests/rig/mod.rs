@@ -164,6 +164,7 @@ impl Rig {
             producer: None,
             author: catalog::Author::Peer,
             digest: 0,
+            request: Some(Default::default()),
         };
         assert!(matches!(self.commit(Command::Commit(commit)).await, Outcome::Committed { .. }));
     }

@@ -8,7 +8,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_BYTES, lookup_width};
-use crate::{Author, CellId, Commit, Outcome, Refusal, Role, Stripe};
+use crate::{Author, Behind, CellId, Commit, Outcome, Refusal, Role, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
@@ -49,41 +49,39 @@ impl State {
         };
         let mut entries = suspects().filter_map(|stripe| stripe.entries(0)).flatten();
         match entries.find(|entry| entry.append == commit.append) {
-            Some(Entry { snapshot, .. }) => {
-                Some(Some(Outcome::Committed { snapshot, rows: commit.summary.rows }))
-            }
+            Some(Entry { snapshot, .. }) => Some(Some(Outcome::Committed {
+                snapshot,
+                rows: commit.summary.rows,
+                behind: self.behind(commit, snapshot),
+            })),
             None => {
                 (commit.born < self.newest_deleted || suspects().any(|it| it.is_sealed())).then_some(None)
             }
         }
     }
 
+    /// By the horizon that the table has at `snapshot`.
+    fn behind(&self, commit: &Commit, snapshot: Snapshot) -> Option<Behind> {
+        let retention = self.common.retentions.get(&commit.table)?;
+        let horizon = retention.horizon_for(snapshot, None).unwrap_or(Some(retention.floor))?;
+        (commit.summary.time?.0 < horizon).then_some(Behind { horizon, rows: commit.request?.expired })
+    }
+
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit {
-            table,
-            group,
-            append,
-            born,
-            summary,
-            lookup_bytes,
-            outlasts,
-            times,
-            no_rows_in,
-            producer,
-            author,
-            digest,
-        } = commit;
+        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, author, digest, .. } =
+            commit;
+        let Commit { times, no_rows_in, producer, .. } = &commit;
         let columns = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.schema.columns().len();
         // There are no more lines than either.
         let symbols = |summary: &Summary| summary.weight.min(summary.rows) * columns as u64;
         let mut new_producer = None;
-        if let Some((name, sequence)) = &producer {
+        if let Some((name, sequence)) = producer {
             match self.producers.get(table, name) {
                 Some(known) => {
                     self.may_use(&known, author)?;
-                    let Producer { sequence: latest, snapshot, rows, .. } = known;
-                    if latest == *sequence && (known.author == author || known.digest == digest) {
-                        return Ok(Outcome::Committed { snapshot, rows });
+                    let latest = known.sequence;
+                    if latest == *sequence && known.has_rows_of(&commit) {
+                        return Ok(known.reply());
                     } else if latest >= *sequence {
                         return Err(Refusal::StaleSequence { latest });
                     }
@@ -98,7 +96,7 @@ impl State {
         if new_producer.is_some_and(|name| !self.producers.has_room(table, name, rationed, limit)) {
             return Err(Refusal::TooMany);
         }
-        let (snapshot, rows) = (self.snapshot, summary.rows);
+        let (snapshot, rows, behind) = (self.snapshot, summary.rows, self.behind(&commit, self.snapshot));
         // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.
         if rows == 0
             && new_producer.is_some()
@@ -115,7 +113,8 @@ impl State {
             if self.restored.get(&table).is_some_and(|&restored| born < restored) {
                 return Err(Refusal::GroupClosed);
             }
-            self.check_times(table, &no_rows_in)?;
+            self.check_times(table, no_rows_in)?;
+            self.vet_append(&commit)?;
             self.grow_lookup(table, rows, lookup_bytes)?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
                 && let before = self.stripe(filling)?.summary
@@ -130,7 +129,7 @@ impl State {
                 self.filling.insert((group, table, outlasts), stripe);
                 stripe
             });
-            self.note_arrival(table, &times);
+            self.note_arrival(table, times);
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;
@@ -143,9 +142,12 @@ impl State {
             }
         }
         if let Some((name, sequence)) = producer {
-            self.producers.record(table, &name, Producer { sequence, snapshot, rows, author, digest });
+            let (sequence, body) = (*sequence, commit.request.and_then(|request| request.body));
+            let latest =
+                Producer { sequence, snapshot, rows, author, digest, body, behind, copy_refused: None };
+            self.producers.record(table, name, latest);
         }
-        Ok(Outcome::Committed { snapshot, rows })
+        Ok(Outcome::Committed { snapshot, rows, behind })
     }
 
     /// A peer may use any name: it asks so whether a client's rows are committed.

@@ -8,6 +8,7 @@ mod arrivals;
 mod cells;
 mod clock;
 mod groups;
+mod late;
 mod order;
 mod producers;
 mod recent;
@@ -71,6 +72,9 @@ pub struct State {
     /// When each table that has been in the trash came back.
     #[serde(default)]
     restored: OrdMap<TableId, Snapshot>,
+    /// When a change of each subject was last refused because it may have been late.
+    #[serde(default)]
+    refused_once: Touched,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -136,6 +140,7 @@ impl State {
                 | Command::Remove { .. }
                 | Command::Access(_)
                 | Command::Redeem { .. }
+                | Command::Vet { .. }
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
@@ -160,7 +165,11 @@ impl State {
         let may_pass = matches!(
             outcome,
             Outcome::Refused(
-                Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes | Refusal::VoterFull
+                Refusal::ForeignProducer
+                    | Refusal::TooMany
+                    | Refusal::ClosedTimes
+                    | Refusal::VoterFull
+                    | Refusal::MayBeLate
             )
         );
         if remembered && (!sequenced || may_pass) {
@@ -197,6 +206,7 @@ impl State {
             }
             Command::Access(change) => self.change_access(change),
             Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
+            Command::Vet { change, sent_after } => self.vet(change, sent_after, born),
             Command::NoSuchRelation { name } => self.no_such_relation(&name),
             Command::NoSuchRollup { name } => self.no_such_rollup(&name),
             Command::Admit(peers) => self.admit(peers),

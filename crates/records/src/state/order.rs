@@ -19,7 +19,7 @@ pub(super) const MOST_SUBJECTS: usize = 4096;
 
 /// What a change deals with.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Subject {
+pub(super) enum Subject {
     /// Of a table or a view.
     Name(String),
     Retention(TableId),
@@ -39,11 +39,15 @@ pub(super) struct Touched {
 }
 
 impl Touched {
-    fn last(&self, subject: &Subject) -> Snapshot {
-        self.at.get(subject).copied().unwrap_or(self.forgotten)
+    pub fn last(&self, subject: &Subject) -> Snapshot {
+        self.noted(subject).unwrap_or(self.forgotten)
     }
 
-    fn note(&mut self, subject: Subject, now: Snapshot) {
+    pub fn noted(&self, subject: &Subject) -> Option<Snapshot> {
+        self.at.get(subject).copied()
+    }
+
+    pub fn note(&mut self, subject: Subject, now: Snapshot) {
         self.at.insert(subject, now);
         if self.at.len() > MOST_SUBJECTS
             && let Some((oldest, &at)) = self.at.iter().min_by_key(|(_, at)| **at)

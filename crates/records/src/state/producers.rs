@@ -3,7 +3,7 @@
 //! A retry may come at any later time, so a producer is never forgotten to make room: a new one is refused instead.
 //! Room is freed only by dropping the table, or by an administrator who knows that no retry will come.
 //!
-//! A producer belongs to the author of its latest commit, or one token could have another's rows taken for a retry.
+//! A producer belongs to the author of its latest commit, or one token could make another's sequences stale.
 //! Once that token is revoked, any other may go on from its sequence.
 //!
 //! A token that only appends may hold no more of the room than is still free. So one that makes up names stops at half,
@@ -15,7 +15,7 @@ use imbl::OrdMap;
 use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::Author;
+use crate::{Author, Behind, Commit, Outcome};
 
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
@@ -27,6 +27,30 @@ pub(super) struct Producer {
     pub rows: u64,
     pub author: Author,
     pub digest: u64,
+    /// See [`crate::AppendRequest::body`].
+    #[serde(default)]
+    pub body: Option<u64>,
+    #[serde(default)]
+    pub behind: Option<Behind>,
+    /// When a copy of this append was refused by a later table of the same name.
+    #[serde(default)]
+    pub copy_refused: Option<Snapshot>,
+}
+
+impl Producer {
+    pub fn has_rows_of(&self, commit: &Commit) -> bool {
+        match commit.request {
+            Some(request) => {
+                (self.rows, self.digest) == (commit.summary.rows, commit.digest)
+                    || self.body.is_some() && self.body == request.body
+            }
+            None => self.author == commit.author || self.digest == commit.digest,
+        }
+    }
+
+    pub fn reply(&self) -> Outcome {
+        Outcome::Committed { snapshot: self.snapshot, rows: self.rows, behind: self.behind }
+    }
 }
 
 /// Sequences are counted for each table: a name may be used with several, and again after a drop.
@@ -60,6 +84,10 @@ impl OfTable {
 impl Producers {
     pub fn get(&self, table: TableId, name: &str) -> Option<Producer> {
         self.0.get(&table)?.by_name.get(name).copied()
+    }
+
+    pub fn get_mut(&mut self, table: TableId, name: &str) -> Option<&mut Producer> {
+        self.0.get_mut(&table)?.by_name.get_mut(name)
     }
 
     pub fn bytes(&self) -> u64 {

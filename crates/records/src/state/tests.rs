@@ -10,6 +10,7 @@ use crate::{Commit, Group, Stripe, Target, seats};
 mod balance;
 mod churn;
 mod domains;
+mod late;
 mod log;
 mod order;
 mod producers;
@@ -151,6 +152,7 @@ impl Script {
             producer,
             author: crate::Author::Root,
             digest: 0,
+            request: Some(Default::default()),
         })
     }
 

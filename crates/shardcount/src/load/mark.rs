@@ -12,7 +12,7 @@
 //! after every mark that it is still the last.
 
 use anyhow::{Context, ensure};
-use client::{Batch, Client, Failure};
+use client::{Ack, Batch, Client, Failure};
 use ring::digest::{Digest, SHA256, digest};
 
 use super::send::Target;
@@ -117,7 +117,26 @@ impl FormerEnd {
     }
 }
 
+/// A snapshot that has the producer's append, once that is known to be committed.
+pub async fn snapshot_after(
+    client: &Client,
+    table: &Target,
+    producer: &str,
+    sequence: u64,
+) -> Result<u64, Failure> {
+    Ok(append_nothing(client, table, &format!("{producer}-seen"), sequence).await?.snapshot)
+}
+
 async fn save(client: &Client, table: &Target, producer: &str, sequence: u64) -> Result<(), Failure> {
+    append_nothing(client, table, producer, sequence).await.map(drop)
+}
+
+async fn append_nothing(
+    client: &Client,
+    table: &Target,
+    producer: &str,
+    sequence: u64,
+) -> Result<Ack, Failure> {
     let batch = Batch {
         table: &table.name,
         table_id: None,
@@ -127,7 +146,7 @@ async fn save(client: &Client, table: &Target, producer: &str, sequence: u64) ->
         producer,
         sequence,
     };
-    client.anywhere().append(batch).await.0.map(drop)
+    client.anywhere().append(batch).await.0
 }
 
 /// The refusal of a sequence that is lower than any that is saved names the latest.

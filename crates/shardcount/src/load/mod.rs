@@ -91,7 +91,7 @@ async fn load(args: &Args) -> anyhow::Result<()> {
                 .unwrap_or_else(|| anyhow!("interrupted")))
         }
     };
-    let Tally { stored, in_doubt, snapshot } = sender.tally;
+    let Tally { stored, in_doubt, expired, snapshot } = sender.tally;
     let (table, rows) = (&args.table, HumanCount(stored));
     match (&outcome, in_doubt) {
         (Ok(()), _) => {
@@ -100,6 +100,12 @@ async fn load(args: &Args) -> anyhow::Result<()> {
         (Err(error), _) if voids_tally(error) => {}
         (Err(_), 0) => eprintln!("The first {rows} rows are stored, and no others."),
         (Err(_), _) => eprintln!("{rows} rows are stored, and {} more may be.", HumanCount(in_doubt)),
+    }
+    if expired > 0 {
+        eprintln!(
+            "{} of the rows just sent were already past the retention of {table}, and no query sees them.",
+            HumanCount(expired)
+        );
     }
     for (path, rows) in chunks.bad_rows.iter().flat_map(BadRowsFiles::counts) {
         eprintln!("{} bad rows are set aside in {}.", HumanCount(rows), path.display());

@@ -18,7 +18,8 @@
 //!
 //! A retention may be lengthened once a chunk is marked, and close the times of rows that passed the check. The load cannot
 //! stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
-//! acknowledged, and would have expired by now. So it is sent again without them, to the same effect.
+//! acknowledged, and would have expired by now. So it is sent again without them, to the same effect. Two runs may
+//! therefore send different parts of one chunk. The later one gets `stale_sequence`, and knows by the mark that it is stored.
 
 use std::collections::VecDeque;
 
@@ -30,7 +31,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::check::{Checked, Rules, check};
 use super::chunks::{Ahead, Chunks};
 use super::cut::Chunk;
-use super::mark::{FormerEnd, Mark, Run};
+use super::mark::{FormerEnd, Mark, Run, snapshot_after};
 use crate::shell::render::printable;
 
 /// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
@@ -66,6 +67,8 @@ pub struct Tally {
     pub stored: u64,
     /// Sent, and not acknowledged.
     pub in_doubt: u64,
+    /// Of the rows that this run has sent: those that were already past the table's retention.
+    pub expired: u64,
     pub snapshot: u64,
 }
 
@@ -220,6 +223,7 @@ impl Sender {
         self.tally.in_doubt -= rows;
         // Not the reply's count, which leaves out expired rows if this run or an earlier one had to.
         self.tally.stored += rows;
+        self.tally.expired += ack.expired;
         self.tally.snapshot = self.tally.snapshot.max(ack.snapshot);
         Ok(())
     }
@@ -271,6 +275,12 @@ impl Target {
                     let rest = self.without_closed_times(client, chunk).await?;
                     (chunk, expired) = (rest.chunk, rows - rest.rows);
                 }
+                Err(Failure::Refused { latest: Some(latest), .. }) if latest == sequence => {
+                    let note = format!("{start}: this append was stored earlier, under another retention");
+                    eprintln!("{}. It lacks the rows that had expired then.", printable(&note));
+                    let snapshot = snapshot_after(client, self, producer, sequence).await?;
+                    return Ok(Ack { snapshot, rows, expired });
+                }
                 Err(failure) => return Err(failure).context(start),
                 Ok(ack) => {
                     if expired > 0 {
@@ -279,7 +289,7 @@ impl Target {
                         );
                         eprintln!("{}, and no query sees them.", printable(&note));
                     }
-                    return Ok(ack);
+                    return Ok(Ack { expired: ack.expired + expired, ..ack });
                 }
             }
         }

@@ -8,7 +8,6 @@ use arrow::array::RecordBatch;
 use host::Priority;
 use layout::{Summary, Table, WIDTH};
 use store::Parcel;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::labels::Admitter;
 use crate::{Error, Peer};
@@ -33,22 +32,6 @@ impl Peer {
             }
             _ => Error::BadRows(error.to_string()),
         })
-    }
-
-    /// The same for the same rows in any format, also once the table has more columns.
-    pub(super) async fn digest(&self, rows: &RecordBatch) -> u64 {
-        let digest = |rows: RecordBatch| {
-            let mut digest = rows.num_rows() as u64;
-            let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-            for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len())
-            {
-                mix(&number.to_le_bytes());
-                column.to_data().buffers().iter().for_each(|buffer| mix(buffer));
-                column.nulls().into_iter().for_each(|nulls| mix(nulls.validity()));
-            }
-            digest
-        };
-        self.work_on(rows.clone(), digest).await
     }
 
     pub(super) async fn work_on<T: Send + 'static>(

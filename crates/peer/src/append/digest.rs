@@ -1,0 +1,102 @@
+//! The digest that tells a producer's retry from other rows under the same sequence.
+//!
+//! It covers the number of rows, and each column's number, values and NULLs, in the order of the rows. A column that is all
+//! NULL is left out, so the digest stays the same when the table gets another column.
+//!
+//! The catalog stores digests, so the function must never change. It hashes the buffers that Arrow's builders would make
+//! of the values. An array's own buffers may also hold the rest of a longer array, and anything at all under a NULL.
+
+use std::borrow::Cow;
+
+use arrow::array::{Array, AsArray, RecordBatch, StringArray};
+use arrow::buffer::BooleanBuffer;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(super) fn of(rows: RecordBatch) -> u64 {
+    let mut digest = rows.num_rows() as u64;
+    let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
+    for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len()) {
+        mix(&number.to_le_bytes());
+        let valid = column.nulls().filter(|nulls| nulls.null_count() > 0).map(|nulls| nulls.inner());
+        if let Some(booleans) = column.as_boolean_opt() {
+            mix(&packed(&valid.map_or_else(|| booleans.values().clone(), |valid| booleans.values() & valid)));
+        } else if let Some(strings) = column.as_string_opt::<i32>() {
+            let is_plain = valid.is_none() && strings.value_offsets()[0] == 0;
+            let strings = if is_plain { strings.clone() } else { StringArray::from_iter(strings) };
+            mix(strings.offsets().inner().inner());
+            mix(&strings.value_data()[..strings.value_offsets()[strings.len()] as usize]);
+        } else {
+            let data = column.to_data();
+            let width = data.data_type().primitive_width().expect("a table's other types have a fixed width");
+            let mut values = Cow::from(&data.buffers()[0][data.offset() * width..][..data.len() * width]);
+            if let Some(valid) = valid {
+                (!valid).set_indices().for_each(|row| values.to_mut()[row * width..][..width].fill(0));
+            }
+            mix(&values);
+        }
+        valid.into_iter().for_each(|valid| mix(&packed(valid)));
+    }
+    digest
+}
+
+/// From the first bit of a byte on, and with zeros after the last.
+fn packed(bits: &BooleanBuffer) -> Vec<u8> {
+    bits.bit_chunks().iter_padded().flat_map(u64::to_le_bytes).take(bits.len().div_ceil(8)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, BooleanArray, Int32Array, new_null_array};
+    use arrow::compute::nullif;
+    use arrow::datatypes::DataType;
+
+    use super::*;
+
+    fn digest(columns: impl IntoIterator<Item = ArrayRef>) -> u64 {
+        of(RecordBatch::try_from_iter(columns.into_iter().map(|column| ("c", column))).unwrap())
+    }
+
+    fn columns(rows: Range<i32>, is_null: fn(i32) -> bool) -> [ArrayRef; 3] {
+        let values = || rows.clone().map(|row| Some(row).filter(|&row| !is_null(row)));
+        [
+            Arc::new(Int32Array::from_iter(values())),
+            Arc::new(BooleanArray::from_iter(values().map(|it| Some(it? % 3 == 0)))),
+            Arc::new(StringArray::from_iter(values().map(|it| Some(it?.to_string())))),
+        ]
+    }
+
+    #[test]
+    fn the_same_rows_have_one_digest_however_they_lie_in_memory() {
+        let is_null = |row| row % 7 == 0;
+        let mask = BooleanArray::from_iter((0..200).map(|row| Some(is_null(row))));
+        let all = columns(0..200, |_| false).map(|column| nullif(&column, &mask).unwrap());
+        for rows in [0..200, 0..9, 1..7, 3..150, 64..128] {
+            let cut = all.iter().map(|column| column.slice(rows.start as usize, rows.len()));
+            assert_eq!(digest(cut), digest(columns(rows.clone(), is_null)), "{rows:?}");
+        }
+    }
+
+    #[test]
+    fn other_rows_have_other_digests_but_another_column_of_nulls_changes_nothing() {
+        let ints = |values: [Option<i32>; 2]| Arc::new(Int32Array::from_iter(values)) as ArrayRef;
+        let texts = |values: [Option<&str>; 2]| Arc::new(StringArray::from_iter(values)) as ArrayRef;
+        let (first, nulls) = (ints([Some(0), Some(1)]), new_null_array(&DataType::Int32, 2));
+        let batches = [
+            vec![first.clone()],
+            vec![nulls.clone(), first.clone()],
+            vec![ints([Some(1), Some(0)])],
+            vec![ints([None, Some(1)])],
+            vec![nulls.clone()],
+            vec![nulls.slice(0, 1)],
+            vec![texts([Some("ab"), Some("")])],
+            vec![texts([Some("a"), Some("b")])],
+            vec![texts([Some("ab"), None])],
+        ];
+        assert_eq!(BTreeSet::from(batches.clone().map(digest)).len(), batches.len());
+        assert_eq!(digest([first.clone(), nulls]), digest([first]));
+    }
+}
