@@ -7,7 +7,6 @@ import subprocess
 import time
 
 from cluster import PATIENCE, eventually, refused
-from known_issues import open_bug
 
 TRIES = 6
 
@@ -120,7 +119,6 @@ def test_so_does_one_whose_peer_was_paused_between_its_head_and_its_body(start_c
     assert cluster.rows("SELECT sum(v) FROM t") == [[1000]]
 
 
-@open_bug(265)
 def test_so_does_one_that_is_held_up_on_its_way(start_cluster):
     @contextlib.contextmanager
     def on_its_way(send):

@@ -13,7 +13,6 @@ import pytest
 
 from analyst import log_in
 from cluster import PATIENCE, Refused, eventually, refused
-from known_issues import open_bug
 
 DAY = 86400
 TABLE = "CREATE TABLE {0} (ts TIMESTAMP, n INT)"
@@ -148,7 +147,6 @@ def test_nor_does_an_order_whose_body_ends_well_after_a_pause(start_cluster):
     assert cluster.rows("SELECT count(*) FROM t") == [[1]]
 
 
-@open_bug(285)
 def test_nor_does_one_without_a_ticket_that_is_held_up_on_its_way(cluster):
     cluster.ask(TABLE.format("delayed"))
     with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:

@@ -28,6 +28,8 @@ def test_a_retry_gets_its_first_reply_even_under_another_token(golden):
         sent = {key: value for key, value in retry.items() if key != "reply"}
         assert eventually(lambda sent=sent: golden.append(**sent), "a reply") == retry["reply"]
         assert refused(golden.append, **sent | {"sequence": sent["sequence"] - 1}).code == "stale_sequence"
+        header, first, second, rest = sent["body"].split("\n", 3)
+        assert refused(golden.append, **sent | {"body": f"{header}\n{second}\n{first}\n{rest}"}).code == "stale_sequence"
 
 
 def test_the_append_that_was_in_flight_is_stored_once(golden):

@@ -307,7 +307,7 @@ pub struct Commit {
 /// What a writer knows of the request that brought an append.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct AppendRequest {
-    /// A digest of its bytes. It tells a retry whose rows no longer fit, or read otherwise, since a column was added.
+    /// A digest of its bytes. It tells a retry whose rows no longer fit, since a column was added.
     pub body: Option<u64>,
     /// It may have been meant for any table that has had the name since this snapshot. `None` if it names the table's id.
     pub sent_after: Option<Snapshot>,

@@ -1,0 +1,56 @@
+"""A table is dropped, made again, and given the same rows. Only what looks just like a late copy must be sent twice."""
+import contextlib
+import http.client
+import json
+
+from cluster import CSV, PATIENCE, refused
+
+CREATE = "CREATE TABLE {} (ts TIMESTAMP, v INT)"
+
+
+def twice(cluster, table, load):
+    for _ in range(2):
+        cluster.ask(f"DROP TABLE IF EXISTS {table}")
+        cluster.ask(CREATE.format(table))
+        load()
+    return cluster.rows(f"SELECT sum(v) FROM {table}")
+
+
+def test_a_producer_sends_all_its_appends_again(cluster):
+    assert twice(cluster, "several", lambda: [cluster.append("several", f"v\n{n}\n", producer="p", sequence=n) for n in (1, 2, 3)]) == [[6]]
+
+
+def test_an_append_without_a_producer_is_stored_at_once(cluster):
+    assert twice(cluster, "nameless", lambda: cluster.append("nameless", "v\n1\n")) == [[1]]
+
+
+def test_so_is_one_that_names_the_new_table(cluster):
+    def load():
+        cluster.request(f"/v1/tables/named/rows?producer=p&sequence=1&table_id={cluster.request('/v1/tables/named')['id']}", "v\n1\n", CSV)
+
+    assert twice(cluster, "named", load) == [[1]]
+
+
+def test_so_is_one_whose_connection_has_had_a_reply_since_the_drop(cluster):
+    def load():
+        for path, body in ("/v1/sql", '{"sql": "SELECT 1"}'), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
+            link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
+            assert "error" not in json.load(link.getresponse())
+
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
+        assert twice(cluster, "dated", load) == [[1]]
+
+
+def test_a_copy_of_the_last_append_to_the_dropped_table_must_be_sent_again(cluster):
+    def append():
+        return cluster.append("single", "v\n1\n", producer="p", sequence=1, peer=0)
+
+    cluster.ask(CREATE.format("single"))
+    append()
+    cluster.ask("DROP TABLE single")
+    cluster.ask(CREATE.format("single"))
+    error = refused(append)
+    assert error.code == "overloaded" and "table_id" in error.message
+    assert cluster.rows("SELECT count(*) FROM single") == [[0]]
+    assert append() == append()
+    assert cluster.rows("SELECT count(*) FROM single") == [[1]]

@@ -1,0 +1,42 @@
+"""A sender is told how many of its rows no query will see."""
+import subprocess
+from datetime import datetime, timedelta, timezone
+
+from cluster import PATIENCE, eventually
+
+
+def aged(*days):
+    return "ts,v\n" + "".join(f"{datetime.now(timezone.utc) - timedelta(days=day):%F %T},1\n" for day in days)
+
+
+def keep(cluster, table, days, rows_left):
+    cluster.ask(f"ALTER TABLE {table} SET (retention = '{days} days')")
+    eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}") == [[rows_left]], "the horizon to move")
+
+
+def create(cluster, table):
+    cluster.ask(f"CREATE TABLE {table} (ts TIMESTAMP, v INT)")
+    cluster.append(table, aged(100))
+    keep(cluster, table, 90, 0)
+
+
+def test_a_reply_counts_them_and_a_retry_gets_that_count_wherever_the_horizon_is(cluster):
+    create(cluster, "counted")
+    body = aged(0, 50, 200) + "1970-01-01 00:00:07,1\n,1\n"
+    first = cluster.append("counted", body, producer="p", sequence=1, peer=3)
+    assert (first["rows"], first["expired"]) == (5, 2)
+    assert cluster.rows("SELECT count(*) FROM counted", snapshot=first["snapshot"]) == [[3]]
+    assert "\nshardcount_rows_expired_on_arrival_total 2\n" in cluster.request("/metrics", peer=3)
+    for days, rows_left in (10, 2), (300, 5):
+        keep(cluster, "counted", days, rows_left)
+        assert [cluster.append("counted", body, producer="p", sequence=1, peer=peer) for peer in range(4, 8)] == [first] * 4
+    assert cluster.append("counted", aged(400, 200))["expired"] == 1
+    assert cluster.append("counted", aged(200)).keys() == {"snapshot", "rows"}
+
+
+def test_a_load_reports_them(cluster):
+    create(cluster, "loaded")
+    argv = [cluster.binary, "load", "loaded", "-", "--format", "csv", "--batch-rows", "2", "--token", cluster.token, "--peer", cluster.peers[0]["http"]]
+    load = subprocess.run(argv, input=aged(0, 200, 300, 1, 400), capture_output=True, text=True, timeout=PATIENCE, check=True)
+    assert "3 of the rows just sent were already past the retention of loaded" in load.stderr
+    assert cluster.rows("SELECT count(*) FROM loaded") == [[2]]
