@@ -130,7 +130,7 @@ def race_appends(n, way, with_id):
 
     for table, kind in zip(names, itertools.cycle(("TABLE", "TABLE", "LOOKUP TABLE"))):
         sql(n, CREATE.format(t=table).replace("TABLE", kind))
-    paths, old = {table: path(table) for table in names}, row(1)
+    paths, old, new = {table: path(table) for table in names}, row(1), row(20)
     n.rest(1.2, 1.5)
     peers, sent = hinder(n, way)
     held = {table: Held(n, n.rng.choice(peers), paths[table], old, sent) for table in names}
@@ -140,14 +140,14 @@ def race_appends(n, way, with_id):
         sql(n, DROP.format(t=table))
         sql(n, CREATE.format(t=table))
     for table in names[:2]:
-        n.settle(path(table), row(20))
+        n.settle(path(table), new)
     n.mend()
     replies = {table: outcome(request.reply()) for table, request in held.items()}
     n.rest(1, 2)
     for table in names:
-        code = outcome(n.settle(path(table), row(20)))
+        codes = [outcome(n.settle(path(table), rows)) for rows in (new, row(300))]
         n.expect(judge.SCHEMA, f"{table}, made again while an append ({way}, table_id {with_id}) that got {replies[table]} was late",
-                 [code, totals(n, table)], ["ok", [[1, 20]]])
+                 [codes, totals(n, table)], [["ok", "stale_sequence"], [[1, 20]]])
 
 
 def look_at(n, table):
@@ -227,7 +227,7 @@ def late_near_misses(n):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_and_unmarked(n):
-    """Appends without `table_id` and changes without tickets are held up on their way: what is left of bugs 265 and 285."""
+    """Appends without `table_id` and changes without tickets are held up on their way, and arrive on new connections."""
     n.rest(4, 6)
     race_appends(n, "on its way", False)
     race_changes(n, "on its way", RACES, False)

@@ -67,7 +67,9 @@ pub(crate) fn undated(statement: &Statement, view: &View) -> Option<Undated> {
         to,
     };
     Some(match statement {
-        Statement::DropTable { name, .. } => Undated::DropTable(view.table(name)?.id),
+        Statement::DropTable { name, cascade, .. } => {
+            Undated::DropTable { table: view.table(name)?.id, cascade: *cascade }
+        }
         Statement::DropView { name, .. } => Undated::DropView(view.sql_view(name)?.id),
         Statement::AlterTable { name, change: Alteration::Retention(period), .. } => {
             Undated::SetRetention { table: view.table(name)?.id, period: (*period)? }

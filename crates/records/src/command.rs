@@ -233,7 +233,10 @@ pub enum Command {
 /// A change whose request does not say when it was sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Undated {
-    DropTable(TableId),
+    DropTable {
+        table: TableId,
+        cascade: bool,
+    },
     SetRetention {
         table: TableId,
         period: Duration,

@@ -44,10 +44,12 @@ impl State {
         let named = |name: &String| touched(&Subject::Name(name.clone()));
         let asked_for_again = |id, name| named(name).filter(|&at| at > common.dates[id].made);
         match change {
-            Undated::DropTable(id) => {
-                let name = &common.tables.get(id)?.name;
-                let parts =
-                    self.dependents(*id).into_iter().chain([*id]).map(|it| touched(&Subject::Parts(it)));
+            Undated::DropTable { table: id, cascade } => {
+                let (name, views) = (&common.tables.get(id)?.name, self.dependents(*id));
+                if !cascade && !views.is_empty() {
+                    return None;
+                }
+                let parts = views.into_iter().chain([*id]).map(|it| touched(&Subject::Parts(it)));
                 let changes = parts.chain([asked_for_again(id, name), self.remade(*id, sent_after)]);
                 Some((Subject::Parts(*id), self.latest_before_rows(changes, &[*id])?))
             }
