@@ -1,6 +1,6 @@
 """What the tests of the trash share: rows of a given age, and a time server that all peers follow."""
 import glob
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +12,7 @@ FAKETIME = [path for depth in ("", "/*") for path in glob.glob(f"/usr/lib{depth}
 
 
 def aged(*days: float) -> str:
-    now = datetime.now(timezone.utc)
+    now = datetime.now(UTC)
     return "ts,k,v\n" + "".join(f"{now - timedelta(days=day):%F %T},1,1\n" for day in days)
 
 
