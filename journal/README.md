@@ -30,6 +30,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Small appends](small-appends.md)
 - [One batcher](one-batcher.md)
 - [The cost of a small append](cost-of-an-append.md)
+- [Telling a retry from other rows](telling-a-retry.md)
+- [Requests that may be late](late-requests.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Listeners, and what operators watch](listeners.md)
 

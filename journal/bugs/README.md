@@ -142,7 +142,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
 | [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
-| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
@@ -151,7 +151,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
-| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | **Partly fixed** |
+| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
 | [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |
 | [287](287-long-commands-in-the-log.md) | Long commands take the voters past their memory, and strand one that was paused | Fixed |
 | [295](295-ties-change-at-one-snapshot.md) | Rows that tie change from one asking of a snapshot to the next | Fixed |
@@ -226,3 +226,5 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [505](505-sound-record-taken-for-damage.md) | The store took a sound record that it could not decode for damage | Fixed |
 | [510](510-wrong-time-server.md) | Ten seconds of a wrong time server erase a table | Fixed |
 | [511](511-slip-in-a-retention.md) | A slip in a retention cannot be taken back | Fixed |
+| [570](570-other-rows-under-the-latest-sequence.md) | Other rows under a producer's latest sequence were acknowledged and dropped | Fixed |
+| [571](571-expired-rows-untold.md) | A sender was not told that its rows had expired already | Fixed |
