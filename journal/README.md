@@ -34,12 +34,15 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Requests that may be late](late-requests.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Listeners, and what operators watch](listeners.md)
+- [The flows of real routers](flows-of-real-routers.md)
+- [What a listener keeps across a restart](listeners-across-restarts.md)
 
 ## The catalog
 
 - [The catalog: commits, the latest snapshot, and the feed](catalog.md)
 - [Voters that come back](voters.md)
 - [The log holds effects](logged-effects.md)
+- [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Two recoveries at once](two-recoveries.md)
 
