@@ -1,12 +1,12 @@
 """A sender is told how many of its rows no query will see."""
 import subprocess
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 
 from cluster import PATIENCE, eventually
 
 
 def aged(*days):
-    return "ts,v\n" + "".join(f"{datetime.now(timezone.utc) - timedelta(days=day):%F %T},1\n" for day in days)
+    return "ts,v\n" + "".join(f"{datetime.now(UTC) - timedelta(days=day):%F %T},1\n" for day in days)
 
 
 def keep(cluster, table, days, rows_left):
