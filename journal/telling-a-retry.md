@@ -19,14 +19,22 @@ That guess was too gloomy. Every format passes through `front::body`'s builders 
 | **Define the digest as that of the canonical layout, and compute it from the values** | Chosen. Old digests stay valid, and no layout matters |
 
 To check it, f03f0682 took 240 random appends: all nine types, 1 to 1,500 rows, none to all NULL, in four formats. This version was started on its directories, and a column added.
-All 240 retries got their first replies, and all 240 other bodies got `stale_sequence`. A column with NULLs is copied once for the digest. That cost was not measured.
+All 240 retries got their first replies, and all 240 other bodies got `stale_sequence`.
+
+For 100,000 rows of 12 numbers and 4 strings, the best of 60 runs on a busy machine:
+
+| digest | no NULLs | a tenth NULL in every column |
+| --- | ---: | ---: |
+| of the buffers as they lie | 0.4 ms | 0.4 ms |
+| of a copy of each column that has NULLs | 0.4 ms | 5.1 ms |
+| **of a copy only if something lies under a NULL** | 0.5 ms | 1.3 ms |
 
 The order of the rows counts. So do the bits of a double, so two spellings of NaN may differ. The digest has 64 bits and is no defence against a forger, who could only cheat his own producer.
 
 ## Rows that cannot be read again
 
 After `ADD COLUMN`, a committed body may no longer fit (bug 286). The peer then asked the catalog with a digest of 0, and gave the first reply to any body, even to nonsense.
-Reading the body again with each earlier set of columns could take many passes over 64 MiB. Instead the record also keeps a digest of the body's bytes, and either digest makes a retry.
+Reading the body again with each earlier set of columns could take many passes over 64 MiB. Instead the record also keeps a digest of the body's bytes, and either digest makes a retry. Hashing 12 MB takes 0.3 ms.
 A record of version 22 has none. If its retry no longer fits, it gets `stale_sequence` with its own sequence as `latest`.
 
 A wrong guess: a new column `"V"` might take the values that `v` used to get, so that the same body would give other rows. The test for that failed at its `ALTER`, which refuses such names.

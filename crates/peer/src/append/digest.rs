@@ -18,10 +18,13 @@ pub(super) fn of(rows: RecordBatch) -> u64 {
     for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len()) {
         mix(&number.to_le_bytes());
         let valid = column.nulls().filter(|nulls| nulls.null_count() > 0).map(|nulls| nulls.inner());
+        let missing = valid.map(|valid| !valid);
+        let mut null_rows = missing.iter().flat_map(BooleanBuffer::set_indices);
         if let Some(booleans) = column.as_boolean_opt() {
             mix(&packed(&valid.map_or_else(|| booleans.values().clone(), |valid| booleans.values() & valid)));
         } else if let Some(strings) = column.as_string_opt::<i32>() {
-            let is_plain = valid.is_none() && strings.value_offsets()[0] == 0;
+            let is_plain =
+                strings.value_offsets()[0] == 0 && null_rows.all(|row| strings.value_length(row) == 0);
             let strings = if is_plain { strings.clone() } else { StringArray::from_iter(strings) };
             mix(strings.offsets().inner().inner());
             mix(&strings.value_data()[..strings.value_offsets()[strings.len()] as usize]);
@@ -29,8 +32,10 @@ pub(super) fn of(rows: RecordBatch) -> u64 {
             let data = column.to_data();
             let width = data.data_type().primitive_width().expect("a table's other types have a fixed width");
             let mut values = Cow::from(&data.buffers()[0][data.offset() * width..][..data.len() * width]);
-            if let Some(valid) = valid {
-                (!valid).set_indices().for_each(|row| values.to_mut()[row * width..][..width].fill(0));
+            for place in null_rows.map(|row| row * width..(row + 1) * width) {
+                if values[place.clone()].iter().any(|&byte| byte != 0) {
+                    values.to_mut()[place].fill(0);
+                }
             }
             mix(&values);
         }
