@@ -52,3 +52,11 @@ pub struct StripeName {
     pub appends: u32,
     pub digest: Digest,
 }
+
+impl StripeName {
+    /// With one more append.
+    #[must_use]
+    pub fn then(self, entry: Entry) -> StripeName {
+        StripeName { appends: self.appends + 1, digest: self.digest.then(entry), ..self }
+    }
+}

@@ -17,6 +17,7 @@ mod names;
 mod pauses;
 mod producers;
 mod running;
+mod salvage;
 pub mod scram;
 mod statement;
 mod status;
@@ -63,6 +64,7 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
+    definitions: salvage::Definitions,
     looks: status::Looks,
     pauses: pauses::Pauses,
     heard: late::Heard,
@@ -111,6 +113,7 @@ impl Peer {
             engine,
             writer,
             intake: Default::default(),
+            definitions: Default::default(),
             looks: Default::default(),
             heard: Default::default(),
             pauses: Default::default(),
@@ -127,6 +130,7 @@ impl Peer {
         peer.serve_kills();
         peer.serve_escrows();
         peer.start_upkeep();
+        peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         tokio::spawn(host::vital(peer.clone().keep_ticking()));

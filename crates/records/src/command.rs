@@ -223,6 +223,8 @@ pub enum Command {
     Tick(crate::Tick),
     /// An administrator confirms that the clocks and the retentions are right, which ends any [`crate::Hold`].
     ResumeExpiry,
+    /// Puts rows that `recover` gave up into the trash.
+    Salvage(Box<crate::Finds>),
     /// Comes before a change that has no ticket, and is refused if that change may be late. See `state::late`.
     Vet {
         change: Undated,

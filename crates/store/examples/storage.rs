@@ -58,10 +58,9 @@ async fn store_slot(pieces: Vec<Piece>, report: bool) -> Result<(Whole, u64)> {
     let digest = entries.iter().fold(Digest::EMPTY, |digest, entry| digest.then(*entry));
     let name = StripeName { id: StripeId(1), appends: entries.len() as u32, digest };
     let (table, group, born) = Default::default();
-    let puts = pieces
-        .into_iter()
-        .zip(&entries)
-        .map(|(piece, entry)| store.put(Staged { append: entry.append, table, group, born, piece }));
+    let puts = pieces.into_iter().zip(&entries).map(|(piece, entry)| {
+        store.put(Staged { append: entry.append, table, group, born, provenance: None, piece })
+    });
     let mut laps = vec![("", Instant::now())];
     stream::iter(puts).buffer_unordered(16).for_each(async |put| put.expect("the disk has room")).await;
     laps.push(("put, 16 at a time", Instant::now()));

@@ -69,7 +69,13 @@ impl Peer {
             return None;
         }
         let store = &self.0.store;
-        let Some(stripe) = view.stripe(id) else { return store.has_any_of(id).then_some(Chore::Discard) };
+        let Some(stripe) = view.stripe(id) else {
+            if view.salvages_after(id).is_some() {
+                store.take_apart(id);
+                return None;
+            }
+            return store.has_any_of(id).then_some(Chore::Discard);
+        };
         if let Some(slot) = self.forgotten_slot(view, stripe) {
             return Some(Chore::ReportForgotten(slot));
         }
@@ -120,6 +126,7 @@ impl Peer {
                 // And if it did not know the stripe, nothing has been handed over.
                 let is_new = view.stripe(id).is_none() && fresh.stripe(id).is_some();
                 if !is_new && fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
+                    catalog.note_deletions(&fresh).await;
                     store.remove(id).await?;
                 }
             }
@@ -137,6 +144,12 @@ impl Peer {
         }
         let is_replacement = self.slot_in(view, stripe.group).is_some();
         self.0.store.check_room_to_install(is_replacement).await?;
+        if let Some(tail) = view.tail(stripe.id)
+            && self.0.store.holds(&tail.kept, slot)
+            && self.0.store.copy_with_tail(tail.kept, &tail.entries, stripe.name()).await.is_ok()
+        {
+            return Ok(());
+        }
         let scan_of = |group| {
             let members = view.group(group).expect("a group outlives its stripes").members;
             let (table, stripes) = (stripe.table, vec![stripe.name()]);
@@ -156,6 +169,7 @@ impl Peer {
             / f64::from(1 << 20);
         self.0.store.install(whole).await?;
         drop(arrival);
+        self.0.definitions.want_at(stripe.table, (view.snapshot(), self.id()));
         self.0.metrics.fragments_repaired.inc();
         // A low priority keeps repair behind this peer's queries, but not behind others on the same link or machine.
         if scan.members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {

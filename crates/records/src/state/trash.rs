@@ -91,11 +91,13 @@ impl State {
                 retention.raise_floor(retention.least_horizon_since(seen));
                 self.put_retention(id, retention)?;
             }
+            Purged::Unsalvaged if self.common.salvage.is_some() => self.end_salvage(),
+            Purged::Unsalvaged => {}
             Purged::All => {
                 let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
                 let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
                 let expired = self.common.retentions.keys().copied().map(Purged::Expired);
-                for part in Vec::from_iter(tables.chain(expired)) {
+                for part in Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged])) {
                     self.purge(part, seen)?;
                 }
             }
