@@ -55,3 +55,22 @@ softflowd and pmacct were run on one capture with versions 5, 9 and 10, sampling
 - A record with only the replies' counts first gave an empty row as well as the real one. The test with damaged datagrams found more rows than bytes.
 - A sampled frame without a rate was first taken as unsampled, like a flow. softflowd, sampling one frame in 2, announces no rate, and 114,510 bytes were stored as 56,640. Such rows now have no counts.
 - Once a tag needed no space after its colon, the `08:` of a time in a line of CSV passed for a tag, and made the word before it a host. An older test caught that.
+
+## An independent check
+
+The code was read against the RFCs by someone who had not written it, and f03f0682 and the new listener were sent the same traffic: softflowd and pmacct in nine setups, and 33 forms of syslog.
+
+softflowd's two-way records (`-v 10 -b`) now give the capture's 125,253 bytes, where f03f0682 had 114,510. These had become worse:
+
+| case | how it was found | now |
+| --- | --- | --- |
+| An unsampled program got the rate of another on its machine, or was dropped ([545](bugs/545-rates-and-templates-of-another-program.md)) | Real programs | Both send their rate in the datagram with their templates, so templates without a rate show another program |
+| A port read its sets by another program's template, if their length happened to fit | Reading | Each stream knows the port on which its count of messages was first heard, and borrows only within that count |
+| A rate that is repeated less often than every three hours lapsed, and its flows were then stored as unsampled | Reading | It lapses after three times its longest gap, if that is over two hours. A rate that always comes with the templates lasts as long as they do |
+| A router with an empty table of samplers lost an hour, and another with each new port | Reading | It loses 11 minutes, once |
+| The tag of `AUDIT: sshd[3]: text` was taken for a time zone, and not stored | The comparison | Zones of more than three letters are listed |
+
+The wait for an empty table was not done away with. Until the table comes, such a router looks exactly like one that samples and leaves the sampler out of its flows. Eleven minutes is one more than the period that Cisco
+is recalled to use by default, which no router was at hand to confirm. A router that samples, names no sampler, and has a longer period is stored as unsampled from then until its table comes.
+
+Two routers behind one NAT, with the same source id and sequence numbers within 64 of each other when the second is first heard, can still be taken for one.

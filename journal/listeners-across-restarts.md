@@ -56,3 +56,29 @@ connection, and reads on until the sender closes too. In the test rsyslog then l
 
 A retry can have other rows than the first attempt, if the table got a column or a horizon in between. The catalog may then answer `stale_sequence` with this very sequence. The listener used to take any such answer for
 another process, and send the batch again under a new sequence. It now does that only if none of its own attempts went unanswered.
+
+## An independent check
+
+Someone who had not written the code sent 275 reports of 20 running flows, and as many numbered deltas, through eight kills and four SIGTERMs at random moments. Each stored row of the flow that was checked had exactly the increase since
+the row before it, there was no baseline, and no delta was stored twice. Records also waited for a dropped table, and were stored once after `UNDROP`. One fault showed: after a table was made anew, the saved totals still named
+the old table, so the next restart cost a baseline for each flow. They now name the table of the last append.
+
+The other faults were in telling flows apart ([544](bugs/544-totals-of-flows-that-look-alike.md)). A record does not say which of its fields are keys. These options were weighed by reasoning:
+
+| | |
+| --- | --- |
+| A longer list of keys | Any field can be a key, a vendor's too |
+| Every field but the counters and times is a key | A flow whose next hop changes is counted again from its start |
+| Learn each template's keys from its flows | Two flows can prove that a field is a key, but nothing proves that it is none |
+| **Remember each variant, and make a baseline of a report that has two readings** | Chosen. The usual flow still takes one place of the same size, since three bytes of the hash fit in a report's padding |
+
+Three things spare most baselines. A flow's number settles the question. Flows that start together are reported together, so a second variant in the same second is a second flow. For the same reason, a flow that was reported
+alone at its active timeout has no second flow beside it.
+
+These are known to be left, by reasoning:
+
+- An exporter that makes the TCP flags a key, and sends only totals, can have two flows that start together taken for one. Flags that add up within one flow look the same.
+- An exporter that is moved to another listener and back has the bytes in between counted by both, for the flows that ran throughout.
+- A datagram of deltas that the network delivers twice is stored twice.
+
+Of the older tests that the rewrite changed, one had become less strict: nothing checked any more that a port of version 9 is refused another port's template. `a_port_borrows_no_template_from_one_that_counts_its_own_messages` does now.

@@ -12,8 +12,7 @@ that was announced last. And a rate that was announced under source id 0 was not
 **The second fix.** The memory held 14,000 flows and ended with the process, and a report whose predecessor was forgotten, or that had no start, counted in full. The totals are now saved, for 110,000 flows at least.
 A report that may have a forgotten predecessor is only a baseline, and counts as `no_baseline`. See [what a listener keeps](../listeners-across-restarts.md).
 
-**Cost.** Up to 11 MiB for a listener that gets such flows. Two flows that agree in their start and in all the fields that are compared, and of which the larger ends later, are taken for one.
-That takes an exporter which tells flows apart by some further field.
+**Cost.** Up to 11 MiB for a listener that gets such flows. Flows that differed only in some further field were still taken for one, until [544](544-totals-of-flows-that-look-alike.md).
 
 **Tests.** `test_totals_and_rates_of_flows.py` and `listeners/test_flows_across_restarts.py`. No real exporter of totals was tried.
 

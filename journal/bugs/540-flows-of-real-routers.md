@@ -10,6 +10,6 @@ under MPLS labels, physical interfaces and some durations were NULL.
 
 **Fix.** Those forms are read, and a flow whose rate is in doubt is dropped and counted. See [the flows of real routers](../flows-of-real-routers.md).
 
-**Cost.** An exporter that sends a template for a rate and does not sample loses its first hour, unless it has a `default_sampling`.
+**Cost.** An exporter that sends a template for a rate and does not sample loses its first hour, unless it has a `default_sampling`. Since [545](545-rates-and-templates-of-another-program.md) that is 11 minutes for a table of samplers.
 
 **Tests.** `listeners/test_vendor_flows.py`, `test_netflow_v5.py` and `test_given_rates.py`. Their datagrams are laid out like the captures, which were not run again.

@@ -230,3 +230,5 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [544](544-totals-of-flows-that-look-alike.md) | Running totals were taken from another flow's, or counted a second time | Fixed |
+| [545](545-rates-and-templates-of-another-program.md) | A program got the sampling rate or the templates of another on its machine | Fixed |

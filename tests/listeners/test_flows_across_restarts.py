@@ -76,6 +76,18 @@ def test_a_running_total_counts_once_through_a_restart_of_all_peers(start_cluste
     assert eventually(lambda: listener.rows(SUM), "an answer") == [[3000]]
 
 
+def test_totals_are_still_saved_after_their_table_was_made_anew(cluster):
+    listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
+    report(listener, 1000, start)
+    cluster.ask(f"DROP TABLE {listener.table} CASCADE")
+    listener.create()
+    report(listener, 3000, start)
+    assert terminate(cluster) == 0
+    cluster.restart(PEER)
+    assert report(listener, 3500, start) == {"received": 1, "stored": 1}
+    assert listener.rows(SUM) == [[2500]]
+
+
 def put_back_the_older(file, older):
     file.write_bytes(older)
 

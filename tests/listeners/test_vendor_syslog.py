@@ -37,6 +37,7 @@ def test_many_messages_on_one_connection(cluster, end):
     pytest.param("dhcpd[71]: lease was renewed", "dhcpd", "lease was renewed", id="control"),
     pytest.param("dhcpd[71] lease was renewed", "dhcpd", "lease was renewed", id="no_colon"),
     pytest.param("%PORT-3-DOWN:Interface 3 is down", "%PORT-3-DOWN", "Interface 3 is down", id="no_space"),
+    pytest.param("AUDIT: sshd[3]: root logged in", "AUDIT", "sshd[3]: root logged in", id="nor_a_zone"),
 ])
 def test_a_tag_is_no_host(cluster, text, app, message):
     sql = "SELECT max(host), max(app), max(message) FROM t"

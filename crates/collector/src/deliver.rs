@@ -5,6 +5,8 @@
 //! neither a clock nor a file for that.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -24,6 +26,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 struct Producer {
     peer: Peer,
     table: String,
+    /// Of the table that last had that name. It may be dropped and made anew.
+    table_id: AtomicU64,
     name: String,
     warnings: Seldom,
 }
@@ -48,7 +52,8 @@ pub async fn run(
     mut totals: totals::Log,
     counters: Arc<Counters>,
 ) {
-    let (producer, mut next) = (Producer { peer, table, name, warnings: Seldom::default() }, None);
+    let (table_id, warnings) = Default::default();
+    let (producer, mut next) = (Producer { peer, table, table_id, name, warnings }, None);
     while let Some(mut batch) = batches.next().await {
         let mut sequence = match next {
             Some(sequence) => sequence,
@@ -67,7 +72,7 @@ pub async fn run(
                 None => sequence = producer.first_sequence().await.0,
             }
         };
-        totals.commit(sequence).await;
+        totals.commit(producer.table_id.load(Relaxed), sequence).await;
         next = Some(sequence + 1);
         counters.stored.inc_by(stored);
         counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
@@ -137,6 +142,7 @@ impl Producer {
 
     async fn attempt(&self, batch: &[Record], sequence: u64) -> (u64, Result<u64, Error>) {
         let table = self.table().await;
+        self.table_id.store(table.id.0, Relaxed);
         let (rows, misfit) = record::rows(batch, &table.schema.arrow());
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
         let open = self.peer.without_closed_times(&table, &rows);

@@ -108,8 +108,11 @@ impl Log {
         self.totals.subtract(batch)
     }
 
-    /// Notes that the latest batch has been committed under this sequence.
-    pub async fn commit(&mut self, sequence: u64) {
+    /// Notes that the latest batch has been committed to this table, under this sequence.
+    pub async fn commit(&mut self, table: u64, sequence: u64) {
+        if let Some((owner, _)) = self.owner.as_mut().filter(|(owner, _)| *owner != table) {
+            (*owner, self.unwritten, self.rewritten) = (table, None, None);
+        }
         self.is_needed |= !self.totals.unsaved.is_empty();
         self.committed = sequence;
         let changes = [self.totals.take_change(), Change::Committed(sequence)];

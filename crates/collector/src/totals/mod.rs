@@ -7,6 +7,7 @@
 mod log;
 #[cfg(test)]
 mod tests;
+mod variants;
 
 use std::collections::HashMap;
 use std::num::NonZero;
@@ -20,7 +21,7 @@ use crate::record::{Content, Record};
 
 /// The latest so many are remembered at least, and twice as many at most. They just fit a table of 5 MiB.
 const FLOWS: usize = 110_000;
-/// No exporter reports a flow again sooner. Records that end closer together are of flows that differ in some other field.
+/// Records that are sent together and end closer together than this are of flows that differ in a field which is not sent.
 const LEAST_MICROS_BETWEEN: i64 = 500_000;
 /// A message's time is in whole seconds, so a flow may be this much older than it seems.
 const AGE_ROUNDING_MICROS: i128 = 1_000_000;
@@ -33,14 +34,20 @@ type Moment = u64;
 /// A row's running totals, which are yet to be turned into what they add.
 #[derive(Debug, PartialEq)]
 pub struct Running {
-    /// A hash of all that tells the flow from others.
+    /// A hash of the fields that surely tell the flow from others.
     pub key: u64,
+    /// A hash of the fields that may do so, or may change within one flow.
+    pub variant: u64,
     pub report: Report,
     /// Of bytes and of packets. The other may be a delta.
     pub is_total: [bool; 2],
     pub start: Start,
     /// In microseconds, from the flow's start to its export.
     pub age: Option<i128>,
+    pub duration: Option<i128>,
+    /// For how many microseconds its exporter has been heard, if that had sent messages before. Another listener may have
+    /// stored those.
+    pub heard_for: Option<u64>,
     pub arrived: Duration,
     pub rate: Rate,
 }
@@ -64,18 +71,33 @@ pub struct Report {
     pub sent: u32,
     /// Whether the flow has not ended yet, if the exporter says.
     pub goes_on: Option<bool>,
+    /// As much of [`Running::variant`] as fits without making a report larger.
+    pub variant: [u8; 3],
 }
 
 impl Report {
-    /// Whether this is a later report of the same flow, given that they agree in its start and its key.
+    pub fn short_variant(variant: u64) -> [u8; 3] {
+        *variant.to_le_bytes().first_chunk().expect("it has eight bytes")
+    }
+
+    /// Whether this can be a later report of the same flow, given that they agree in its start and its key.
     fn follows(&self, earlier: &Report) -> bool {
         let ends_later = (self.end.zip(earlier.end))
             .is_none_or(|(end, then)| end.get().saturating_sub(then.get()) >= LEAST_MICROS_BETWEEN);
-        let ends_it = (earlier.goes_on, self.goes_on) == (Some(true), Some(false)) && self.end >= earlier.end;
         let was_idle = self.totals == earlier.totals && self.sent > earlier.sent;
+        let fell_idle = self.is_sent_well_after(earlier) && self.end >= earlier.end;
         self.totals.iter().zip(&earlier.totals).all(|(now, then)| now >= then)
             && earlier.goes_on != Some(false)
-            && (ends_later || was_idle || ends_it)
+            && (ends_later || was_idle || fell_idle || self.closes(earlier))
+    }
+
+    fn closes(&self, earlier: &Report) -> bool {
+        (earlier.goes_on, self.goes_on) == (Some(true), Some(false)) && self.end >= earlier.end
+    }
+
+    /// Messages that are sent together may still be dated a second apart.
+    fn is_sent_well_after(&self, earlier: &Report) -> bool {
+        self.sent.saturating_sub(earlier.sent) > 1
     }
 
     fn ended_before(&self, micros: i128) -> bool {
@@ -134,12 +156,20 @@ impl Totals {
 
     /// What this report adds to the one before it, if that can be told.
     fn increase(&mut self, running: &Running) -> Option<[u64; 2]> {
-        let Running { key, report, start, .. } = *running;
+        let Running { report, start, .. } = *running;
         self.now = self.started + running.arrived.as_micros() as Moment;
-        let last = self.newer.get(&key).or_else(|| self.older.get(&key)).copied();
+        let (key, variants) = self.place_of(running);
+        let last = self.get(key);
+        let is_long = start != Start::Unknown && running.duration > Some(AGE_ROUNDING_MICROS);
         let (latest, counted) = match (last, start) {
+            (None, _) if variants.is_some_and(|others| others.may_precede(running)) => (report, None),
             (None, _) => (report, self.is_new(running).then_some([0; 2])),
             (Some(last), Start::About(start)) if last.ended_before(start) => (report, Some([0; 2])),
+            // Two flows with one key cannot run at the same time, so the network has delivered one report twice.
+            (Some(last), _) if last == report && is_long => (last, Some(report.totals)),
+            (Some(last), _) if variants.is_some_and(|others| others.fit_between(&last, &report)) => {
+                (report, None)
+            }
             (Some(last), _) if report.follows(&last) => {
                 let is_the_same_flow = start != Start::Unknown || last.goes_on == Some(true);
                 (report, is_the_same_flow.then_some(last.totals))
@@ -152,18 +182,28 @@ impl Totals {
         };
         // A flow that ends with its first report is the usual kind, and would push out the long ones.
         if latest.goes_on != Some(false) || last.is_some() {
-            self.remember(key, latest);
-            self.unsaved.push((key, latest));
+            self.note(key, latest);
+            variants.into_iter().for_each(|variants| self.note_variant(variants, running));
         }
         counted.map(|counted| [0, 1].map(|at| report.totals[at] - counted[at]))
     }
 
-    /// Whether no report of this flow can have been forgotten.
+    /// Whether no report of this flow can have been forgotten, or have gone to another listener.
     fn is_new(&self, running: &Running) -> bool {
-        self.forgotten.is_none_or(|forgotten| match running.age {
-            Some(age) => i128::from(self.now) - age - AGE_ROUNDING_MICROS > forgotten.into(),
-            None => self.now > forgotten + LONGEST_MICROS_BETWEEN,
+        let remembered_for = self.forgotten.map(|forgotten| self.now.saturating_sub(forgotten));
+        [remembered_for, running.heard_for].into_iter().flatten().all(|known_for| match running.age {
+            Some(age) => i128::from(known_for) > age + AGE_ROUNDING_MICROS,
+            None => known_for > LONGEST_MICROS_BETWEEN,
         })
+    }
+
+    fn get(&self, key: u64) -> Option<Report> {
+        self.newer.get(&key).or_else(|| self.older.get(&key)).copied()
+    }
+
+    fn note(&mut self, key: u64, report: Report) {
+        self.remember(key, report);
+        self.unsaved.push((key, report));
     }
 
     fn remember(&mut self, key: u64, report: Report) {

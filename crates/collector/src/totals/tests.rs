@@ -4,7 +4,10 @@ use super::*;
 fn report(key: u64, second: u32, age: u32, bytes: u64) -> Running {
     Running {
         key,
-        report: Report { totals: [bytes, 0], end: None, sent: second, goes_on: None },
+        report: Report { totals: [bytes, 0], end: None, sent: second, goes_on: None, variant: [0; 3] },
+        variant: 0,
+        duration: None,
+        heard_for: None,
         is_total: [true, false],
         start: Start::InKey,
         age: Some(i128::from(age) * 1_000_000),

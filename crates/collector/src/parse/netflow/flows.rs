@@ -1,13 +1,11 @@
 //! From one record's fields to rows: one row, and a second if the record also counts traffic that went the other way.
 
-use std::net::IpAddr;
 use std::num::NonZero;
-
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::fields::{Field, Fields};
 use super::message::Message;
-use super::times::{START, Times};
+use super::times::Times;
+use super::{Moment, identity};
 use crate::counters::Loss;
 use crate::parse::packet::{self, Layer};
 use crate::parse::{Arrival, Parsed};
@@ -20,37 +18,6 @@ const ACTIVE_TIMEOUT: u8 = 2;
 /// A firewall's events after which a connection is gone: it was deleted, or denied.
 const LAST_EVENTS: [u8; 2] = [2, 3];
 const ETHERNET: u16 = 1;
-
-/// With its start, these tell a flow from its exporter's others. Saved totals depend on this list and on its order.
-const KEY: [Field; 25] = [
-    Field::FlowStartSysUpTime,
-    Field::FlowId,
-    Field::FlowDirection,
-    Field::IngressInterface,
-    Field::EgressInterface,
-    Field::IngressPhysicalInterface,
-    Field::EgressPhysicalInterface,
-    Field::IngressVrfid,
-    Field::VlanId,
-    Field::Dot1qVlanId,
-    Field::Dot1qCustomerVlanId,
-    Field::IpClassOfService,
-    Field::ProtocolIdentifier,
-    Field::SourceIpv4address,
-    Field::SourceIpv6address,
-    Field::SourceTransportPort,
-    Field::DestinationIpv4address,
-    Field::DestinationIpv6address,
-    Field::DestinationTransportPort,
-    Field::IcmpTypeCodeIpv4,
-    Field::IcmpTypeCodeIpv6,
-    Field::IcmpTypeIpv4,
-    Field::IcmpTypeIpv6,
-    Field::SourceMacaddress,
-    Field::DestinationMacaddress,
-];
-/// The last so many of `KEY` count only in a flow without IP addresses. Those of a routed flow change with its route.
-const LINK_ADDRESSES: usize = 2;
 
 /// A delta and its total: of what came in, of what went out, and of whole frames.
 const BYTES: [(Field, Field); 3] = [
@@ -96,6 +63,8 @@ pub struct Reading<'a> {
     pub rate: Rate,
     /// Whether the flow is taken as unsampled only because nobody has given a rate.
     pub is_assumed: bool,
+    /// See [`Running::heard_for`].
+    pub heard_for: Option<Moment>,
 }
 
 impl Reading<'_> {
@@ -165,16 +134,18 @@ impl Reading<'_> {
             counts.map(|count| count.map(|count| self.rate.scale(count.value)).transpose());
         (flow.bytes, flow.packets, flow.sampling) = (bytes?, packets?, self.rate.scale(1)?);
         let totals = counts.map(|count| count.filter(|count| count.is_total).map(|count| count.value));
-        flow.running = (totals != [None; 2]).then(|| Box::new(self.running(totals, &flow, is_reverse)));
+        flow.running = (totals != [None; 2]).then(|| Box::new(self.running(totals, is_reverse)));
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record { time, sender: self.arrival.sender.ip(), content: Content::Flow(flow) })
     }
 
-    fn running(&self, totals: [Option<u64>; 2], flow: &Flow, is_reverse: bool) -> Running {
+    fn running(&self, totals: [Option<u64>; 2], is_reverse: bool) -> Running {
         let (fields, times) = (self.fields, &self.times);
         let known = |name| fields.number(&[name]).filter(|&code: &u8| code != 0);
         let goes_on = known(Field::FlowEndReason).map(|reason| reason == ACTIVE_TIMEOUT);
+        let variant = identity::variant(fields);
         let report = Report {
+            variant: Report::short_variant(variant),
             totals: totals.map(|total| total.unwrap_or(0)),
             // A duration may be that of one report, and so does not tell whether this one is later.
             end: times.given_end.and_then(|end| NonZero::new(end as i64)),
@@ -188,30 +159,16 @@ impl Reading<'_> {
             None => Start::Unknown,
         };
         Running {
-            key: self.key(flow, is_reverse),
+            key: identity::key(fields, self.arrival.sender.ip(), self.message.domain, is_reverse),
+            variant,
             report,
             is_total: totals.map(|total| total.is_some()),
             start,
             age: times.start.map(|start| (times.exported - start).max(0)),
+            duration: times.duration,
+            heard_for: self.heard_for,
             arrived: self.arrival.elapsed,
             rate: self.rate,
         }
-    }
-
-    /// The sender's port is no part of it, since that may change between two reports.
-    fn key(&self, flow: &Flow, is_reverse: bool) -> u64 {
-        let sender = match self.arrival.sender.ip() {
-            IpAddr::V4(address) => address.to_ipv6_mapped(),
-            IpAddr::V6(address) => address,
-        };
-        let mut key =
-            [&sender.octets()[..], &self.message.domain.to_be_bytes(), &[is_reverse.into()]].concat();
-        let names = &KEY[..KEY.len() - flow.src_ip.map_or(0, |_| LINK_ADDRESSES)];
-        for &name in START.iter().chain(names) {
-            let value = self.fields.bytes(name).unwrap_or_default();
-            key.push(value.len() as u8);
-            key.extend(value);
-        }
-        xxh3_64(&key)
     }
 }

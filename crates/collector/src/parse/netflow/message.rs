@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::parse::{short, word};
 
-/// Sets of templates have the numbers from 0 to the last of these.
+/// Sets of templates have these numbers.
+const V9_TEMPLATES: u16 = 0;
 pub const V9_OPTIONS: u16 = 1;
 pub const IPFIX_TEMPLATES: u16 = 2;
 pub const IPFIX_OPTIONS: u16 = 3;
@@ -63,5 +64,9 @@ impl<'a> Message<'a> {
 
     pub fn has_templates(&self) -> bool {
         self.sets().flatten().any(|(number, _)| number <= IPFIX_OPTIONS)
+    }
+
+    pub fn has_templates_of_flows(&self) -> bool {
+        self.sets().flatten().any(|(number, _)| matches!(number, V9_TEMPLATES | IPFIX_TEMPLATES))
     }
 }

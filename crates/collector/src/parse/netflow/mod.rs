@@ -5,6 +5,7 @@
 
 mod fields;
 mod flows;
+mod identity;
 mod message;
 mod rates;
 mod stream;

@@ -1,7 +1,8 @@
 //! What one port of an exporter sends under one source id, and what a listener remembers of it.
 //!
 //! RFC 3954 knows a stream of version 9 without its port. Two programs on one machine often use the same source id and
-//! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks.
+//! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks, and only from ports
+//! whose sequence numbers it has carried on.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +20,18 @@ use crate::rate::Announced;
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
+/// Ports that take turns at one stream of version 9 have sequence numbers that are at most so far apart.
+const NEAR_IN_SEQUENCE: u32 = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Stream {
     pub version: Version,
     pub domain: u32,
     port: u16,
+    /// The port from which its sequence numbers were first heard.
+    first_port: u16,
+    /// Whether it has sent a template of flows in a message that had no rate.
+    sends_templates_alone: bool,
     /// When it was first heard, or first heard again after its exporter's restart or a long silence.
     pub began: Moment,
     pub heard: Moment,
@@ -54,6 +61,8 @@ impl Stream {
             version: message.version,
             domain: message.domain,
             port: context.arrival.sender.port(),
+            first_port: context.arrival.sender.port(),
+            sends_templates_alone: false,
             began: context.now,
             heard: context.now,
             first_sequence: message.sequence,
@@ -80,6 +89,49 @@ impl Stream {
             && is_before(self.first_sequence, other.sequence.latest)
     }
 
+    /// Whether the two are one stream of version 9, on two ports.
+    pub fn takes_turns_with(&self, other: &Self) -> bool {
+        self.first_port == other.first_port && self.steps_from(other).is_some()
+    }
+
+    /// Whether this stream has left out a rate that the other always sends with its templates, as softflowd and pmacct do.
+    /// It is then another program, or the same one with other settings.
+    pub fn is_set_up_unlike(&self, other: &Self) -> bool {
+        let carries_on = self.takes_turns_with(other)
+            && !self.is_heard_from_its_start()
+            && other.heard < self.began
+            && is_before(other.sequence.latest, self.first_sequence);
+        self.port != other.port
+            && self.sends_templates_alone
+            && other.sends_rates_with_templates()
+            && !carries_on
+    }
+
+    pub fn sends_rates_with_templates(&self) -> bool {
+        !self.sends_templates_alone && self.templates.of_flows().next().is_some()
+    }
+
+    /// How far apart their sequence numbers are, if those may be of one count.
+    fn steps_from(&self, other: &Self) -> Option<u32> {
+        let steps = self.sequence.latest.wrapping_sub(other.sequence.latest).cast_signed().unsigned_abs();
+        (self.version == Version::V9 && self.has_source_of(other) && steps <= NEAR_IN_SEQUENCE)
+            .then_some(steps)
+    }
+
+    /// Exporters begin to count at 0 or at 1.
+    fn is_heard_from_its_start(&self) -> bool {
+        self.first_sequence <= 1
+    }
+
+    /// For how long its source has been heard, unless that is since the source's first message.
+    fn heard_for(&self, others: &[Self], now: Moment) -> Option<Moment> {
+        let ports = others.iter().filter(|it| self.has_source_of(it)).chain([self]);
+        ports
+            .min_by_key(|it| it.began)
+            .filter(|first| !first.is_heard_from_its_start())
+            .map(|first| now - first.began)
+    }
+
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + OVERHEAD_BYTES + self.templates.bytes() + self.samplers.bytes()
     }
@@ -90,6 +142,10 @@ impl Stream {
         if restarted_unseen || self.heard + LIFETIME < context.now {
             // The old rates are no longer trusted, but they show that this exporter samples.
             *self = Self { samplers: std::mem::take(&mut self.samplers), ..Self::new(message, &context) };
+        }
+        if self.began == context.now {
+            let nearest = others.iter().filter_map(|it| Some((self.steps_from(it)?, it.first_port))).min();
+            self.first_port = nearest.map_or(self.port, |(_, port)| port);
         }
         (self.heard, self.is_confirmed) = (context.now, true);
         let mut rows = Vec::new();
@@ -107,7 +163,7 @@ impl Stream {
     /// Returns the number of records, if all could be read.
     fn read_v5(&self, message: &Message, arrival: Arrival, rows: &mut Vec<Parsed>) -> Option<u32> {
         let (records, is_whole) = v5::records(message);
-        records.iter().for_each(|fields| self.value(fields, v5::rate(message), message, arrival, rows));
+        records.iter().for_each(|fields| self.value(fields, v5::rate(message), None, message, arrival, rows));
         rows.extend((!is_whole).then_some(Err(Loss::Malformed)));
         is_whole.then_some(records.len() as u32)
     }
@@ -121,7 +177,7 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) -> Option<u32> {
         let lends =
-            |it: &&mut Self| self.version == Version::V9 && self.has_source_of(it) && !self.replaces(it);
+            |it: &&mut Self| self.has_source_of(it) && self.first_port == it.first_port && !self.replaces(it);
         let mut lenders = Vec::from_iter(others.iter_mut().filter(lends).map(|other| &mut other.templates));
         let sets = self.templates.sets(message, &mut lenders, context);
         rows.extend(sets.iter().filter_map(|set| set.as_ref().err()).map(|&loss| Err(loss)));
@@ -134,10 +190,13 @@ impl Stream {
                 self.booted_ms = booted_ms.or(self.booted_ms);
             }
         }
-        let rates = Rates::of(self, others, context.now);
+        self.sends_templates_alone |=
+            message.has_templates_of_flows() && !self.samplers.any_announced_at(context.now);
+        let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
         for set in flows {
             for fields in &set.records {
-                self.value(fields, rates.of_flow(fields, set.template), message, context.arrival, rows);
+                let rate = rates.of_flow(fields, set.template);
+                self.value(fields, rate, heard_for, message, context.arrival, rows);
             }
         }
         sets.iter().map(|set| Some(set.as_ref().ok()?.records.len() as u32)).sum()
@@ -147,6 +206,7 @@ impl Stream {
         &self,
         fields: &Fields,
         rate: Announced,
+        heard_for: Option<Moment>,
         message: &Message,
         arrival: Arrival,
         rows: &mut Vec<Parsed>,
@@ -154,7 +214,7 @@ impl Stream {
         let times = Times::of(fields, message, self.booted_ms);
         let is_assumed = rate == Announced::Nothing && arrival.given.rate(Announced::Unknown).is_err();
         match arrival.given.rate(rate) {
-            Ok(rate) => Reading { fields, message, arrival, times, rate, is_assumed }.rows(rows),
+            Ok(rate) => Reading { fields, message, arrival, times, rate, is_assumed, heard_for }.rows(rows),
             Err(loss) => rows.push(Err(loss)),
         }
     }

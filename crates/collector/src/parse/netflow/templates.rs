@@ -22,6 +22,7 @@ const VARIABLE: u16 = 65535;
 const TOP_BIT: u16 = 1 << 15;
 /// The vendor's number under which RFC 5103 puts the reverse direction of a flow.
 const REVERSE_VENDOR: u32 = 29305;
+/// Stands for any field whose meaning is not known. Its value still helps to tell flows apart.
 const UNREAD: u16 = 0;
 /// Version 9's scopes of an interface and of a template, and the fields that stand for them in IPFIX.
 const V9_SCOPES: [(u16, u16); 2] = [(2, 10), (5, 145)];
@@ -224,7 +225,7 @@ pub fn take_record<'a>(layout: &[Specifier], body: &mut &'a [u8]) -> Option<Fiel
             length => length,
         };
         let value = rest.split_off(..usize::from(length))?;
-        if number != UNREAD && length > 0 {
+        if length > 0 {
             let direction = if number < TOP_BIT { &mut fields.forward } else { &mut fields.reverse };
             direction.push(((number & !TOP_BIT).into(), value));
         }

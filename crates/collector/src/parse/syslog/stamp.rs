@@ -15,7 +15,8 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
             (?<name> (?i: jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)) \s+ (?<named_day> \d\d?) \s+
             (?: (?<year_inside> \d{4}) \s+)? )
         (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
-        (?: \x20 (?<zone> [A-Z]{2,4}[TK]) (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:))   # `CET:` is no tag if one follows
+        (?: \x20 (?<zone> [A-Z]{2}T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ) [SD]T | MSK)
+            (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:))   # `CET:` is no tag if one follows
           | (?: (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)? | (?<utc> [Zz] | \x20UTC | \x20GMT) )?
             (?<end> :? (?: \s|$) | :%) )
     ";

@@ -137,6 +137,49 @@ fn a_rate_whose_template_has_come_is_awaited_for_an_hour() {
 }
 
 #[test]
+fn an_empty_table_of_samplers_is_awaited_briefly_and_only_once() {
+    let (mut session, promise) =
+        (Session::new(), under(6, ipfix(&[set(3, shorts(&[300, 2, 1, 48, 4, 50, 4]))])));
+    for (minutes, port, expected) in
+        [(0, 1, Err(Loss::NoRate)), (10, 1, Err(Loss::NoRate)), (2, 1, Ok(7)), (1, 2, Ok(7))]
+    {
+        session.after(minutes).port(port).send(promise.clone());
+        assert_eq!(session.send(flow(&[])), [expected]);
+    }
+    assert_eq!(session.send(flow(&[(48, 1)])), [Err(Loss::NoRate)]);
+}
+
+#[test]
+fn a_rate_that_is_seldom_repeated_holds_in_between() {
+    let mut session = Session::new();
+    for hour in 0..24 {
+        if hour % 6 == 0 {
+            session.send(one_in(100));
+        }
+        assert_eq!(session.after(60).send(flow(&[])), [Ok(700)], "hour {hour}");
+    }
+}
+
+/// softflowd repeats both after so many datagrams, which may take a quiet night.
+#[test]
+fn a_rate_that_always_comes_with_the_templates_lasts_as_long_as_they_do() {
+    let mut session = Session::new();
+    let both = ipfix(&[described(300, Some(1), &[(144, 1), (34, 100)]), described(256, None, &[(1, 7)])]);
+    assert_eq!([1; 2].map(|minutes| session.after(minutes).send(both.clone())[0]), [Ok(700); 2]);
+    assert_eq!([70; 4].map(|minutes| session.after(minutes).send(bare_flow())[0]), [Ok(700); 4]);
+}
+
+#[test]
+fn a_port_borrows_no_template_from_one_that_counts_its_own_messages() {
+    let (mut session, data) = (Session::new(), v9(&[set(256, words(&[7, 9]))]));
+    session.port(1).send(v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))]));
+    assert_eq!(session.port(2).send(with_word(12, 5000, data.clone())), [Err(Loss::NoTemplate)]);
+    for port in 3..300 {
+        assert_eq!(session.port(port).send(with_word(12, port.into(), data.clone())), [Ok(7)]);
+    }
+}
+
+#[test]
 fn a_rate_lapses_only_if_it_used_to_be_repeated() {
     for (times, expected) in [(1, [Ok(700); 3]), (2, [Ok(700), Err(Loss::NoRate), Ok(7)])] {
         let mut session = Session::new();

@@ -7,18 +7,20 @@
 mod forms;
 mod samplers;
 
+use std::collections::BTreeSet;
+
 use self::samplers::Sampler;
 pub use self::samplers::Samplers;
 use super::fields::{Field, Fields};
-use super::message::Version;
 use super::stream::Stream;
 use super::{LIFETIME, MINUTE, Moment};
 use crate::rate::Announced;
 
 /// An exporter that samples has announced its rate within this time. One that has not is taken not to sample.
 const PATIENCE: Moment = 60 * MINUTE;
-/// Ports that take turns at one stream of version 9 have sequence numbers that are at most so far apart.
-const NEAR_IN_SEQUENCE: u32 = 64;
+/// Cisco's routers send the template for their table of samplers even if the table is empty. By default they send a table that
+/// has samplers every ten minutes. A flow that names a sampler waits for that sampler's rate, however long it takes.
+const PATIENCE_WITH_A_TABLE: Moment = 11 * MINUTE;
 const OF_A_SAMPLER: [Field; 2] = [Field::SelectorId, Field::SamplerId];
 const EGRESS: u8 = 1;
 
@@ -69,10 +71,10 @@ fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
     let has_flows = other.templates.of_flows().next().is_some();
     if stream.is(other) {
         Some(Origin::Own)
+    } else if stream.is_set_up_unlike(other) {
+        None
     } else if stream.has_source_of(other) {
-        let apart = stream.sequence.latest.wrapping_sub(other.sequence.latest).cast_signed().unsigned_abs();
-        let takes_turns = stream.version == Version::V9 && apart <= NEAR_IN_SEQUENCE;
-        let is_another_program = has_flows && other.heard > stream.began && !takes_turns;
+        let is_another_program = has_flows && other.heard > stream.began && !stream.takes_turns_with(other);
         (!is_another_program).then_some(Origin::SameSource)
     } else if other.version != stream.version {
         None
@@ -83,17 +85,31 @@ fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
     }
 }
 
+/// Until when a rate is awaited from a stream that has sent only its template.
+fn awaited_until(stream: &Stream) -> Option<Moment> {
+    let promises = stream
+        .templates
+        .of_options()
+        .filter(|it| stream.samplers.is_empty() && it.has_any(&forms::OF_A_RATE));
+    promises
+        .map(|it| it.first_sent + if it.has_any(&OF_A_SAMPLER) { PATIENCE_WITH_A_TABLE } else { PATIENCE })
+        .max()
+}
+
 impl<'a> Rates<'a> {
     pub fn of(stream: &'a Stream, others: &'a [Stream], now: Moment) -> Self {
         let all = || others.iter().chain([stream]);
         let (mut candidates, mut awaited, mut is_incomplete) = (Vec::new(), None, false);
+        // A source that has been waited for in vain is not waited for again on another port.
+        let in_vain = all().filter(|it| awaited_until(it).is_some_and(|until| until <= now));
+        let in_vain = BTreeSet::from_iter(in_vain.map(|it| it.domain));
         for other in all() {
             let origin = origin(stream, other);
-            let mut recent = other.templates.of_options().filter(|it| now < it.first_sent + PATIENCE);
-            if other.samplers.is_empty() && recent.any(|template| template.has_any(&forms::OF_A_RATE)) {
+            if awaited_until(other).is_some() && !in_vain.contains(&other.domain) {
                 awaited = awaited.max(origin);
             }
             is_incomplete |= origin.and(other.samplers.overflowed).is_some_and(|then| now < then + LIFETIME);
+            let is_as_fresh_as_its_templates = stream.is(other) && stream.sends_rates_with_templates();
             for sampler in &other.samplers.all {
                 let origin = match sampler.scope.domain.filter(|&domain| domain != other.domain) {
                     Some(domain) if domain == stream.domain => Some(Origin::SameSource),
@@ -103,7 +119,7 @@ impl<'a> Rates<'a> {
                     _ => origin,
                 };
                 let is_from_before_a_restart = sampler.announced < other.began || stream.replaces(other);
-                let lapsed = sampler.lapses().filter(|&lapses| lapses < now);
+                let lapsed = sampler.lapses().filter(|&lapses| lapses < now && !is_as_fresh_as_its_templates);
                 let ended = is_from_before_a_restart.then_some(other.began).or(lapsed);
                 if ended.is_none_or(|ended| now < ended.max(stream.began) + PATIENCE) {
                     let (domain, is_current) = (other.domain, ended.is_none());

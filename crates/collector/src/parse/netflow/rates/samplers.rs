@@ -6,10 +6,12 @@ use super::{OF_A_SAMPLER, PATIENCE, forms};
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::parse::netflow::message::FIRST_TEMPLATE;
 use crate::parse::netflow::stream::Context;
-use crate::parse::netflow::{LIFETIME, Moment};
+use crate::parse::netflow::{LIFETIME, MINUTE, Moment};
 use crate::rate::{Announced, Rate};
 
 const MAX_SAMPLERS: usize = 4096;
+/// It allows for announcements that are lost.
+const GAPS_UNTIL_LAPSED: u64 = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Samplers {
@@ -24,7 +26,8 @@ pub(super) struct Sampler {
     /// `None` if what was announced makes no sense.
     pub rate: Option<Rate>,
     pub announced: Moment,
-    is_repeated: bool,
+    /// The most minutes between two announcements, if there have been two.
+    longest_gap: Option<u32>,
 }
 
 /// What the exporter said that a rate is for.
@@ -39,13 +42,18 @@ pub(super) struct Scope {
 impl Sampler {
     /// A rate that is no longer repeated has been turned off. A rate that was announced only once holds for ever.
     pub fn lapses(&self) -> Option<Moment> {
-        self.is_repeated.then_some(self.announced + LIFETIME)
+        self.longest_gap
+            .map(|gap| self.announced + LIFETIME.max(GAPS_UNTIL_LAPSED * Moment::from(gap) * MINUTE))
     }
 }
 
 impl Samplers {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    pub fn any_announced_at(&self, moment: Moment) -> bool {
+        self.all.iter().any(|sampler| sampler.announced == moment)
     }
 
     pub fn bytes(&self) -> usize {
@@ -71,13 +79,14 @@ impl Samplers {
         let now = context.now;
         if let Some(known) = self.all.iter_mut().find(|known| known.scope == scope) {
             *context.has_news |= known.rate != rate;
-            *known = Sampler { scope, rate, announced: now, is_repeated: true };
+            let longest_gap = known.longest_gap.max(Some(((now - known.announced) / MINUTE) as u32));
+            *known = Sampler { scope, rate, announced: now, longest_gap };
             return;
         }
         self.all.retain(|sampler| sampler.lapses().is_none_or(|lapses| now < lapses + PATIENCE));
         if context.may_grow && self.all.len() < MAX_SAMPLERS {
             self.all.reserve_exact(1);
-            self.all.push(Sampler { scope, rate, announced: now, is_repeated: false });
+            self.all.push(Sampler { scope, rate, announced: now, longest_gap: None });
             *context.has_news = true;
         } else {
             *context.has_news |= self.overflowed.replace(now).is_none();
