@@ -22,6 +22,10 @@ impl CellId {
         CellId((stripe.0 >> SERIAL_BITS) as u32)
     }
 
+    pub(crate) fn serial_of(stripe: StripeId) -> u64 {
+        stripe.0 % (1 << SERIAL_BITS)
+    }
+
     pub(crate) fn id(self, serial: u64) -> u64 {
         assert!(serial < 1 << SERIAL_BITS, "a cell has run out of ids");
         u64::from(self.0) << SERIAL_BITS | serial

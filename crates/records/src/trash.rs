@@ -56,11 +56,14 @@ pub enum Purged {
     /// The expired rows of a table that is in use.
     Expired(TableId),
     All,
+    /// What `recover` gave up, and has not been found or cannot be restored. This ends the [`crate::Salvage`].
+    Unsalvaged,
 }
 
 impl Common {
     /// Adds to the age of all that was in the trash at the snapshot `since`.
     pub(crate) fn age_trash(&mut self, since: Snapshot, passed: Duration) {
+        self.salvage.iter_mut().filter(|it| it.since <= since).for_each(|salvage| salvage.age += passed);
         for (id, _) in self.trash.clone().iter().filter(|(_, trashed)| trashed.at <= since) {
             self.trash[id].age += passed;
         }
@@ -87,6 +90,8 @@ impl View {
     }
 
     pub fn has_trash(&self) -> bool {
-        !self.common.trash.is_empty() || self.retentions().any(|(_, retention)| retention.has_trash())
+        !self.common.trash.is_empty()
+            || self.salvage().is_some()
+            || self.retentions().any(|(_, retention)| retention.has_trash())
     }
 }

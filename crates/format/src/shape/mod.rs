@@ -28,7 +28,8 @@ pub fn check_upgrade<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(ver
 }
 
 fn path(folder: &str, name: &str, version: u32) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("shapes/{folder}/{name}-{version}.txt"))
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("shapes/{folder}/{}-{version}.txt", name.replace('/', "-")))
 }
 
 fn first_difference(recorded: &str, found: &str) -> String {

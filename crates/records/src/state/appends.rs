@@ -21,7 +21,26 @@ const MOST_SYMBOLS: u64 = 1 << 20;
 /// So few producers fit into what a full disk leaves for the catalog, also if all voters share it.
 const FEW_PRODUCERS_BYTES: u64 = 256 << 10;
 
+fn symbols(summary: &Summary, columns: usize) -> u64 {
+    // There are no more lines than either.
+    summary.weight.min(summary.rows) * columns as u64
+}
+
+/// Whether an append must begin another stripe.
+pub(super) fn would_overflow(stripe: &Summary, append: &Summary, columns: usize) -> bool {
+    stripe.weight + append.weight > MOST_WEIGHT
+        || symbols(stripe, columns) + symbols(append, columns) > MOST_SYMBOLS
+}
+
 impl State {
+    /// Whether a stripe takes no more appends.
+    pub(super) fn is_full(&self, stripe: &Summary, appends: u32, columns: usize) -> bool {
+        stripe.rows >= self.settings.stripe_rows
+            || stripe.weight >= MOST_WEIGHT
+            || symbols(stripe, columns) >= MOST_SYMBOLS
+            || appends >= MOST_APPENDS
+    }
+
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
         let holdings = self.holdings.get(&CellId::of_stripe(id));
         Ok(holdings.and_then(|holdings| holdings.stripes.get(&id)).ok_or(Refusal::Outdated)?)
@@ -74,8 +93,6 @@ impl State {
             digest,
         } = commit;
         let columns = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.schema.columns().len();
-        // There are no more lines than either.
-        let symbols = |summary: &Summary| summary.weight.min(summary.rows) * columns as u64;
         let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
             match self.producers.get(table, name) {
@@ -118,9 +135,7 @@ impl State {
             self.check_times(table, &no_rows_in)?;
             self.grow_lookup(table, rows, lookup_bytes)?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
-                && let before = self.stripe(filling)?.summary
-                && (before.weight + summary.weight > MOST_WEIGHT
-                    || symbols(&before) + symbols(&summary) > MOST_SYMBOLS)
+                && would_overflow(&self.stripe(filling)?.summary, &summary, columns)
             {
                 self.close_stripe(filling)?;
             }
@@ -134,11 +149,7 @@ impl State {
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;
-            if grown.summary.rows >= self.settings.stripe_rows
-                || grown.summary.weight >= MOST_WEIGHT
-                || symbols(&grown.summary) >= MOST_SYMBOLS
-                || grown.appends >= MOST_APPENDS
-            {
+            if self.is_full(&grown.summary, grown.appends, columns) {
                 self.close_stripe(stripe)?;
             }
         }

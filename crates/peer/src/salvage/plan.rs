@@ -1,0 +1,241 @@
+//! Which of the things on a cell's disks are given-up rows, and which 14 peers can keep them. No I/O.
+//!
+//! Three rules make a restored table right:
+//!
+//! - **No acknowledged append is missed.** It had 14 synced pieces, so whatever ten peers have is taken. A piece that was in
+//!   no sealed stripe is taken though it may never have been committed, since no disk can tell.
+//! - **No append is taken twice.** Of the attempts and retries that share a batch one is taken, and none if one is in a stripe.
+//! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
+use layout::{AppendId, DATA, Digest, Edition, Entry, Slot, Table};
+use net::PeerId;
+use store::{BatchId, Definition, FoundFragment};
+
+use super::survey::{Holders, Survey};
+
+/// In one command, so that commits are not kept waiting. A stripe counts as `STRIPE_COST` appends, besides its entries.
+const MOST_APPENDS: usize = 8192;
+const STRIPE_COST: usize = 16;
+
+struct Plan<'a> {
+    view: &'a View,
+    survey: &'a Survey,
+    /// The best first.
+    definitions: Vec<&'a Definition>,
+    decoders: BTreeMap<&'a Edition, Option<&'a Arc<Table>>>,
+    /// What is in some stripe that is kept or salvaged, or was in one that has been deleted.
+    settled_appends: BTreeSet<AppendId>,
+    settled_batches: BTreeSet<BatchId>,
+    settled_stripes: BTreeSet<Digest>,
+    room: usize,
+    finds: Finds,
+}
+
+pub(super) fn finds(view: &View, survey: &Survey) -> Finds {
+    // The last one from before the recovery decodes all that was given up with it, so the rows stay in one table.
+    let mut definitions = Vec::from_iter(&survey.definitions);
+    definitions.sort_by_key(|it| (Some(it.snapshot) >= view.recovered_at(), Reverse(it.snapshot)));
+    let silent = view.peers_of(view.cell()).filter(|peer| !survey.answered.contains(&peer.id));
+    let remainder = Remainder { silent_peers: silent.count() as u64, ..Remainder::default() };
+    let mut plan = Plan {
+        view,
+        survey,
+        definitions,
+        decoders: BTreeMap::new(),
+        settled_appends: BTreeSet::new(),
+        settled_batches: BTreeSet::new(),
+        settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
+        room: MOST_APPENDS,
+        finds: Finds {
+            cell: view.cell(),
+            seen: view.snapshot(),
+            tables: Vec::new(),
+            finds: Vec::new(),
+            remainder,
+        },
+    };
+    plan.settle_what_is_listed();
+    survey
+        .fragments
+        .values()
+        .rev()
+        .for_each(|(fragment, holders)| plan.take_sealed(fragment, holders.clone()));
+    plan.take_pieces();
+    plan.finds
+}
+
+impl<'a> Plan<'a> {
+    fn settle(&mut self, append: AppendId, batch: Option<BatchId>) {
+        self.settled_appends.insert(append);
+        self.settled_batches.extend(batch);
+    }
+
+    fn is_settled(&self, append: AppendId, batch: Option<BatchId>) -> bool {
+        self.settled_appends.contains(&append)
+            || batch.is_some_and(|batch| self.settled_batches.contains(&batch))
+    }
+
+    fn batch_of(&self, append: AppendId) -> Option<BatchId> {
+        Some(self.survey.pieces.get(&append)?.0.provenance.as_ref()?.batch)
+    }
+
+    fn settle_what_is_listed(&mut self) {
+        let (view, survey) = (self.view, self.survey);
+        for entry in view.all_stripes().filter_map(|stripe| stripe.entries(0)).flatten() {
+            self.settle(entry.append, self.batch_of(entry.append));
+        }
+        for (name, appends) in &survey.spent {
+            let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
+            appends
+                .iter()
+                .filter(|it| is_listed(&it.0))
+                .for_each(|&(entry, batch)| self.settle(entry.append, batch));
+        }
+    }
+
+    /// Whether the command has room for more. It may go over by one stripe.
+    fn spend(&mut self, cost: usize) -> bool {
+        self.finds.remainder.has_more |= self.room == 0;
+        self.room = self.room.saturating_sub(cost);
+        !self.finds.remainder.has_more
+    }
+
+    fn decoder(&mut self, edition: Option<&'a Edition>) -> Option<&'a Arc<Table>> {
+        let (edition, mut tables) = (edition?, self.definitions.iter().map(|definition| &definition.table));
+        *self
+            .decoders
+            .entry(edition)
+            .or_insert_with(|| tables.find(|it| it.id == edition.table && it.decodes(edition)))
+    }
+
+    fn place_of(&mut self, definition: &Arc<Table>) -> usize {
+        let tables = &mut self.finds.tables;
+        tables.iter().position(|known| Arc::ptr_eq(known, definition)).unwrap_or_else(|| {
+            tables.push(definition.clone());
+            tables.len() - 1
+        })
+    }
+
+    fn take_sealed(&mut self, fragment: &'a FoundFragment, mut holders: Holders) {
+        let (&FoundFragment { name, summary, .. }, view, survey) = (fragment, self.view, self.survey);
+        let Some(kept) = view.salvages_after(name.id) else { return };
+        let appends = survey.spent.get(&name).and_then(|all| all.get(kept as usize..)).unwrap_or_default();
+        // Its pieces may have been taken while the members that had sealed it were off. And if a recovery gives up a
+        // salvage, a tail is found both in its stripe and in its copy.
+        let is_taken =
+            !appends.is_empty() && appends.iter().all(|&(entry, batch)| self.is_settled(entry.append, batch));
+        let has_its_id =
+            |find: &Find| matches!(find.rows, Found::Stripe { name: other, .. } if other.id == name.id);
+        if is_taken || self.finds.finds.iter().any(has_its_id) {
+            return;
+        }
+        if !self.settled_stripes.contains(&name.digest) {
+            let Some(definition) = self.decoder(fragment.edition.as_ref()) else {
+                self.finds.remainder.undecodable_rows += summary.rows;
+                return appends.iter().for_each(|&(entry, batch)| self.settle(entry.append, batch));
+            };
+            let entries = Vec::from_iter(appends.iter().map(|&(entry, _)| entry));
+            holders.extend(self.holders_of_all(&entries));
+            let former = view.stripe(name.id).map(|stripe| view.holders(stripe)).unwrap_or_default();
+            let Some((members, past)) = self.group_for(&holders, former) else {
+                return self.finds.remainder.unreadable_rows += summary.rows;
+            };
+            if !self.spend(STRIPE_COST + entries.len()) {
+                return;
+            }
+            let rows = if kept == 0 {
+                Found::Stripe { name, summary, entries }
+            } else {
+                Found::Tail { name, summary, entries }
+            };
+            let table = self.place_of(definition);
+            self.finds.finds.push(Find { table, members, past, rows });
+            self.settled_stripes.insert(name.digest);
+        }
+        appends.iter().for_each(|&(entry, batch)| self.settle(entry.append, batch));
+    }
+
+    /// The peers that have a piece of each entry.
+    fn holders_of_all(&self, entries: &[Entry]) -> Holders {
+        let holders = |entry: &Entry| self.survey.pieces.get(&entry.append).map(|(_, holders)| holders);
+        let mut common = entries.first().and_then(holders).cloned().unwrap_or_default();
+        common.retain(|peer, _| {
+            entries.iter().all(|entry| holders(entry).is_some_and(|it| it.contains_key(peer)))
+        });
+        common
+    }
+
+    fn take_pieces(&mut self) {
+        let mut pieces =
+            Vec::from_iter(self.survey.pieces.iter().filter(|(_, (_, holders))| holders.len() >= DATA));
+        pieces.sort_by_key(|(_, (piece, holders))| (Reverse(holders.len()), piece.born));
+        // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
+        let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&append, (piece, holders)) in pieces {
+            let batch = self.batch_of(append);
+            if self.is_settled(append, batch) || !self.view.salvages_piece(piece.group, piece.born) {
+                continue;
+            }
+            self.settle(append, batch);
+            let Some(definition) = self.decoder(piece.provenance.as_ref().map(|it| &*it.edition)) else {
+                self.finds.remainder.undecodable_rows += piece.summary.rows;
+                continue;
+            };
+            let group = groups.entry((piece.group, holders)).or_insert_with(|| {
+                let former = self.view.group(piece.group).into_iter().flat_map(|group| seats(&group.members));
+                self.group_for(holders, former.collect())
+            });
+            match group {
+                None => self.finds.remainder.unreadable_rows += piece.summary.rows,
+                Some(_) if !self.spend(1) => break,
+                Some(group) => stripes
+                    .entry((self.place_of(definition), holders, group.clone()))
+                    .or_default()
+                    .push((append, piece.summary)),
+            }
+        }
+        let find = |((table, _, (members, past)), appends)| Find {
+            table,
+            members,
+            past,
+            rows: Found::Appends(appends),
+        };
+        self.finds.finds.extend(stripes.into_iter().map(find));
+    }
+
+    /// Fourteen peers of which ten are `holders` and none has had another slot, and the others who have had one.
+    fn group_for(
+        &self,
+        holders: &Holders,
+        former: Vec<(PeerId, Slot)>,
+    ) -> Option<(Members, Vec<(PeerId, Slot)>)> {
+        let view = self.view;
+        let mut held = Vec::from_iter(BTreeSet::from_iter(holders.clone().into_iter().chain(former)));
+        let holding =
+            |members: &Members| seats(members).filter(|(peer, slot)| holders.get(peer) == Some(slot)).count();
+        let known = view.groups().filter(|group| group.fits(&[], &held));
+        let known = known
+            .max_by_key(|group| (holding(&group.members), group.parent.is_none()))
+            .map(|group| group.members);
+        let new = || {
+            let is_free =
+                |peer: &PeerId| view.is_eligible(*peer) && held.iter().all(|(other, _)| other != peer);
+            let mut free = self.survey.answered.iter().copied().filter(is_free);
+            let member = |slot| {
+                let mut own = holders
+                    .iter()
+                    .filter(|&(&peer, &own)| own == slot && view.peer(peer).is_some_and(|it| !it.drained));
+                own.next().map(|(&peer, _)| peer).or_else(|| free.next())
+            };
+            Members::try_from(Slot::all().map(member).collect::<Option<Vec<_>>>()?).ok()
+        };
+        let members = [known, new()].into_iter().flatten().find(|members| holding(members) >= DATA)?;
+        held.retain(|(peer, _)| !members.contains(peer));
+        Some((members, held))
+    }
+}

@@ -1,0 +1,160 @@
+//! Putting what a cell has found of the given-up rows into the trash. See [`crate::Salvage`].
+//!
+//! Rows join only a table that is still in the trash. Once it has been restored or purged, later finds get another, so no
+//! answer ever changes.
+
+use std::sync::Arc;
+
+use layout::{
+    AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, StripeName, Summary, Table, TableId,
+};
+
+use super::recovery::MOVES_GAP;
+use super::{Decision, State};
+use crate::change::{CellChange, CommonChange};
+use crate::lookups::{Contents, lookup_width};
+use crate::{Cause, CellId, Find, Finds, Found, Members, Outcome, Refusal, Stripe, Tail, Trashed, View};
+
+/// A stripe that has yet to be given its table and its group.
+struct Rows {
+    name: StripeName,
+    summary: Summary,
+    /// All its appends, or none if its members do not join them from pieces.
+    entries: Vec<Entry>,
+    tail: Option<Tail>,
+}
+
+impl State {
+    pub(super) fn salvage(&mut self, Finds { cell, seen, tables, finds, remainder }: Finds) -> Decision {
+        let mut salvage = self.common.salvage.clone().ok_or(Refusal::Outdated)?;
+        let view = self.view(cell);
+        let last_report = salvage.cells.get(&cell).map_or(salvage.since, |&(at, _)| at);
+        if seen < last_report || !finds.iter().all(|find| find.table < tables.len() && self.fits(&view, find))
+        {
+            return Err(Refusal::Outdated);
+        }
+        for Find { table, members, past, rows } in finds {
+            let (definition, group) = (&tables[table], self.group_of(cell, members));
+            for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
+                let table = self.trash_rows(&salvage, definition, summary.rows);
+                salvage.tables.insert(table, definition.id);
+                let digests = entries.iter().scan(Digest::EMPTY, |digest, &entry| {
+                    *digest = digest.then(entry);
+                    Some((entry, *digest))
+                });
+                let stripe = Stripe {
+                    id: name.id,
+                    table,
+                    group,
+                    moving_to: None,
+                    // As for a kept stripe: no report from the lost end counts, and it is never read at a lost snapshot.
+                    moves: MOVES_GAP * self.common.lost.len() as u32,
+                    closed: true,
+                    summary,
+                    first: self.snapshot,
+                    last: self.snapshot,
+                    appends: name.appends,
+                    digest: name.digest,
+                    sealed: Slot::all().filter(|_| entries.is_empty()).collect(),
+                    arrived: SlotSet::EMPTY,
+                    past: past.clone(),
+                    entries: (!entries.is_empty()).then(|| Box::new(digests.collect())),
+                };
+                self.change_cell(cell, CellChange::Salvaged(Arc::new(stripe), tail.map(Arc::new)));
+            }
+        }
+        salvage.cells.insert(cell, (self.snapshot, remainder));
+        self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
+        Ok(Outcome::Done)
+    }
+
+    /// From now on members delete whatever has not been salvaged.
+    pub(super) fn end_salvage(&mut self) {
+        self.change_common(CommonChange::Salvage(None));
+        self.holdings.clone().keys().for_each(|&cell| self.change_cell(cell, CellChange::SalvageEnded));
+    }
+
+    fn fits(&self, view: &View, find: &Find) -> bool {
+        let has_group = view.groups().any(|group| group.members == find.members)
+            || self.cell_of(&find.members) == Ok(view.cell) && view.homes().next().is_some();
+        has_group
+            && match find.rows {
+                Found::Stripe { name, .. } => view.salvages_after(name.id) == Some(0),
+                Found::Tail { name, .. } => view.salvages_after(name.id) > Some(0),
+                Found::Appends(_) => true,
+            }
+    }
+
+    fn group_of(&mut self, cell: CellId, members: Members) -> GroupId {
+        let view = self.view(cell);
+        let known = view.groups().filter(|group| group.members == members).max_by_key(|group| group.open);
+        let home =
+            view.homes().max_by_key(|home| home.members.iter().zip(members).filter(|(a, b)| *a == b).count());
+        known.map_or_else(|| self.create_group(cell, members, home.map(|it| it.id), false), |group| group.id)
+    }
+
+    fn stripes_for(&mut self, view: &View, definition: &Table, found: Found) -> Vec<Rows> {
+        match found {
+            Found::Stripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
+            Found::Tail { name, summary, entries } => {
+                let tail = view.stripe(name.id).map(|kept| Tail { kept: kept.name(), entries });
+                let name = StripeName { id: StripeId(view.cell.id(self.next_serial())), ..name };
+                vec![Rows { name, summary, entries: Vec::new(), tail }]
+            }
+            Found::Appends(appends) => {
+                self.join_appends(view.cell, definition.schema.columns().len(), appends)
+            }
+        }
+    }
+
+    fn join_appends(&mut self, cell: CellId, columns: usize, appends: Vec<(AppendId, Summary)>) -> Vec<Rows> {
+        let mut stripes: Vec<Rows> = Vec::new();
+        for (append, summary) in appends {
+            let takes_it = |last: &mut Rows| {
+                !self.is_full(&last.summary, last.name.appends, columns)
+                    && !super::appends::would_overflow(&last.summary, &summary, columns)
+            };
+            let mut rows = stripes.pop_if(takes_it).unwrap_or_else(|| {
+                let name = StripeName {
+                    id: StripeId(cell.id(self.next_serial())),
+                    appends: 0,
+                    digest: Digest::EMPTY,
+                };
+                Rows { name, summary: Summary::default(), entries: Vec::new(), tail: None }
+            });
+            let entry = Entry { append, snapshot: self.snapshot };
+            rows.name = rows.name.then(entry);
+            rows.summary.merge(&summary);
+            rows.entries.push(entry);
+            stripes.push(rows);
+        }
+        stripes
+    }
+
+    /// Finds or makes the table in the trash for so many more rows that `definition` decodes.
+    fn trash_rows(&mut self, salvage: &crate::Salvage, definition: &Table, rows: u64) -> TableId {
+        let edition = definition.edition();
+        let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
+        let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
+        let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
+        let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
+        let id = known.as_ref().map_or_else(|| TableId(self.next_serial()), |known| known.table.id);
+        let table = match &known {
+            Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,
+            Some(known) if known.table.decodes(&edition) => known.table.clone(),
+            _ => Arc::new(Table {
+                id,
+                schema: definition.schema.altered_at(self.snapshot),
+                ..definition.clone()
+            }),
+        };
+        let width: u64 = table.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();
+        let bytes =
+            rows * width + known.as_ref().and_then(|it| it.lookup).map_or(0, |contents| contents.bytes);
+        let lookup = table.schema.is_lookup().then_some(Contents { bytes, last_append: self.snapshot });
+        // The rows count as in the trash since the recovery, so a purge of all takes them however it races with the search.
+        let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), Cause::GivenUp, salvage.since));
+        self.put_in_trash(Trashed { table, lookup, ..trashed });
+        id
+    }
+}
