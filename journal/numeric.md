@@ -15,7 +15,8 @@ Bugs [347](bugs/347-arithmetic-on-epochs.md), [405](bugs/405-arithmetic-on-quoti
 **A kind.** A number's type has two halves. Arrow's type says how it is held. `typing::Kind` says what it is in PostgreSQL, and whether it leaves as a `DOUBLE`. The binder types each node as it makes it, from its operands alone,
 and a select list writes the kind into its column's field. A small literal is an `int` by kind, though it is held in 64 bits. Otherwise `sum(CASE WHEN c THEN 1 ELSE 0 END) / count(*)` would have begun to keep its fraction.
 
-Expressions with no quotient are bound to the same `Expr` as before, so their rollups serve, and they run the same code.
+Expressions with no quotient were meant to be bound to the same `Expr` as before, so that their rollups serve. Comparing the `EXPLAIN` of 2,000 random queries showed 78 that were not:
+the former binder rounded a decimal before casting it to an integer. Old definitions now lose that call when they are read.
 
 **Two forms of array.** Outside an expression a numeric is a string whose bytes order as the numbers do, so the code for strings' extremes, keys and look-ups serves unchanged. Between two operations it is 128 bits and a scale.
 

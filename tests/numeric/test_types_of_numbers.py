@@ -33,6 +33,7 @@ def twins(cluster, postgres):  # noqa: F811
     "SELECT sum(hit) / count(*), sum(hit::BIGINT) / count(*) FROM (SELECT CASE WHEN k > 5 THEN 1 ELSE 0 END AS hit FROM log) AS hits",
     "SELECT sum(k + 1) / 7, sum(k + 3000000000) / 7, sum(bytes) / count(*) / '7', sum(k) / count(*) / '7' FROM log",
     "SELECT sum(count(*)) OVER () / 7, sum(sum(k)) OVER () / 8 FROM log GROUP BY s",
+    "SELECT * FROM (SELECT DISTINCT round(k / 8.0, 1) AS q, extract(day FROM ts) AS n FROM log) AS once WHERE n / 2 > 0",
     "SELECT sum(n) / 4 FROM generate_series(1, 10) AS n",
     "SELECT k, round(date_part('second', ts)), round(date_part('minute', ts) / 2), round(extract(minute FROM ts) / 2) FROM log GROUP BY 1, 2, 3, 4",
     "SELECT width_bucket(part / 100.0, 0, 1, 100), (part / 2)::INT AS n, part * '0.1' "
@@ -52,12 +53,13 @@ def test_the_answer_is_that_of_postgresql(twins, sql):
     twins.check(sql)
 
 
-def test_answers_keep_their_types(twins):
+@pytest.mark.parametrize("passage", ["{0}", "SELECT DISTINCT * FROM ({0}) AS rows LIMIT 1", "{0} UNION ALL {0}", "{0} INTERSECT {0} ORDER BY 1"])
+def test_answers_keep_their_types(twins, passage):
     types = {"sum(k)": "HUGEINT", "sum(bytes) * 8": "HUGEINT", "sum(k) / 2": "HUGEINT", "div(sum(bytes), 2)": "HUGEINT", "sum(bytes)::HUGEINT / 2": "HUGEINT",
              "sum(bytes) / 2": "DOUBLE", "avg(price)": "DOUBLE", "round(avg(k), 2)": "DOUBLE", "floor(avg(k)) * 2": "DOUBLE", "sum(k / 3.0)": "DOUBLE",
              "round(avg(k)::NUMERIC, 2)": "DECIMAL(38, 2)", "max(extract(hour FROM ts))": "BIGINT", "max(date_part('hour', ts)) + 1": "BIGINT",
              "max(price::TEXT::NUMERIC)": "DECIMAL"}
-    columns = twins.cluster.ask(f"SELECT {', '.join(types)} FROM log")["columns"]
+    columns = twins.cluster.ask(passage.format(f"SELECT {', '.join(types)} FROM log"))["columns"]
     assert dict(zip(types, (column["type"] for column in columns), strict=True)) == types
 
 

@@ -17,6 +17,15 @@ pub(crate) fn retire_all(mut definition: Definition) -> Definition {
 fn retire(expr: &mut Expr) {
     let Node::Apply(op, operands) = &mut expr.node else { return };
     operands.iter_mut().for_each(retire);
+    // A decimal was rounded before any cast to an integer. The cast does that itself, so these sheets still serve.
+    if let (Op::Cast { or_null: false }, [rounded]) = (&*op, &mut operands[..])
+        && let (Node::Apply(Op::Call(name), _), [decimal, places]) = (&rounded.node, rounded.operands())
+        && (&**name, places.as_number()) == ("round", Some(0))
+        && expr.ty.is_integer()
+        && matches!(decimal.ty, ValueType::Decimal { .. })
+    {
+        *rounded = decimal.clone();
+    }
     let Op::Call(name) = op else { return };
     let apply = |ty, op| Expr::apply(ty, op, operands.clone());
     let arithmetic = |how| apply(ValueType::Double, Op::Arithmetic(how));
@@ -33,4 +42,50 @@ fn retire(expr: &mut Expr) {
         _ => return,
     };
     *expr = Expr::apply(plain.ty, Op::Case, vec![plain]);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array};
+    use expr::Literal;
+    use layout::ColumnId;
+
+    use super::*;
+
+    fn column(ty: ValueType) -> Expr {
+        Expr { ty, node: Node::Column(ColumnId(0)) }
+    }
+
+    #[test]
+    fn a_cast_of_a_decimal_becomes_what_its_sql_is_bound_to() {
+        let price = column(ValueType::Decimal { precision: 8, scale: 2 });
+        let zero = Expr::literal(ValueType::BigInt, Literal::Number(0));
+        let mut former =
+            expr::functions::bind("round", vec![price.clone(), zero]).unwrap().cast(ValueType::Int);
+        retire(&mut former);
+        assert_eq!(former, price.cast(ValueType::Int));
+    }
+
+    #[test]
+    fn the_former_functions_still_have_values() {
+        let doubles = |value: f64| Arc::new(Float64Array::from(vec![value])) as ArrayRef;
+        for (name, arguments, value) in [
+            ("numeric_add", 2, 3.0),
+            ("numeric_sub", 2, 0.0),
+            ("numeric_mul", 2, 2.25),
+            ("numeric_div", 2, 1.0),
+            ("numeric_mod", 2, 0.0),
+            ("numeric", 1, 1.5),
+        ] {
+            let mut former = Expr::apply(
+                ValueType::Double,
+                Op::Call(name.into()),
+                vec![column(ValueType::Double); arguments],
+            );
+            retire(&mut former);
+            assert_eq!(&former.evaluate(&[doubles(1.5)], 1).unwrap(), &doubles(value));
+        }
+    }
 }

@@ -431,9 +431,12 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
-            // Where the two are alike they have one name, so that a key or a rollup of one serves the other.
+            // Where two spellings are alike they are bound alike, so that a key or a rollup of one serves the other.
             ("extract", [field, _]) if !has_fraction(field) => {
                 call.func = built_in("date_part").clone().into()
+            }
+            ("round", [number]) if matches!(self.type_of(number)?, ty @ DataType::Decimal128(..) if ty != HUGEINT) => {
+                call.args.push(lit(0i64))
             }
             // A date's epoch has no places.
             ("extract", [_, day]) if self.type_of(day)? == DataType::Date32 => {
