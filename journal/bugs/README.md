@@ -142,7 +142,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
 | [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
-| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
@@ -151,7 +151,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
-| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | **Partly fixed** |
+| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
 | [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |
 | [287](287-long-commands-in-the-log.md) | Long commands take the voters past their memory, and strand one that was paused | Fixed |
 | [295](295-ties-change-at-one-snapshot.md) | Rows that tie change from one asking of a snapshot to the next | Fixed |
@@ -182,7 +182,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
-| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | **Partly fixed** |
+| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | Fixed |
 | [401](401-status-hides-the-alarm.md) | `shardcount status` hides the alarm for lost commits | Fixed |
 | [402](402-column-alike-but-for-case.md) | A new column's values are stored in an old one whose name differs only in case | Fixed |
 | [403](403-rows-set-aside-come-twice.md) | `--resume` stores rows that had been set aside and loaded | Fixed |
@@ -207,7 +207,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
-| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | **Partly fixed** |
+| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | Fixed |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
 | [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
@@ -222,7 +222,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [451](451-parameter-typed-by-the-wrong-use.md) | A parameter that is written twice takes its type from the wrong use | Fixed |
 | [452](452-subquery-in-a-key.md) | A key of `ROLLUP` that holds a subquery is not NULL in the total | Fixed |
 | [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
-| [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |
+| [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | Fixed |
 | [505](505-sound-record-taken-for-damage.md) | The store took a sound record that it could not decode for damage | Fixed |
 | [510](510-wrong-time-server.md) | Ten seconds of a wrong time server erase a table | Fixed |
 | [511](511-slip-in-a-retention.md) | A slip in a retention cannot be taken back | Fixed |
@@ -230,3 +230,5 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [570](570-other-rows-under-the-latest-sequence.md) | Other rows under a producer's latest sequence were acknowledged and dropped | Fixed |
+| [571](571-expired-rows-untold.md) | A sender was not told that its rows had expired already | Fixed |

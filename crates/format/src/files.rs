@@ -16,11 +16,21 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::{Kind, Undecodable, encode, encode_after, record, v22};
 
 const DIRECTORY: &str = "catalog";
+/// The one file that is kept beside the fragments, so that it outlasts the loss of the directory.
+pub const RECOVERY_NOTE: &str = "recovery/note";
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub const MOST_BYTES: u64 = 1 << 31;
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
 pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
+
+fn directory_of(name: &str) -> &str {
+    name.split_once('/').map_or(DIRECTORY, |(directory, _)| directory)
+}
+
+fn path(name: &str) -> String {
+    if name.contains('/') { name.to_owned() } else { format!("{DIRECTORY}/{name}") }
+}
 
 pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
@@ -28,12 +38,12 @@ pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
 
 /// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
 pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
-    let read = || match disk.open(&format!("{DIRECTORY}/{name}")) {
+    let read = || match disk.open(&path(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
     };
     let try_disk = || {
-        let (trial, block) = (format!("{DIRECTORY}/{name}.trial"), [1; 512]);
+        let (trial, block) = (path(name) + ".trial", [1; 512]);
         let file = disk.create(&trial)?;
         disk.remove(&trial)?;
         file.write_at(&block, 0).and_then(|()| file.sync())?;
@@ -47,7 +57,7 @@ pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
                 return Err(error);
             }
             try_disk()?;
-            tracing::warn!(%error, "{DIRECTORY}/{name} cannot be read, and counts as lost");
+            tracing::warn!(%error, "{} cannot be read, and counts as lost", path(name));
             Ok(Vec::new())
         })
     })
@@ -91,7 +101,7 @@ pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Par
 
 /// The error for a file that is sound, and so must not be written over.
 pub fn refusal(name: &str, why: Undecodable) -> io::Error {
-    io::Error::other(why.in_file(&format!("{DIRECTORY}/{name}")))
+    io::Error::other(why.in_file(&path(name)))
 }
 
 /// The length and checksum of what this process has written to a file.
@@ -127,7 +137,7 @@ impl Written {
 
 /// Whether the file of this name is gone, cut or not `as_left`. An open file does not show that. Other errors say nothing.
 pub fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(&dyn File) -> io::Result<bool>) -> bool {
-    match disk.open(&format!("{DIRECTORY}/{name}")).and_then(|file| as_left(&*file)) {
+    match disk.open(&path(name)).and_then(|file| as_left(&*file)) {
         Ok(as_left) => !as_left,
         Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
     }
@@ -151,7 +161,10 @@ pub fn mend<T: Serialize + DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>, rec
 
 /// Removes every file, and the one of this name only when the others are gone for good.
 pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
-    let remove = |name: &str| disk.remove(&format!("{DIRECTORY}/{name}"));
+    let remove = |name: &str| disk.remove(&path(name));
+    if remove(RECOVERY_NOTE).is_ok() {
+        disk.sync_dir(directory_of(RECOVERY_NOTE))?;
+    }
     disk.list(DIRECTORY)?.iter().filter(|name| *name != last).try_for_each(|name| remove(name))?;
     disk.sync_dir(DIRECTORY)?;
     remove(last)?;
@@ -181,7 +194,7 @@ pub fn replace_in_chunks<T: Serialize>(
     before_chunk: &dyn Fn(),
 ) -> io::Result<(Arc<dyn File>, Written)> {
     let (name, bytes) = (kind.name, contents(kind, records));
-    let draft = format!("{DIRECTORY}/{name}.new");
+    let draft = path(name) + ".new";
     let file = disk.create(&draft)?;
     let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());
     // A draft that is left would keep the disk full for everybody.
@@ -189,8 +202,8 @@ pub fn replace_in_chunks<T: Serialize>(
         .try_for_each(|(offset, chunk)| file.write_at(chunk, offset))
         .and_then(|()| file.sync())
         .inspect_err(|_| _ = disk.remove(&draft))?;
-    disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
-    disk.sync_dir(DIRECTORY)?;
+    disk.rename(&draft, &path(name))?;
+    disk.sync_dir(directory_of(name))?;
     Ok((file, Written::of(&bytes)))
 }
 

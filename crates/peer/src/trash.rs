@@ -4,6 +4,7 @@ use catalog::{Cause, Command, Outcome, Purged, Refusal, Trashed, View};
 use layout::Snapshot;
 use sql::{InTrash, Mistake, TrashOrder};
 
+use crate::salvage::SalvageStatus;
 use crate::{Error, Peer};
 
 fn not_in_trash(InTrash { name, id }: &InTrash) -> Error {
@@ -15,7 +16,15 @@ fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
     let named = view
         .trash()
         .filter(|it| it.table.name == wanted.name && wanted.id.is_none_or(|id| id == it.table.id));
-    named.max_by_key(|trashed| trashed.at).ok_or_else(|| not_in_trash(wanted))
+    named.max_by_key(|trashed| trashed.at).ok_or_else(|| {
+        match SalvageStatus::of(view).and_then(|it| it.caveat()) {
+            Some(caveat) => Error::BadSql(format!(
+                "{}; of the rows that the recovery gave up, {caveat}",
+                not_in_trash(wanted)
+            )),
+            None => not_in_trash(wanted),
+        }
+    })
 }
 
 impl Peer {

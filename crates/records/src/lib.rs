@@ -21,6 +21,7 @@ mod placement;
 mod records;
 mod retention;
 mod rollups;
+mod salvage;
 mod settings;
 mod state;
 mod trash;
@@ -29,7 +30,10 @@ mod view;
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
-pub use command::{Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket};
+pub use command::{
+    AppendRequest, Behind, Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket,
+    Undated,
+};
 pub use feeders::seniority;
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;
@@ -38,6 +42,7 @@ pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
+pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
 pub use state::State;
 pub use trash::{Cause, Purged, Trashed};

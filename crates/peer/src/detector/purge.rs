@@ -60,6 +60,9 @@ impl Purger {
         if hold == Some(Hold::Recover) {
             return commands;
         }
+        if view.salvage().is_some_and(|salvage| salvage.age >= self.period) {
+            commands.push(Command::Purge { what: Purged::Unsalvaged, seen });
+        }
         let mut tables = Vec::from_iter(view.trash().filter(|trashed| trashed.age >= self.period));
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
             let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);

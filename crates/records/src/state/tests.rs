@@ -10,10 +10,12 @@ use crate::{Commit, Group, Stripe, Target, seats};
 mod balance;
 mod churn;
 mod domains;
+mod late;
 mod log;
 mod order;
 mod producers;
 mod retention;
+mod salvage;
 mod trash;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
@@ -151,6 +153,7 @@ impl Script {
             producer,
             author: crate::Author::Root,
             digest: 0,
+            request: Some(Default::default()),
         })
     }
 

@@ -81,6 +81,7 @@ pub(super) struct Delivery<'a> {
     table: TableId,
     producer: &'a Producer,
     pieces: [Parcel; WIDTH],
+    provenance: store::Provenance,
     tag: Tag,
     attempts: Vec<Attempt>,
     /// Each with its attempt's number.
@@ -106,6 +107,7 @@ impl<'a> Delivery<'a> {
         table: TableId,
         producer: &'a Producer,
         pieces: [Parcel; WIDTH],
+        provenance: store::Provenance,
     ) -> Self {
         let (now, (to_receipts, receipts)) = (Instant::now(), mpsc::unbounded_channel());
         Self {
@@ -113,6 +115,7 @@ impl<'a> Delivery<'a> {
             table,
             producer,
             pieces,
+            provenance,
             tag: Tag::new(table, producer, &peer.0.host),
             attempts: Vec::new(),
             receipts,
@@ -300,7 +303,8 @@ impl<'a> Delivery<'a> {
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
         let append = self.tag.new_attempt(&parts.host);
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
-            let staged = Staged { append, table: self.table, group: group.id, born, piece };
+            let provenance = Some(self.provenance.clone());
+            let staged = Staged { append, table: self.table, group: group.id, born, provenance, piece };
             let reply = Reply { attempt, slot, receipt: Receipt::Failed, delivery: self.to_receipts.clone() };
             parts.writer.sender.send(member, Piece { staged, producer: self.producer.clone() }, reply);
             if !self.held.contains(&(member, slot)) {

@@ -1,0 +1,143 @@
+//! Asking every peer of a cell what it has that the catalog does not list, and adding up the answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catalog::{CellId, View};
+use futures::{Stream, StreamExt, stream};
+use layout::{AppendId, Digest, Entry, Slot, Snapshot, StripeName, TableId};
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use store::{BatchId, Definition, FoundFragment, FoundPiece, Inventory};
+use tokio::time::timeout;
+
+use crate::Peer;
+
+/// Each answer may have megabytes.
+const PEERS_AT_ONCE: usize = 4;
+/// A peer reads its whole log.
+const LONGEST_ANSWER: Duration = Duration::from_secs(120);
+const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+
+/// By peer.
+pub(super) type Holders = BTreeMap<PeerId, Slot>;
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub answered: BTreeSet<PeerId>,
+    pub pieces: BTreeMap<AppendId, (FoundPiece, Holders)>,
+    pub fragments: BTreeMap<StripeName, (FoundFragment, Holders)>,
+    /// The appends of the stripes that some member has lately sealed or deleted.
+    pub spent: BTreeMap<StripeName, Vec<(Entry, Option<BatchId>)>>,
+    /// Of the tables that the pieces and fragments name. No two are equal.
+    pub definitions: Vec<Definition>,
+}
+
+impl Survey {
+    pub fn add(&mut self, peer: PeerId, Inventory { pieces, fragments, spent }: Inventory) {
+        self.answered.insert(peer);
+        for (append, piece @ FoundPiece { slot, .. }) in pieces {
+            self.pieces.entry(append).or_insert((piece, Holders::new())).1.insert(peer, slot);
+        }
+        for fragment @ FoundFragment { slot, name, .. } in fragments {
+            self.fragments.entry(name).or_insert((fragment, Holders::new())).1.insert(peer, slot);
+        }
+        for spent in spent {
+            let empty = StripeName { id: spent.stripe, appends: 0, digest: Digest::EMPTY };
+            self.spent.insert(spent.appends.iter().fold(empty, |name, it| name.then(it.0)), spent.appends);
+        }
+    }
+
+    fn add_definition(&mut self, new: Definition) {
+        match self.definitions.iter_mut().find(|known| known.table == new.table) {
+            Some(known) => known.snapshot = known.snapshot.min(new.snapshot),
+            None => self.definitions.push(new),
+        }
+    }
+
+    fn tables(&self) -> BTreeSet<TableId> {
+        let of_pieces =
+            self.pieces.values().filter_map(|(piece, _)| Some(&*piece.provenance.as_ref()?.edition));
+        let of_fragments = self.fragments.values().filter_map(|(fragment, _)| fragment.edition.as_ref());
+        of_pieces.chain(of_fragments).map(|edition| edition.table).collect()
+    }
+}
+
+/// It is answered by a view that has this snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+struct TakeInventory(CellId, Snapshot);
+
+impl Request for TakeInventory {
+    type Reply = Option<Inventory>;
+    const NAME: &'static str = "peer.take_inventory";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct TellDefinitions(BTreeSet<TableId>);
+
+impl Request for TellDefinitions {
+    type Reply = Vec<Definition>;
+    const NAME: &'static str = "peer.tell_definitions";
+}
+
+impl Peer {
+    pub(super) fn serve_inventories(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |from, request| peer.clone().take_inventory(from, request));
+        let store = self.0.store.clone();
+        self.0.net.serve(move |_, TellDefinitions(tables)| {
+            let store = store.clone();
+            async move {
+                store.definitions().await.into_iter().filter(|it| tables.contains(&it.table.id)).collect()
+            }
+        });
+    }
+
+    async fn take_inventory(
+        self,
+        from: PeerId,
+        TakeInventory(cell, snapshot): TakeInventory,
+    ) -> Option<Inventory> {
+        let view =
+            self.0.catalog.view_at(snapshot, Some(from)).await.ok().filter(|view| view.cell() == cell)?;
+        let until = view.salvage()?.since;
+        Some(self.0.store.inventory(until, move |stripe| view.salvages_after(stripe)).await)
+    }
+
+    pub(super) async fn survey_disks(&self, view: &View) -> Survey {
+        let mut survey = Survey::default();
+        let mut inventories = self.ask_cell(view, TakeInventory(view.cell(), view.snapshot()));
+        while let Some((peer, inventory)) = inventories.next().await {
+            inventory.flatten().into_iter().for_each(|inventory| survey.add(peer, inventory));
+        }
+        let tables = survey.tables();
+        for table in tables.iter().filter_map(|&table| view.stored_table(table).cloned()) {
+            survey.add_definition(Definition { snapshot: view.snapshot(), table });
+        }
+        let mut answers = self.ask_cell(view, TellDefinitions(tables));
+        while let Some((_, definitions)) = answers.next().await {
+            definitions.into_iter().flatten().for_each(|definition| survey.add_definition(definition));
+        }
+        survey
+    }
+
+    fn ask_cell<R: Request + Clone>(
+        &self,
+        view: &View,
+        request: R,
+    ) -> impl Stream<Item = (PeerId, Option<R::Reply>)> + Unpin {
+        let peers = Vec::from_iter(view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id));
+        let net = self.0.net.clone();
+        let ask = move |peer| {
+            let (net, request) = (net.clone(), request.clone());
+            async move {
+                tokio::select! {
+                    biased;
+                    reply = timeout(LONGEST_ANSWER, net.call(peer, request)) => (peer, reply.ok().and_then(Result::ok)),
+                    () = net.stays_silent(peer, LONGEST_SILENCE) => (peer, None),
+                }
+            }
+        };
+        stream::iter(peers).map(ask).buffer_unordered(PEERS_AT_ONCE)
+    }
+}
