@@ -142,7 +142,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
 | [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
-| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
@@ -151,7 +151,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
-| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | **Partly fixed** |
+| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
 | [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |
 | [287](287-long-commands-in-the-log.md) | Long commands take the voters past their memory, and strand one that was paused | Fixed |
 | [295](295-ties-change-at-one-snapshot.md) | Rows that tie change from one asking of a snapshot to the next | Fixed |
@@ -230,4 +230,8 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [544](544-totals-of-flows-that-look-alike.md) | Running totals were taken from another flow's, or counted a second time | Fixed |
+| [545](545-rates-and-templates-of-another-program.md) | A program got the sampling rate or the templates of another on its machine | Fixed |
 | [560](560-query-just-after-healing.md) | A query just after a partition had healed called rows unavailable | Fixed |
+| [570](570-other-rows-under-the-latest-sequence.md) | Other rows under a producer's latest sequence were acknowledged and dropped | Fixed |
+| [571](571-expired-rows-untold.md) | A sender was not told that its rows had expired already | Fixed |
