@@ -2,7 +2,7 @@
 from datetime import date, timedelta
 
 import pytest
-from lost_end import PATIENT, LostEnd, ask, status
+from lost_end import PATIENT, LostEnd, ask, await_sealed, files, status
 
 from cluster import eventually, refused
 
@@ -56,3 +56,21 @@ def test_a_held_retention_refuses_a_row_that_no_query_would_see(start_cluster):
     assert refused(cluster.deliver, "t", row(5)).code == "bad_rows"
     cluster.deliver("t", row(-1))
     assert ask(cluster, "SELECT count(*) FROM t")["rows"] == [[1]]
+
+
+def test_of_the_tables_in_the_trash_just_those_that_were_purged_in_the_lost_end_stay_purged(start_cluster):
+    cluster = start_cluster(flags=["--stripe-rows", 1, *PATIENT])
+    for table in "purged", "restored":
+        ask(cluster, f"CREATE TABLE IF NOT EXISTS {table} (ts TIMESTAMP, k INT, v INT)")
+        cluster.deliver(table, row(0))
+        ask(cluster, f"DROP TABLE IF EXISTS {table}")
+    await_sealed(cluster)
+    end = LostEnd(cluster)
+    ask(cluster, "UNDROP TABLE restored")
+    ask(cluster, "PURGE TRASH")
+    eventually(lambda: all(len(files(cluster, peer, "fragments/*")) <= 1 for peer in cluster.healthy()), "the members to delete it")
+    end.recover(blackout=True)
+    assert [entry["table"] for entry in status(cluster)["trash"]] == ["restored"]
+    cluster.await_whole()
+    ask(cluster, "UNDROP TABLE restored")
+    assert ask(cluster, "SELECT count(*) FROM restored")["rows"] == [[1]]

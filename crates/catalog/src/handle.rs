@@ -93,6 +93,7 @@ impl Catalog {
             outbox: outbox.clone(),
             tokens: tokens.clone(),
             note: Default::default(),
+            note_wanted: Default::default(),
             recovering: Default::default(),
             recent_tokens: Default::default(),
         });
@@ -185,9 +186,9 @@ impl Catalog {
         self.0.tokens.latest().map(|tokens| tokens.access)
     }
 
-    /// Call this before deleting a stripe on the word of `view`, so that a `recover` which gives that word up hears of it.
-    pub async fn note_deletions(&self, view: &View) {
-        self.0.recovery.await_note_of(view).await;
+    /// Call this before deleting a stripe that the view lacks, so that a `recover` which brings the stripe back hears why.
+    pub async fn note_deletions(&self) {
+        self.0.recovery.await_note().await;
     }
 
     /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.

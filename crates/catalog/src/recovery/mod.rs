@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use consensus::Link;
 use records::Access;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 pub use self::recover::{RecoverError, Recovered};
@@ -38,7 +38,9 @@ pub(crate) struct Recovery {
     pub outbox: Arc<Outbox>,
     pub tokens: Arc<TokenFile>,
     /// As it is on this peer's disk.
-    pub note: tokio::sync::watch::Sender<note::Note>,
+    pub note: watch::Sender<note::Note>,
+    /// A deletion waits for a note of this snapshot.
+    pub note_wanted: watch::Sender<layout::Snapshot>,
     /// Held while a recovery runs on this peer.
     pub recovering: Mutex<()>,
     /// The tokens in the best log, and when it was copied.
@@ -48,7 +50,7 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub fn start(self: &Arc<Self>) {
         self.link.spawn(self.clone().keep_note());
-        self.link.serve(self, Recovery::tell_floors);
+        self.link.serve(self, Recovery::tell_deleted);
         self.link.serve(self, Recovery::tell_cuts);
     }
 }

@@ -1,9 +1,9 @@
-//! What every peer notes of the catalog's orders to delete: each table's floor, and where each recovery cut the log.
+//! What every peer notes of the catalog's orders to delete: each table's floor, which tables are left, and where each recovery cut the log.
 //!
 //! A recovery may go on from a log that lacks such an order, and the deleted stripes would then be listed for good. So it
 //! asks the peers what they have noted. The note lies outside `catalog/`, since it must last as long as the fragments do.
 //!
-//! A wrong floor or cut would take rows away. So a floor counts only if the history in which it was noted shares the last
+//! A wrong note would take rows away. So a floor or a purge counts only if the history in which it was noted shares the last
 //! kept entry, or that entry's writer. A cut counts only for a log that has the very entry at which it was made.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,43 +32,82 @@ const WRITE_LIMIT: Duration = Duration::from_secs(3);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Note {
     snapshot: Snapshot,
-    /// The entries that led to the floors, if there are any.
+    /// The entries that led to it.
     history: Option<(EntryId, TermEnds)>,
     floors: BTreeMap<TableId, Floor>,
+    /// Those that have not been purged. Catalog 22 did not note them.
+    tables: Option<BTreeSet<TableId>>,
     cuts: Cuts,
+}
+
+/// What was deleted in a lost end.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Deleted {
+    floors: Vec<(TableId, Floor)>,
+    /// Of the tables in the trash at the kept entry.
+    purged: Vec<TableId>,
+}
+
+impl Deleted {
+    /// Makes the recovered `state` forget the same. A floor holds only for a table that still has its time column.
+    pub fn repeat_in(mut self, state: &mut State) {
+        self.floors
+            .retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
+        self.floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
+        BTreeMap::from_iter(self.floors)
+            .into_iter()
+            .for_each(|(table, furthest)| state.keep_floor(table, furthest));
+        BTreeSet::from_iter(self.purged).into_iter().for_each(|table| state.keep_purged(table));
+    }
+}
+
+impl FromIterator<Deleted> for Deleted {
+    fn from_iter<I: IntoIterator<Item = Deleted>>(parts: I) -> Deleted {
+        let (floors, purged): (Vec<_>, Vec<_>) = parts.into_iter().map(|it| (it.floors, it.purged)).unzip();
+        Deleted { floors: floors.concat(), purged: purged.concat() }
+    }
 }
 
 impl Note {
     fn of(view: &View) -> Note {
-        let floors = view.floors();
-        let history = view.last().filter(|_| !floors.is_empty()).map(|last| (last, view.term_ends().clone()));
-        Note { snapshot: view.snapshot(), history, floors, cuts: view.cuts() }
+        let history = view.last().map(|last| (last, view.term_ends().clone()));
+        let tables =
+            Some(view.tables().chain(view.trash().map(|it| &it.table)).map(|table| table.id).collect());
+        Note { snapshot: view.snapshot(), history, floors: view.floors(), tables, cuts: view.cuts() }
     }
 
     fn of_old(v22::Periods { snapshot, history, floors, .. }: v22::Periods) -> Option<Note> {
         let (snapshot, history, floors) = format::carry((snapshot, history, floors)).ok()?;
-        Some(Note { snapshot, history, floors, cuts: Cuts::default() })
+        Some(Note { snapshot, history, floors, ..Note::default() })
     }
 
     fn is_behind(&self, view: &View) -> bool {
         view.snapshot() > self.snapshot && (view.floors() != self.floors || view.cuts() != self.cuts)
     }
 
-    fn floors_after(self, kept: EntryId) -> BTreeMap<TableId, Floor> {
-        let shares_history = self.history.is_some_and(|(last, ends)| ends.has(last, kept))
-            || self.cuts.entries.iter().any(|cut| cut.writer() == kept.writer());
-        if shares_history && self.snapshot.0 > kept.index { self.floors } else { BTreeMap::new() }
+    fn deleted_after(self, TellDeleted { kept, trash }: &TellDeleted) -> Deleted {
+        let shares_history = self.history.is_some_and(|(last, ends)| ends.has(last, *kept))
+            || self.cuts.entries.iter().any(|cut| cut.writer() == kept.writer() && cut.index >= kept.index);
+        if !shares_history || self.snapshot.0 <= kept.index {
+            return Deleted::default();
+        }
+        let is_gone = |table: &TableId| self.tables.as_ref().is_some_and(|left| !left.contains(table));
+        Deleted {
+            purged: trash.iter().copied().filter(is_gone).collect(),
+            floors: Vec::from_iter(self.floors),
+        }
     }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct TellFloors {
+pub(crate) struct TellDeleted {
     kept: EntryId,
+    trash: Vec<TableId>,
 }
 
-impl Request for TellFloors {
-    type Reply = Vec<(TableId, Floor)>;
-    const NAME: &'static str = "catalog.tell_floors";
+impl Request for TellDeleted {
+    type Reply = Deleted;
+    const NAME: &'static str = "catalog.tell_deleted";
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,10 +121,15 @@ impl Request for TellCuts {
 impl Recovery {
     pub async fn keep_note(self: Arc<Self>) {
         self.note.send_replace(self.read(FILE).await.unwrap_or_default());
-        let mut views = self.views.watch();
+        let (mut views, mut wanted) = (self.views.watch(), self.note_wanted.subscribe());
         loop {
-            let news = views.wait_for(|view| self.note.borrow().is_behind(view));
-            let Ok(note) = news.await.map(|view| Note::of(&view)) else { return };
+            let saved = self.note.borrow().snapshot;
+            tokio::select! {
+                biased;
+                _ = views.wait_for(|view| self.note.borrow().is_behind(view)) => {}
+                _ = wanted.wait_for(|&wanted| wanted > saved) => {}
+            }
+            let note = Note::of(&self.views.view());
             let disk = self.link.host.disk().clone();
             match self.link.host.blocking(move || files::replace(&*disk, FILE, [&note]).map(|_| note)).await {
                 Ok(note) => drop(self.note.send_replace(note)),
@@ -98,8 +142,11 @@ impl Recovery {
     }
 
     /// See [`crate::Catalog::note_deletions`].
-    pub async fn await_note_of(&self, view: &View) {
-        _ = timeout(WRITE_LIMIT, self.note.subscribe().wait_for(|note| !note.is_behind(view))).await;
+    pub async fn await_note(&self) {
+        let view = self.views.view();
+        self.note_wanted.send_modify(|wanted| *wanted = view.snapshot().max(*wanted));
+        _ = timeout(WRITE_LIMIT, self.note.subscribe().wait_for(|note| note.snapshot >= view.snapshot()))
+            .await;
     }
 
     /// Fails if the file is another version's, which must not be written over. A file that cannot be read counts as lost.
@@ -126,8 +173,8 @@ impl Recovery {
         saved.into_iter().chain([Note::of(&self.views.view())])
     }
 
-    pub async fn tell_floors(self: Arc<Self>, _: PeerId, asked: TellFloors) -> Option<Vec<(TableId, Floor)>> {
-        Some(self.own_notes().await.flat_map(|note| note.floors_after(asked.kept)).collect())
+    pub async fn tell_deleted(self: Arc<Self>, _: PeerId, asked: TellDeleted) -> Option<Deleted> {
+        Some(self.own_notes().await.map(|note| note.deleted_after(&asked)).collect())
     }
 
     pub async fn tell_cuts(self: Arc<Self>, _: PeerId, _: TellCuts) -> Option<Cuts> {
@@ -151,18 +198,15 @@ impl Recovery {
         self.ask_all(peers, TellCuts).await.into_iter().fold(Cuts::default(), Cuts::union)
     }
 
-    /// The furthest floor that was noted after the entry `last`, for each table that has its time column in that `state`.
-    pub async fn noted_floors(
+    /// `kept` is the last entry of `state`.
+    pub async fn noted_deletions(
         &self,
         state: &State,
-        last: EntryId,
+        kept: EntryId,
         peers: impl Iterator<Item = PeerId>,
-    ) -> BTreeMap<TableId, Floor> {
-        let mut floors = self.ask_all(peers, TellFloors { kept: last }).await.concat();
-        floors
-            .retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
-        floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
-        floors.into_iter().collect()
+    ) -> Deleted {
+        let trash = state.common.trash.keys().copied().collect();
+        self.ask_all(peers, TellDeleted { kept, trash }).await.into_iter().collect()
     }
 }
 
@@ -187,8 +231,19 @@ mod tests {
         ends.advance(entry(1, 10, 1), entry(2, 11, 2));
         ends.advance(entry(2, 20, 2), entry(3, 21, 3));
         let floors = BTreeMap::from([(TableId(1), Floor { time: 5, expired_by: Duration::ZERO })]);
-        let note = Note { snapshot: Snapshot(30), history: Some((last, ends)), floors, ..Note::default() };
-        let counts = |kept| !note.clone().floors_after(kept).is_empty();
+        let note = Note {
+            snapshot: Snapshot(30),
+            history: Some((last, ends)),
+            floors,
+            tables: Some([TableId(1), TableId(2)].into()),
+            ..Note::default()
+        };
+        let counts_in = |note: Note, kept| {
+            let deleted = note.deleted_after(&TellDeleted { kept, trash: vec![TableId(2), TableId(3)] });
+            assert_eq!(deleted.purged, vec![TableId(3); deleted.floors.len()]);
+            !deleted.floors.is_empty()
+        };
+        let counts = |kept| counts_in(note.clone(), kept);
         assert!(counts(entry(2, 15, 2)) && counts(entry(3, 25, 3)));
         assert!(!counts(entry(2, 25, 2)), "the kept log went on where the note's had another leader");
         assert!(!counts(entry(3, 25, 4)), "the same voter won the same term after a restore");
@@ -196,8 +251,8 @@ mod tests {
         assert!(!counts(entry(3, 31, 3)), "the note is older");
 
         let cuts = Cuts { entries: [entry(1, 8, 1)].into_iter().collect(), ..Cuts::default() };
-        let counts = |kept| !Note { cuts: cuts.clone(), ..note.clone() }.floors_after(kept).is_empty();
+        let counts = |kept| counts_in(Note { cuts: cuts.clone(), ..note.clone() }, kept);
         assert!(counts(entry(1, 5, 1)), "a second recovery goes back to before the first");
-        assert!(!counts(entry(1, 5, 9)));
+        assert!(!counts(entry(1, 5, 9)) && !counts(entry(1, 9, 1)));
     }
 }

@@ -126,8 +126,8 @@ impl Recovery {
             }
             break later;
         };
-        let (kept, floors) =
-            (state.snapshot, self.noted_floors(&state, last_kept, later.keys().copied()).await);
+        let (kept, deleted) =
+            (state.snapshot, self.noted_deletions(&state, last_kept, later.keys().copied()).await);
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
@@ -135,7 +135,7 @@ impl Recovery {
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.recover(last_kept, index - kept.0);
-        floors.into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
+        deleted.repeat_in(&mut state);
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);

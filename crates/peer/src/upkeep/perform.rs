@@ -126,7 +126,9 @@ impl Peer {
                 // And if it did not know the stripe, nothing has been handed over.
                 let is_new = view.stripe(id).is_none() && fresh.stripe(id).is_some();
                 if !is_new && fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
-                    catalog.note_deletions(&fresh).await;
+                    if fresh.stripe(id).is_none() {
+                        catalog.note_deletions().await;
+                    }
                     store.remove(id).await?;
                 }
             }

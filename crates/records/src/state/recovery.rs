@@ -61,6 +61,12 @@ impl State {
         self.common.salvage = Some(Salvage { since: self.snapshot, serials, ..Salvage::default() });
     }
 
+    /// Follows [`Self::recover`], for a table in the trash that a lost entry had purged.
+    pub fn keep_purged(&mut self, table: layout::TableId) {
+        _ = self.purge(crate::Purged::Table(table), self.snapshot);
+        self.changes.clear();
+    }
+
     /// Gives up the appends after `cut`, where an earlier recovery cut this history, in a checkpoint that is past it.
     /// Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
     pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
