@@ -33,6 +33,7 @@ Taking every piece that ten peers have would restore many rows twice:
 | source | remedy |
 | --- | --- |
 | A hedged append has pieces in two groups. While the catalog is down, each retry of each producer leaves 14 more, and nothing dooms them | A piece has a *batch id*, which a producer's retries share. One piece of each batch is taken |
+| A retry may go to a peer of another cell | The cells' searchers compare their batch ids. One that cannot reach another for two minutes takes its own pieces |
 | A sealed stripe's pieces stay in the log until their segment is freed, and a restart stages them again | A member lists a stripe's appends in `spent/` before its pieces die, and deletes the list after the segments |
 | The same goes for pieces that were doomed long ago | The catalog keeps the groups' floors as of the cut |
 
@@ -73,12 +74,16 @@ The entries that may have had a quorum are then kept ([198](bugs/198-recover-dro
 - The simulation restores the given-up rows at the end of a run, after four more peers have been destroyed, and checks them against what was sent (`salvaged`).
   With a recovery forced in every run, one of the first 26 seeds left a stripe unreadable. Two pieces that lacked different members had been joined into one stripe, so only seven members had both.
   Only pieces with the same holders share a stripe now.
-- In one test `PURGE TRASH` just after a recovery left fragments behind. A purge spares what entered the trash after it was asked for, and the search may have reported in between. Given-up rows now count as in the trash since the recovery.
+- One of the first six seeds with two cells restored a kept append: its producer had first tried a peer of the other cell. I had taken batches for a cell's own affair.
+- With `--trash`, four seeds of ten were left with unreadable stripes. In the one that was traced, a dropped table had been purged in the lost end, and came back into the trash without its fragments. A member now notes which tables are left before it deletes.
+ TRASH` just after a recovery left fragments behind. A purge spares what entered the trash after it was asked for, and the search may have reported in between. Given-up rows now count as in the trash since the recovery.
 
 ## What is left
 
 - Pieces and fragments of store version 2 have no edition, so they are counted as undecodable. That matters only if a recovery goes back to before the upgrade.
 - Only the peers that are listed in a stripe's cell are searched. A peer that joined in the lost end must be restarted, and the rows of a cell that was founded in the lost end were not tested.
 - A producer that is forgotten, and then sends the same rows under the same sequence, has one batch id for both appends. If the second is given up unsealed while the first one's pieces are in the log, it is taken for a retry.
+- A table that was in use at the cut, and was dropped and purged in the lost end, still comes back unreadable. The note could tell, but a wrong note would then delete a table in use.
+- If the original table is purged before the members have copied its tails, the copies stay unreadable.
 - If no member could write its list in `spent/`, some rows may be restored twice.
 - The cost of the added bytes and syncs was not measured.

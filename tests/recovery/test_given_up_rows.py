@@ -93,7 +93,8 @@ def test_a_restored_table_takes_rollups_and_appends(start_cluster):
     await_sealed(cluster, but=1)
     end.recover()
     ask(cluster, "UNDROP TABLE t AS lost")
-    ask(cluster, "DROP TABLE t PURGE")
+    cluster.await_whole()
+    ask(cluster, "DROP TABLE IF EXISTS t PURGE")
     by_tag = "SELECT tag, count(*) FROM lost GROUP BY 1"
     ask(cluster, "CREATE ROLLUP IF NOT EXISTS by_tag AS SELECT date_trunc('hour', ts), tag, count(*) FROM lost GROUP BY 1, 2")
     eventually(lambda: not cluster.status()["rollups"]["pending"] and "by rollup" in str(cluster.rows(f"EXPLAIN ANALYZE {by_tag}")), "the rollup")
@@ -185,6 +186,27 @@ def test_retries_and_refusals_reach_no_table_twice_and_never_the_original(start_
     assert restored.pop(2) == restored.pop(1, ROWS) == ROWS
     assert set(restored.values()) == {1} and restored.keys() >= {batch for it in producers for batch in it.result()}
     check(cluster, "t", [0])
+
+
+def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
+    cluster = start_cluster(peers=28, flags=["--cell-size", 14, *FLAGS])
+    create(cluster, "t")
+    one_of_each_cell = list({eventually(lambda peer=peer: cluster.status(peer=peer), "the status")["cell"]: peer for peer in range(28)}.values())
+    assert len(one_of_each_cell) == 2
+
+    def send_twice(batch):
+        for peer in one_of_each_cell[::(-1) ** batch]:
+            eventually(lambda peer=peer: cluster.append("t", body(batch), producer="switch", sequence=batch, peer=peer), "a reply")
+
+    send_twice(1)
+    end = LostEnd(cluster)
+    for batch in range(2, 9):
+        send_twice(batch)
+    end.recover(blackout=True)
+    assert given_up(cluster) == [("t", 7 * ROWS)]
+    cluster.await_whole()
+    ask(cluster, "UNDROP TABLE t AS lost")
+    check(cluster, "lost", range(2, 9))
 
 
 @pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])

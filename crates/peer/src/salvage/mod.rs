@@ -3,29 +3,35 @@
 //! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
 //! - `survey` adds up what a cell's peers have.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
+//! - `claims` settles which cell takes an append that several have.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
 
+mod claims;
 mod notes;
 mod plan;
 mod survey;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Remainder, View, seniority};
-use host::vital;
+use catalog::{CellId, Command, Outcome, Remainder, View, seniority};
+use host::{Priority, vital};
 use layout::Snapshot;
 use net::PeerId;
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::claims::Claims;
 pub(crate) use self::notes::Definitions;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// After another cell has been silent for this long, its pieces may be lost, so this cell takes its own of the same batches.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// How far the rows that `recover` gave up have been brought into the trash. See [`Remainder`].
 #[derive(Clone, Debug, Default, Serialize)]
@@ -65,16 +71,21 @@ impl SalvageStatus {
     }
 }
 
+fn searcher(view: &View, cell: CellId) -> Option<PeerId> {
+    view.peers_of(cell).filter(|peer| peer.up).map(|peer| peer.id).min_by_key(|&peer| seniority(peer))
+}
+
 /// The recovery and the peers that are up, if it is this peer's turn to search.
 fn duty(view: &View, me: PeerId) -> Option<(Snapshot, Vec<PeerId>)> {
     let since = view.salvage()?.since;
     let up = Vec::from_iter(view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id));
-    (up.iter().copied().min_by_key(|&peer| seniority(peer)) == Some(me)).then_some((since, up))
+    (searcher(view, view.cell()) == Some(me)).then_some((since, up))
 }
 
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
+        self.serve_claims();
         tokio::spawn(vital(self.clone().keep_definitions()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
@@ -82,10 +93,11 @@ impl Peer {
 
     async fn search_when_on_duty(self) {
         let (mut views, me, mut pause) = (self.0.catalog.watch(), self.id(), FIRST_PAUSE);
+        let mut unanswered_since = None;
         while let Ok(before) =
             views.wait_for(|view| duty(view, me).is_some()).await.map(|view| duty(&view, me))
         {
-            let is_done = self.search().await.unwrap_or(false);
+            let is_done = self.search(&mut unanswered_since).await.unwrap_or(false);
             sleep(FIRST_PAUSE).await;
             let is_quiet =
                 is_done && timeout(pause, views.wait_for(|view| duty(view, me) != before)).await.is_err();
@@ -94,12 +106,19 @@ impl Peer {
     }
 
     /// Returns whether the catalog has all that the peers who answered can give.
-    async fn search(&self) -> Option<bool> {
+    async fn search(&self, unanswered_since: &mut Option<Instant>) -> Option<bool> {
         let view = self.fresh_view().await.ok()?;
         let reported = view.salvage()?.remainder(view.cell());
-        let survey = self.survey_disks(&view).await;
+        let found = (view.clone(), Arc::new(self.survey_disks(&view).await));
+        let (host, same) = (&self.0.host, found.clone());
+        let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
+        let (elsewhere, all_answered) = self.exchange_claims(&view, claims).await;
+        if !all_answered && unanswered_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE {
+            return None;
+        }
+        unanswered_since.take_if(|_| all_answered);
         let finds =
-            self.0.host.compute(host::Priority::Background, move || plan::finds(&view, &survey)).await;
+            host.compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere)).await;
         let remainder = finds.remainder;
         if finds.finds.is_empty() && reported == Some(remainder) {
             return Some(true);

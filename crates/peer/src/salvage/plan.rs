@@ -16,6 +16,7 @@ use layout::{AppendId, DATA, Digest, Edition, Entry, Slot, Table};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment};
 
+use super::Claims;
 use super::survey::{Holders, Survey};
 
 /// In one command, so that commits are not kept waiting. A stripe counts as `STRIPE_COST` appends, besides its entries.
@@ -36,7 +37,23 @@ struct Plan<'a> {
     finds: Finds,
 }
 
-pub(super) fn finds(view: &View, survey: &Survey) -> Finds {
+/// All that the cell would take if it were the only one.
+pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
+    let mut plan = with_sealed_stripes(view, survey, usize::MAX);
+    let (of, in_stripes) =
+        (view.recovered_at().map(|since| (view.cell(), since)), plan.settled_batches.clone());
+    Claims { of, in_stripes, in_pieces: Arc::new(plan.take_pieces()) }
+}
+
+/// It leaves out the pieces of the batches that are taken `elsewhere`.
+pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchId>) -> Finds {
+    let mut plan = with_sealed_stripes(view, survey, MOST_APPENDS);
+    plan.settled_batches.append(&mut elsewhere);
+    plan.take_pieces();
+    plan.finds
+}
+
+fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> Plan<'a> {
     // The last one from before the recovery decodes all that was given up with it, so the rows stay in one table.
     let mut definitions = Vec::from_iter(&survey.definitions);
     definitions.sort_by_key(|it| (Some(it.snapshot) >= view.recovered_at(), Reverse(it.snapshot)));
@@ -50,7 +67,7 @@ pub(super) fn finds(view: &View, survey: &Survey) -> Finds {
         settled_appends: BTreeSet::new(),
         settled_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
-        room: MOST_APPENDS,
+        room,
         finds: Finds {
             cell: view.cell(),
             seen: view.snapshot(),
@@ -65,8 +82,7 @@ pub(super) fn finds(view: &View, survey: &Survey) -> Finds {
         .values()
         .rev()
         .for_each(|(fragment, holders)| plan.take_sealed(fragment, holders.clone()));
-    plan.take_pieces();
-    plan.finds
+    plan
 }
 
 impl<'a> Plan<'a> {
@@ -170,7 +186,9 @@ impl<'a> Plan<'a> {
         common
     }
 
-    fn take_pieces(&mut self) {
+    /// Returns their batches.
+    fn take_pieces(&mut self) -> BTreeSet<BatchId> {
+        let mut taken = BTreeSet::new();
         let mut pieces =
             Vec::from_iter(self.survey.pieces.iter().filter(|(_, (_, holders))| holders.len() >= DATA));
         pieces.sort_by_key(|(_, (piece, holders))| (Reverse(holders.len()), piece.born));
@@ -190,6 +208,7 @@ impl<'a> Plan<'a> {
                 let former = self.view.group(piece.group).into_iter().flat_map(|group| seats(&group.members));
                 self.group_for(holders, former.collect())
             });
+            taken.extend(batch.filter(|_| group.is_some()));
             match group {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
                 Some(_) if !self.spend(1) => break,
@@ -206,6 +225,7 @@ impl<'a> Plan<'a> {
             rows: Found::Appends(appends),
         };
         self.finds.finds.extend(stripes.into_iter().map(find));
+        taken
     }
 
     /// Fourteen peers of which ten are `holders` and none has had another slot, and the others who have had one.

@@ -1,0 +1,74 @@
+//! Which cell takes an append that its producer sent to several.
+//!
+//! A cell leaves a batch to another that has it in a stripe, or that has its pieces too and a lower id. Leaving it deletes
+//! nothing, and each search asks again. So the batch is not lost if that other cell is.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CellId, View};
+use futures::future::join_all;
+use layout::Snapshot;
+use net::Request;
+use serde::{Deserialize, Serialize};
+use store::BatchId;
+use tokio::time::timeout;
+
+use super::searcher;
+use crate::Peer;
+
+/// For the other cell to finish its own survey.
+const LONGEST_ANSWER: Duration = Duration::from_secs(10);
+
+/// The batches that a cell's last survey found.
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// The cell, and the first snapshot after the recovery.
+    pub(super) of: Option<(CellId, Snapshot)>,
+    pub(super) in_stripes: BTreeSet<BatchId>,
+    pub(super) in_pieces: Arc<BTreeSet<BatchId>>,
+}
+
+/// Asks which of the batches the cell `from` must leave to the one that is asked.
+#[derive(Serialize, Deserialize)]
+struct TellClaims {
+    of: (CellId, Snapshot),
+    from: CellId,
+    batches: Arc<BTreeSet<BatchId>>,
+}
+
+impl Request for TellClaims {
+    type Reply = Option<Vec<BatchId>>;
+    const NAME: &'static str = "peer.tell_claims";
+}
+
+impl Peer {
+    pub(super) fn serve_claims(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |_, request| peer.clone().tell_claims(request));
+    }
+
+    async fn tell_claims(self, TellClaims { of, from, batches }: TellClaims) -> Option<Vec<BatchId>> {
+        let mut claims = self.0.claims.subscribe();
+        let own =
+            timeout(LONGEST_ANSWER, claims.wait_for(|claims| claims.of == Some(of))).await.ok()?.ok()?;
+        let is_own =
+            |batch: &BatchId| own.in_stripes.contains(batch) || of.0 < from && own.in_pieces.contains(batch);
+        Some(batches.iter().copied().filter(is_own).collect())
+    }
+
+    /// Makes this cell's claims known. Returns the batches that it must leave to other cells, and whether all those answered.
+    pub(super) async fn exchange_claims(&self, view: &View, claims: Claims) -> (BTreeSet<BatchId>, bool) {
+        let (from, batches) = (view.cell(), claims.in_pieces.clone());
+        self.0.claims.send_replace(claims);
+        let others = view.cells().filter(|&cell| cell != from && !batches.is_empty());
+        let ask = |cell| {
+            let request = TellClaims { of: (cell, view.recovered_at()?), from, batches: batches.clone() };
+            Some(timeout(LONGEST_ANSWER, self.0.net.call(searcher(view, cell)?, request)))
+        };
+        let replies = join_all(Vec::from_iter(others.filter_map(ask))).await;
+        let replies = Vec::from_iter(replies.into_iter().map(|reply| reply.ok()?.ok()?));
+        (replies.iter().flatten().flatten().copied().collect(), replies.iter().all(Option::is_some))
+    }
+}
