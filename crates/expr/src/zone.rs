@@ -75,11 +75,22 @@ impl Zone {
 
     /// When its clocks show a time. Of the two readings of a time that they skip or repeat, this is the later.
     pub fn instant(&self, local: Timestamp) -> Result<Timestamp> {
-        let shown = Offset::UTC.to_datetime(within_reach(local));
         let (AmbiguousOffset::Unambiguous { offset }
         | AmbiguousOffset::Gap { before: offset, .. }
-        | AmbiguousOffset::Fold { after: offset, .. }) = self.0.to_ambiguous_timestamp(shown).offset();
+        | AmbiguousOffset::Fold { after: offset, .. }) = self.offsets_when_showing(local);
         local.shifted(-micros(offset))
+    }
+
+    /// Like [`Self::instant`], but the earlier reading of a time that the clocks repeat.
+    pub fn first_instant(&self, local: Timestamp) -> Result<Timestamp> {
+        match self.offsets_when_showing(local) {
+            AmbiguousOffset::Fold { before, .. } => local.shifted(-micros(before)),
+            _ => self.instant(local),
+        }
+    }
+
+    fn offsets_when_showing(&self, local: Timestamp) -> AmbiguousOffset {
+        self.0.to_ambiguous_timestamp(Offset::UTC.to_datetime(within_reach(local))).offset()
     }
 }
 

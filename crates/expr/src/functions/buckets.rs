@@ -47,11 +47,14 @@ fn bucket(width: Interval, time: Timestamp, origin: Timestamp) -> Result<Timesta
     }
 }
 
-/// The hour that the clocks repeat has short buckets of its own.
+/// The hour that the clocks repeat has short buckets of its own. A day whose midnight comes twice starts at the first.
 fn bucket_in(zone: &Zone, width: Interval, time: Timestamp) -> Result<Timestamp> {
     let local = bucket(width, zone.local(time)?, Timestamp(BUCKET_ORIGIN))?;
+    if width.length() >= DAY.into() {
+        return zone.first_instant(local);
+    }
     match zone.instant(local)? {
-        later if later.0 > time.0 && width.length() < DAY.into() => local.shifted(-zone.offset(time)),
+        later if later.0 > time.0 => local.shifted(-zone.offset(time)),
         start => Ok(start),
     }
 }
