@@ -12,7 +12,7 @@ use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
-use sql::{OutputColumn, Parameter, Value};
+use sql::{Description, OutputColumn, Parameter, Value};
 
 use super::command::Command;
 use super::complaint::{Failure, Result, refusal, refuse, stale_statement, state};
@@ -42,6 +42,8 @@ struct Prepared {
 }
 
 struct Portal {
+    /// How many the session had opened before it.
+    number: u64,
     progress: Progress,
     formats: Formats,
     bytes: usize,
@@ -59,6 +61,7 @@ pub struct Kept {
     statements: BTreeMap<String, Prepared>,
     statement_bytes: usize,
     portals: BTreeMap<String, Portal>,
+    portals_opened: u64,
 }
 
 fn no_statement(name: &str) -> Failure {
@@ -149,7 +152,7 @@ impl Kept {
     }
 
     /// Only the portal without a name may be replaced.
-    fn open(&mut self, name: String, mut portal: Portal) -> Result<()> {
+    fn open(&mut self, name: String, progress: Progress, formats: Formats, bytes: usize) -> Result<()> {
         if name.is_empty() {
             self.portals.remove("");
         } else if self.portals.contains_key(&name) {
@@ -158,20 +161,19 @@ impl Kept {
                 format!("the portal or cursor \"{name}\" is open already"),
             );
         }
-        portal.bytes += name.len() + portal.formats.bytes();
-        if self.portals.len() >= MAX_PORTALS
-            || self.bytes() - self.statement_bytes + portal.bytes > MAX_KEPT_BYTES
-        {
+        let bytes = bytes + name.len() + formats.bytes();
+        if self.portals.len() >= MAX_PORTALS || self.bytes() - self.statement_bytes + bytes > MAX_KEPT_BYTES {
             return refuse(state::PROGRAM_LIMIT_EXCEEDED, "too many portals or cursors are open; close some");
         }
-        self.portals.insert(name, portal);
+        let number = self.portals_opened;
+        self.portals.insert(name, Portal { number, progress, formats, bytes, has_sent_rows: false });
+        self.portals_opened += 1;
         Ok(())
     }
 
     pub fn declare(&mut self, name: String, rows: Rows) -> Result<()> {
         let bytes = rows.columns.iter().map(|column| OVERHEAD_BYTES + column.name.len()).sum();
-        let (progress, formats) = (Progress::Ran(Outcome::Rows(rows)), Formats::default());
-        self.open(name, Portal { progress, formats, bytes, has_sent_rows: false })
+        self.open(name, Progress::Ran(Outcome::Rows(rows)), Formats::default(), bytes)
     }
 
     pub fn cursor(&mut self, name: &str) -> Result<&mut Rows> {
@@ -185,8 +187,34 @@ impl Kept {
         self.portals.remove(name).map(drop).ok_or_else(|| no_portal(name))
     }
 
+    pub fn portals_opened(&self) -> u64 {
+        self.portals_opened
+    }
+
+    /// Keeps only those among the first so many that were opened.
+    pub fn close_portals_after(&mut self, opened: u64) {
+        self.portals.retain(|_, portal| portal.number < opened);
+    }
+
+    /// A simple query takes the place of the statement and the portal without a name.
+    pub fn close_unnamed(&mut self) {
+        self.forget("");
+        self.portals.remove("");
+    }
+
     pub fn close_portals(&mut self) {
         self.portals.clear();
+    }
+}
+
+/// Gives the chosen parameters the types that the statement calls for, unless the client has declared theirs.
+fn fill_in_types(types: &mut [u32], description: &Description, is_chosen: impl Fn(usize) -> bool) {
+    for (place, oid) in types.iter_mut().enumerate() {
+        if values::is_unspecified(*oid) && is_chosen(place) {
+            let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
+            // Clients know arrays of TEXT without asking about them.
+            *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
+        }
     }
 }
 
@@ -226,22 +254,27 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub fn bind(&mut self, mut fields: Fields) -> Result<()> {
+    pub async fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let (name, statement) = (fields.text()?, self.kept.statement(fields.text()?)?);
         let (sent_as, sent) = (Formats::read(&mut fields)?, fields.list(Fields::value)?);
-        let (formats, types) = (Formats::read(&mut fields)?, &statement.parameter_types);
+        let (formats, mut types) = (Formats::read(&mut fields)?, statement.parameter_types.clone());
         fields.end()?;
         sent_as.check(sent.len())?;
         if sent.len() != types.len() {
             let advice = format!("the statement takes {} parameter(s), and got {}", types.len(), sent.len());
             return refuse(state::PROTOCOL_VIOLATION, advice);
         }
+        // Text means what a string in quotes would. Binary means nothing without a type.
+        let needs_type = |place: usize| sent_as.is_binary(place) && sent[place].is_some();
+        if types.iter().enumerate().any(|(place, &oid)| values::is_unspecified(oid) && needs_type(place)) {
+            let description = self.foresee(&statement.text, statement.unbound()?).await?;
+            fill_in_types(&mut types, &description, needs_type);
+        }
         let mut decoder = values::Decoder::default();
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
-        let progress = Progress::Bound(statement, parameters);
-        self.kept.open(name.into(), Portal { progress, formats, bytes, has_sent_rows: false })?;
+        self.kept.open(name.into(), Progress::Bound(statement, parameters), formats, bytes)?;
         self.wire.put(Backend::BindComplete(BindComplete::new()));
         Ok(())
     }
@@ -261,13 +294,7 @@ impl Session<'_> {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
         let mut statement = self.kept.statement(name)?;
         let description = self.foresee(&statement.text, statement.unbound()?).await?;
-        for (place, oid) in statement.parameter_types.iter_mut().enumerate() {
-            if values::is_unspecified(*oid) {
-                let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
-                // Clients know arrays of TEXT without asking about them.
-                *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
-            }
-        }
+        fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
         let parameters = ParameterDescription::new(statement.parameter_types.clone());
         self.kept.prepare(name, statement)?;
@@ -309,9 +336,11 @@ impl Session<'_> {
             true => self.confirm_token().await?,
             false => self.port.peer.confirm(self.permit)?,
         }
-        let first = rows.take(if limit > 0 { limit as usize } else { usize::MAX });
-        let tag = first.send(&mut self.wire, &portal.formats).await?;
-        match rows.is_empty() {
+        let limit = if limit > 0 { limit as usize } else { usize::MAX };
+        // PostgreSQL does not look ahead, so it suspends a portal whose last row was the last one asked for.
+        let is_complete = rows.count() < limit;
+        let tag = rows.take(limit).send(&mut self.wire, &portal.formats, &self.state.settings).await?;
+        match is_complete {
             true => self.complete(Some(tag)),
             false => self.wire.put(Backend::PortalSuspended(PortalSuspended::new())),
         }

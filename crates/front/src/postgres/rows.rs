@@ -11,6 +11,7 @@ use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 use sql::{Output, OutputColumn};
 
 use super::complaint::{Result, refuse, state};
+use super::settings::Settings;
 use super::values::{postgres_type, put_binary};
 use super::wire::{Fields, Wire, malformed};
 use crate::cells::{Cell, Dialect};
@@ -70,8 +71,8 @@ impl Rows {
         Self { columns: described, batches: [batch].into(), verb: "SHOW" }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
+    pub fn count(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
     }
 
     pub fn bytes(&self) -> usize {
@@ -99,7 +100,8 @@ impl Rows {
     }
 
     /// Gives the tag that completes the statement.
-    pub async fn send(self, wire: &mut Wire, formats: &Formats) -> Result<String> {
+    pub async fn send(self, wire: &mut Wire, formats: &Formats, settings: &Settings) -> Result<String> {
+        let float_digits = settings.float_digits();
         formats.check(self.columns.len())?;
         let binary = |(place, column): (usize, &OutputColumn)| {
             formats.is_binary(place).then(|| postgres_type(&column.ty))
@@ -108,7 +110,7 @@ impl Rows {
             (self.columns.iter().enumerate().map(binary).collect(), 0);
         for batch in self.batches {
             for row in 0..batch.num_rows() {
-                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types)?));
+                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types, float_digits)?));
                 wire.make_room().await?;
             }
             sent += batch.num_rows();
@@ -153,7 +155,18 @@ fn digits(ty: &str) -> Option<(i32, i32)> {
     Some((precision.parse().ok()?, scale.parse().ok()?))
 }
 
-fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> Result<DataRow> {
+fn rounded(cell: Cell, float_digits: Option<usize>) -> Cell {
+    let (Cell::Double(value), Some(digits)) = (cell, float_digits) else { return cell };
+    let rounded = format!("{value:.*e}", digits - 1).parse().ok();
+    rounded.filter(|it: &f64| it.is_finite()).map_or(cell, Cell::Double)
+}
+
+fn data_row(
+    batch: &RecordBatch,
+    row: usize,
+    binary_types: &[Option<&Type>],
+    float_digits: Option<usize>,
+) -> Result<DataRow> {
     let (mut data, mut text) = (BytesMut::new(), String::new());
     for (array, binary_type) in batch.columns().iter().zip(binary_types) {
         // The length of a NULL, until there is another.
@@ -168,7 +181,7 @@ fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> 
             Some(ty) => put_binary(cell, ty, &mut data),
             None => {
                 text.clear();
-                cell.push(Dialect::Postgres, &mut text);
+                rounded(cell, float_digits).push(Dialect::Postgres, &mut text);
                 data.put_slice(text.as_bytes());
             }
         }

@@ -9,6 +9,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use layout::Snapshot;
 use peer::Permit;
 use pgwire::api::ConnectionHandle;
@@ -17,7 +18,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 
 use super::Port;
-use super::complaint::{Failure, Result, refuse, state};
+use super::complaint::{Complaint, Failure, Result, refuse, state};
 use super::extended::Kept;
 use super::rows::{self, Formats};
 use super::settings::{self, BOUNDS, SNAPSHOT, Settings};
@@ -70,10 +71,13 @@ impl<'a> Session<'a> {
                 b'X' => return Ok(()),
                 b'S' => Ok(()),
                 b'H' => Ok(self.wire.flush().await?),
-                b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' if is_skipping => continue,
+                b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' | b'F' if is_skipping => continue,
+                // A client may go on with a COPY that has been refused.
+                b'd' | b'c' | b'f' => continue,
+                b'F' => refuse(state::FEATURE_NOT_SUPPORTED, "call the function in a SELECT"),
                 b'Q' => Box::pin(self.simple_query(fields)).await,
                 b'P' => self.parse(fields),
-                b'B' => self.bind(fields),
+                b'B' => Box::pin(self.bind(fields)).await,
                 b'D' => Box::pin(self.describe(fields)).await,
                 b'E' => Box::pin(self.execute(fields)).await,
                 b'C' => self.close(fields),
@@ -86,7 +90,7 @@ impl<'a> Session<'a> {
                 self.wire.flush().await?;
                 is_skipping = true;
             }
-            if matches!(tag, b'S' | b'Q') {
+            if matches!(tag, b'S' | b'Q' | b'F') {
                 is_skipping = false;
                 self.ready().await?;
             }
@@ -98,10 +102,15 @@ impl<'a> Session<'a> {
         let bounds = self.last_answer.as_ref().map_or(0, |(_, bounds)| bounds.len());
         let few_rows = Some(self.kept.row_bytes()).filter(|&bytes| bytes <= FEW_ROWS_BYTES).unwrap_or(0);
         self.wire.rest(self.kept.bytes() + self.state.bytes() + bounds + few_rows);
+        let idle_timeout = self.state.settings.idle_timeout().filter(|_| self.state.is_in_transaction());
         tokio::select! {
             biased;
             () = self.overdue() => Err(peer::Error::Overloaded.into()),
             request = self.wire.receive(MAX_SQL_BYTES) => request,
+            Some(()) = OptionFuture::from(idle_timeout.map(tokio::time::sleep)) => refuse(
+                state::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "the transaction was idle for longer than idle_in_transaction_session_timeout",
+            ),
         }
     }
 
@@ -120,7 +129,7 @@ impl<'a> Session<'a> {
 
     async fn ready(&mut self) -> io::Result<()> {
         if let Some(warning) = self.state.end_implicit() {
-            self.wire.put(warning.notice("WARNING"));
+            self.notify(warning, "WARNING");
         }
         if !self.state.is_in_transaction() {
             self.kept.close_portals();
@@ -136,6 +145,12 @@ impl<'a> Session<'a> {
         self.wire.flush().await
     }
 
+    pub fn notify(&mut self, notice: Complaint, severity: &str) {
+        if self.state.settings.wants(severity) {
+            self.wire.put(notice.notice(severity));
+        }
+    }
+
     /// A setting's value, by its proper name.
     pub fn show(&self, name: &str) -> String {
         let last = self.last_answer.as_ref();
@@ -149,6 +164,7 @@ impl<'a> Session<'a> {
     async fn simple_query(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let text = fields.text()?;
         fields.end()?;
+        self.kept.close_unnamed();
         let mut statements = script::statements(text).peekable();
         if statements.peek().is_none() {
             self.complete(None);
@@ -162,7 +178,7 @@ impl<'a> Session<'a> {
                 Outcome::Done(tag) => tag.map(String::from),
                 Outcome::Rows(rows) => {
                     self.wire.put(rows::describe(&rows.columns, &Formats::default()));
-                    Some(rows.send(&mut self.wire, &Formats::default()).await?)
+                    Some(rows.send(&mut self.wire, &Formats::default(), &self.state.settings).await?)
                 }
             };
             self.complete(tag);

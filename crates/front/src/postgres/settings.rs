@@ -16,6 +16,10 @@ pub const ISOLATION: &str = "transaction_isolation";
 pub const READ_ONLY: &str = "transaction_read_only";
 pub const ISOLATION_LEVELS: [&str; 4] =
     ["read committed", "read uncommitted", "repeatable read", "serializable"];
+const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+/// From the least severe.
+const MESSAGE_LEVELS: [&str; 11] =
+    ["debug5", "debug4", "debug3", "debug2", "debug", "debug1", "log", "info", "notice", "warning", "error"];
 const MAX_VALUE_BYTES: usize = 128;
 
 enum Takes {
@@ -26,6 +30,10 @@ enum Takes {
     Only(&'static [&'static str]),
     OneOf(&'static [&'static str]),
     Switch,
+    /// From the first to the second.
+    Integer(i8, i8),
+    /// ISO, with any order. The order changes nothing, since SQL here takes no date that has two readings.
+    DateStyle,
     Duration,
     Snapshot,
     /// A list that has `public`, the only schema with tables.
@@ -38,19 +46,21 @@ type Definition = (&'static str, &'static str, bool, Takes);
 const SERVER_VERSION: &str = concat!("16.0 (Shardcount ", env!("CARGO_PKG_VERSION"), ")");
 const _: () = assert!(sql::POSTGRES_VERSION == 16);
 
-static DEFINITIONS: [Definition; 27] = [
+static DEFINITIONS: [Definition; 29] = [
     ("application_name", "", true, Takes::Anything),
     ("bytea_output", "hex", false, Takes::Anything),
     ("client_encoding", "UTF8", true, Takes::Only(&["utf8", "unicode", "sqlascii"])),
-    ("client_min_messages", "notice", false, Takes::Anything),
-    ("DateStyle", "ISO, MDY", true, Takes::Only(&["iso", "isomdy", "isoymd", "isodmy"])),
+    ("client_min_messages", "notice", false, Takes::OneOf(&MESSAGE_LEVELS)),
+    ("DateStyle", "ISO, MDY", true, Takes::DateStyle),
     ("default_table_access_method", "", false, Takes::Nothing),
     ("default_transaction_isolation", ISOLATION_LEVELS[0], false, Takes::OneOf(&ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", true, Takes::Switch),
-    ("extra_float_digits", "1", false, Takes::Anything),
+    ("extra_float_digits", "1", false, Takes::Integer(-15, 3)),
+    (IDLE_TIMEOUT, "0", false, Takes::Duration),
     ("in_hot_standby", "off", true, Takes::Nothing),
     ("integer_datetimes", "on", true, Takes::Nothing),
     ("IntervalStyle", "postgres", true, Takes::Only(&["postgres"])),
+    ("is_superuser", "off", true, Takes::Nothing),
     ("jit", "off", false, Takes::Switch),
     ("lock_timeout", "0", false, Takes::Duration),
     ("max_identifier_length", "63", false, Takes::Nothing),
@@ -106,13 +116,19 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
             return refuse(state::CANT_CHANGE_RUNTIME_PARAM, format!("{name} cannot be changed"));
         }
         Takes::Only(spellings) if spellings.contains(&&*bare) => Some(*default),
-        Takes::Only(_) => {
+        Takes::DateStyle if ["iso", "isomdy"].contains(&&*bare) => Some(*default),
+        Takes::DateStyle if bare == "isodmy" => Some("ISO, DMY"),
+        Takes::DateStyle if bare == "isoymd" => Some("ISO, YMD"),
+        Takes::Only(_) | Takes::DateStyle => {
             return refuse(state::FEATURE_NOT_SUPPORTED, format!("{name} can only be {default}"));
         }
         Takes::Anything => Some(&value[..value.floor_char_boundary(MAX_VALUE_BYTES)]),
         Takes::OneOf(values) => values.iter().copied().find(|known| *known == lower),
         Takes::Switch if ["on", "true", "yes", "1"].contains(&&*lower) => Some("on"),
         Takes::Switch => ["off", "false", "no", "0"].contains(&&*lower).then_some("off"),
+        Takes::Integer(least, most) => {
+            value.parse().is_ok_and(|it: i8| (*least..=*most).contains(&it)).then_some(value)
+        }
         Takes::Duration => duration(value).map(|_| value),
         Takes::Snapshot => (value.is_empty() || value.parse::<u64>().is_ok()).then_some(value),
         Takes::Path => {
@@ -152,7 +168,7 @@ impl Settings {
                         let option =
                             option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option);
                         let (name, value) = option.split_once('=').unwrap_or((option, ""));
-                        settings.set(name, Some(&value.replace('\t', " ")), false)?;
+                        settings.set(&name.replace('-', "_"), Some(&value.replace('\t', " ")), false)?;
                     }
                 }
                 _ => settings.set(name, Some(value), false)?,
@@ -204,6 +220,23 @@ impl Settings {
     pub fn timeout(&self) -> Duration {
         let timeout = duration(self.get("statement_timeout")).filter(|timeout| !timeout.is_zero());
         timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT)
+    }
+
+    /// How long a transaction may wait for its client.
+    pub fn idle_timeout(&self) -> Option<Duration> {
+        duration(self.get(IDLE_TIMEOUT)).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// Whether the client wants notices of this severity.
+    pub fn wants(&self, severity: &str) -> bool {
+        let rank = |level: &str| MESSAGE_LEVELS.iter().position(|known| known.eq_ignore_ascii_case(level));
+        rank(severity) >= rank(self.get("client_min_messages"))
+    }
+
+    /// The significant digits of a double in text, unless it is to have all that it needs.
+    pub fn float_digits(&self) -> Option<usize> {
+        let extra = self.get("extra_float_digits").parse::<isize>().ok().filter(|&extra| extra <= 0)?;
+        Some((f64::DIGITS as usize).saturating_add_signed(extra).max(1))
     }
 
     /// At most.

@@ -107,9 +107,15 @@ impl Session<'_> {
                 let commit = command == Command::Commit && !state.has_failed();
                 (if commit { "COMMIT" } else { "ROLLBACK" }, state.end(commit))
             }
-            Command::Savepoint(name) => state.save(name).map(|()| ("SAVEPOINT", None))?,
+            Command::Savepoint(name) => {
+                state.save(name, kept.portals_opened()).map(|()| ("SAVEPOINT", None))?
+            }
             Command::Release(name) => state.release(&name).map(|()| ("RELEASE", None))?,
-            Command::RollbackTo(name) => ("ROLLBACK", state.roll_back_to(&name)?),
+            Command::RollbackTo(name) => {
+                let (portals_opened, warning) = state.roll_back_to(&name)?;
+                kept.close_portals_after(portals_opened);
+                ("ROLLBACK", warning)
+            }
             Command::Set { changes, local } => {
                 let in_vain = local && is_last && !state.is_in_transaction();
                 let advice = "this setting has ended with its statement; BEGIN a transaction first";
@@ -143,7 +149,7 @@ impl Session<'_> {
             other => unreachable!("the caller runs {other:?}"),
         };
         if let Some(warning) = warning {
-            self.wire.put(warning.notice("WARNING"));
+            self.notify(warning, "WARNING");
         }
         Ok(tag)
     }
@@ -196,7 +202,7 @@ impl Session<'_> {
         let horizons =
             answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
         for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
-            self.wire.put(notice.notice("NOTICE"));
+            self.notify(notice, "NOTICE");
         }
         self.last_answer = Some((answer.snapshot, bounds_by_name(columns).to_string()));
     }

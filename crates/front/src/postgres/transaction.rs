@@ -27,12 +27,19 @@ struct Transaction {
     /// The value of `now()`.
     began: SystemTime,
     settings_before: Settings,
-    savepoints: Vec<(String, Settings)>,
+    savepoints: Vec<Savepoint>,
     has_queried: bool,
     /// What all its queries read, if they read the same.
     snapshot: Option<Snapshot>,
     has_defined: bool,
     has_failed: bool,
+}
+
+struct Savepoint {
+    name: String,
+    settings: Settings,
+    /// How many portals the session had opened.
+    portals_opened: u64,
 }
 
 impl State {
@@ -110,13 +117,13 @@ impl State {
         self.transaction.as_ref().map(|transaction| transaction.began)
     }
 
-    pub fn save(&mut self, name: String) -> Result<()> {
+    pub fn save(&mut self, name: String, portals_opened: u64) -> Result<()> {
         let settings = self.settings.clone();
         let savepoints = &mut self.open()?.savepoints;
         if savepoints.len() == MAX_SAVEPOINTS {
             return refuse(state::PROGRAM_LIMIT_EXCEEDED, "there are too many savepoints; release some");
         }
-        savepoints.push((name, settings));
+        savepoints.push(Savepoint { name, settings, portals_opened });
         Ok(())
     }
 
@@ -126,14 +133,16 @@ impl State {
         Ok(())
     }
 
-    pub fn roll_back_to(&mut self, name: &str) -> Result<Option<Complaint>> {
+    /// Also gives the count of portals that was saved.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<(u64, Option<Complaint>)> {
         let transaction = self.open()?;
         let place = transaction.savepoint(name)?;
         transaction.savepoints.truncate(place + 1);
         transaction.has_failed = false;
         let warning = transaction.warning_of_rollback();
-        self.settings = transaction.savepoints[place].1.clone();
-        Ok(warning)
+        let Savepoint { ref settings, portals_opened, .. } = transaction.savepoints[place];
+        self.settings = settings.clone();
+        Ok((portals_opened, warning))
     }
 
     pub fn require_transaction(&mut self) -> Result<()> {
@@ -212,13 +221,13 @@ impl State {
 
     pub fn bytes(&self) -> usize {
         let savepoints = self.transaction.iter().flat_map(|transaction| &transaction.savepoints);
-        savepoints.map(|(name, settings)| name.len() + settings.bytes()).sum()
+        savepoints.map(|it| it.name.len() + it.settings.bytes()).sum()
     }
 }
 
 impl Transaction {
     fn savepoint(&self, name: &str) -> Result<usize> {
-        let place = self.savepoints.iter().rposition(|(known, _)| known == name);
+        let place = self.savepoints.iter().rposition(|it| it.name == name);
         place.ok_or_else(|| {
             refusal(state::INVALID_SAVEPOINT_SPECIFICATION, format!("there is no savepoint {name}"))
         })

@@ -109,7 +109,7 @@ impl Decoder {
     pub fn parameter(&mut self, oid: u32, is_binary: bool, bytes: Option<&[u8]>) -> Result<Parameter> {
         let value = match bytes {
             None => Value::Null,
-            Some(bytes) if !is_binary || is_unspecified(oid) => Value::Text(utf8(bytes)?.into()),
+            Some(bytes) if !is_binary => Value::Text(utf8(bytes)?.into()),
             Some(bytes) => match find(oid)? {
                 (ty, ..) if ty.oid() == oid => Value::Text(self.scalar(ty, bytes)?),
                 (ty, ..) => Value::Array(self.array(ty, bytes)?),
