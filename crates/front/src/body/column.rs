@@ -20,7 +20,7 @@ pub enum Value<'a> {
     Null,
     /// Any type may be given as text.
     Text(&'a str),
-    /// JSON's unquoted numbers and booleans. They stay text so that no digit is lost on the way.
+    /// JSON's numbers, booleans, lists and objects. They stay text so that no digit is lost on the way.
     Literal(&'a str),
     Boolean(bool),
     Number(Number),
@@ -89,8 +89,10 @@ impl Column {
             Values::Date(values) => values.append_option(value.map(Value::date).transpose()?),
             Values::Timestamp(values) => values.append_option(value.map(Value::timestamp).transpose()?),
             Values::Varchar(values) => match value {
-                Some(Value::Text(text)) if text.len() > MAX_STRING_BYTES => return Err(Flaw::TooLong),
-                Some(Value::Text(text)) => {
+                Some(Value::Text(text) | Value::Literal(text)) if text.len() > MAX_STRING_BYTES => {
+                    return Err(Flaw::TooLong);
+                }
+                Some(Value::Text(text) | Value::Literal(text)) => {
                     values.append_value(text);
                     return Ok(text.len());
                 }

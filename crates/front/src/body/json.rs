@@ -1,7 +1,8 @@
-//! One JSON object a line. Values are taken as their source text, so no number passes through a double.
+//! One JSON object a line, or an array of them. Values are taken as their source text, so no number passes through a double.
 
 use std::borrow::Cow;
 use std::fmt;
+use std::io::read_to_string;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -9,10 +10,20 @@ use serde::de::{self, Deserializer as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::column::Value;
+use super::json_array::{ArrayLines, Strings, is_array};
 use super::rows::Rows;
 use super::{BodyError, Flaw, Place, newlines};
 
 pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+    if !is_array(text.as_bytes()) {
+        return decode_lines(text, schema, room);
+    }
+    let lines = read_to_string(ArrayLines::new(text.as_bytes()))
+        .map_err(|error| BodyError::Unreadable { format: "JSON", reason: error.to_string() })?;
+    decode_lines(&lines, schema, room)
+}
+
+fn decode_lines(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
     let rows = Rows::new(schema, newlines(text.as_bytes()) + 1, room);
     let mut objects = Objects { rows, line: 0, given_on: vec![0; schema.fields().len()], refusal: None };
     for line in text.lines() {
@@ -68,6 +79,10 @@ impl Objects {
                 text = unquote(source).map_err(|_| blame(Flaw::Expected("valid escapes")))?;
                 Value::Text(&text)
             }
+            b'[' | b'{' => {
+                text = compact(source).into();
+                Value::Literal(&text)
+            }
             _ => Value::Literal(source),
         };
         self.rows.push(place, column, value)?;
@@ -92,6 +107,14 @@ impl<'de> Visitor<'de> for &mut Objects {
         }
         Ok(())
     }
+}
+
+/// Valid JSON without the spaces between its parts, so that equal lists are equal strings however they were laid out.
+fn compact(source: &str) -> String {
+    let mut strings = Strings::default();
+    let is_kept =
+        |&it: &char| strings.holds(u8::try_from(it).unwrap_or(u8::MAX)) || !it.is_ascii_whitespace();
+    source.chars().filter(is_kept).collect()
 }
 
 fn unquote(source: &str) -> serde_json::Result<Cow<'_, str>> {

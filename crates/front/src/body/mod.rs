@@ -8,9 +8,11 @@
 
 mod column;
 mod compression;
-mod csv;
+pub mod csv;
+mod dates;
 mod ipc;
 mod json;
+pub mod json_array;
 pub mod parquet;
 mod rows;
 #[cfg(test)]
@@ -92,6 +94,14 @@ pub enum Flaw {
     TooLong,
     #[error("the table has no such column")]
     Unknown,
+    #[error(
+        "expected a header that names the table's columns, separated by commas, semicolons, tabs or bars"
+    )]
+    NoHeader,
+    #[error("the day or the month may come first, so write the date as 2027-01-04")]
+    DayOrMonth,
+    #[error("the mark may set off decimals or thousands, so write the number as 1234 or 1.2340")]
+    DecimalsOrThousands,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]

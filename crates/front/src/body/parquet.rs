@@ -97,6 +97,15 @@ pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReade
     if is_several_files(&file, metadata.metadata())? {
         return Err(ParquetError::General("it is several files in one; send each by itself".into()));
     }
+    // The library reads no more rows at a time than the footer's total, so a total of 0 would hide them all.
+    let total = metadata.metadata().file_metadata().num_rows();
+    let in_groups: i128 =
+        metadata.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
+    if i128::from(total) != in_groups {
+        return Err(ParquetError::General(format!(
+            "its footer counts {total} rows and its row groups {in_groups}; write it again with a current library"
+        )));
+    }
     let stored = metadata.parquet_schema().root_schema().get_fields();
     let widened = |(field, stored): (&Arc<Field>, &Arc<parquet::schema::types::Type>)| match field.data_type()
     {

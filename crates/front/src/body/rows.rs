@@ -1,7 +1,7 @@
 //! The batch being built from a body: columns found by name, within a bound on memory.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 
 use super::column::{Column, Value};
 use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place};
@@ -28,6 +28,13 @@ pub struct Header {
     pub absent: Vec<usize>,
 }
 
+pub fn position_of(table: &Schema, name: &str) -> Option<usize> {
+    let fields = table.fields();
+    // SQL folds unquoted names to lower case, so `Region` in the DDL and in a header should meet.
+    (fields.iter().position(|field| field.name() == name))
+        .or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
+}
+
 impl Rows {
     pub fn new(schema: &SchemaRef, expected_rows: usize, room: usize) -> Self {
         let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4));
@@ -43,14 +50,11 @@ impl Rows {
         if fields.get(guess).is_some_and(|field| field.name() == name) {
             return Ok(guess);
         }
-        // SQL folds unquoted names to lower case, so `Region` in the DDL and in a header should meet.
-        (fields.iter().position(|field| field.name() == name))
-            .or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
-            .ok_or_else(|| BodyError::Value {
-                place,
-                column: format!("{:?}", name.chars().take(MAX_QUOTED_CHARS).collect::<String>()),
-                flaw: Flaw::Unknown,
-            })
+        position_of(&self.schema, name).ok_or_else(|| BodyError::Value {
+            place,
+            column: format!("{:?}", name.chars().take(MAX_QUOTED_CHARS).collect::<String>()),
+            flaw: Flaw::Unknown,
+        })
     }
 
     pub fn header<S: AsRef<str>>(

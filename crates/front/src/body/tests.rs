@@ -82,7 +82,8 @@ fn csv_transcripts() {
             "id,price\n1,0.001",
             "line 2, column price: the value has more decimal places than the column's type",
         ),
-        ("id,port\n1,\"\"", "line 2, column port: expected a number"),
+        ("id,port\n1,\"\"", "id=1"),
+        ("id,port\n1,x", "line 2, column port: expected a number"),
         ("id,day\n1,2026-02-30", "line 2, column day: expected a date such as 2027-01-04"),
         ("id,note\n1", "line 2, column id: expected more fields after it"),
         ("id,note\n1,a,", "line 2, column note: expected the line to end here"),
@@ -99,6 +100,64 @@ fn csv_transcripts() {
 }
 
 #[test]
+fn saved_csv_transcripts() {
+    let marks = "line 2, column ratio: the mark may set off decimals or thousands, so write the number as 1234 or 1.2340";
+    let no_header = format!("line 1, column 1: {}", Flaw::NoHeader);
+    for (body, expected) in [
+        ("sep=;\nTraffic;;\n\nid;note;\n1; a,b ;\n  \n;;\nID;note;\n2;;\nTotal;;", "id=1 note= a,b  | id=2"),
+        ("id, note\n1, \"a, b \" \n2,  c ", "id=1 note=a, b  | id=2 note=c"),
+        ("id,note,port\n 1 , n/a ,n/a", "id=1 note= n/a "),
+        ("note,id\nTotal, 1", "id=1 note=Total"),
+        (
+            "id,note\n1,a\nSummary\nflows,bytes,packets,avg_bps\n1,2,3,4\nid,note\n2,b",
+            "id=1 note=a | id=2 note=b",
+        ),
+        ("id;ratio\n12.000;9,5\n1 000;1,234", "id=12000 ratio=9.5 | id=1000 ratio=1.234"),
+        ("id,ratio\n\"12,000\",9.5", "id=12000 ratio=9.5"),
+        ("id\tratio\n1\t1.234", "id=1 ratio=1.234"),
+        ("id;ratio\n1;1.234", marks),
+        ("id,ratio\n1,\"1,234\"", marks),
+        ("id,ratio\n1,1.234\n2,\"9,5\"", marks),
+        ("id,day\n1,1/2/2027\n2,13/02/2027", "id=1 day=2027-02-01 | id=2 day=2027-02-13"),
+        ("id,day\n1,01/02/2027", &format!("line 2, column day: {}", Flaw::DayOrMonth)),
+        ("1,a\n2,b", &no_header),
+        ("1,a\nid,note\n2,b", &no_header),
+        ("1,\nid,note\n2,b", &no_header),
+    ] {
+        assert_eq!(read(Format::Csv, body), expected, "{body:?}");
+    }
+}
+
+#[test]
+fn a_time_is_read_in_any_spelling_that_has_one_meaning() {
+    for spelling in [
+        "2027-01-04 21:15",
+        "2027-01-04T22:15+01:00",
+        "2027/1/4 9:15 PM",
+        "2027-01-04 21:15:00,000",
+        "2027-01-04 21:15:00 UTC",
+        "04.01.2027 21:15",
+        "20270104T211500Z",
+        "04/Jan/2027:22:15:00 +0100",
+        "Mon, 04 Jan 2027 21:15:00 GMT",
+        "January 4, 2027, 9:15:00 pm",
+    ] {
+        assert_eq!(text::timestamp(spelling), text::timestamp("2027-01-04 21:15:00"), "{spelling}");
+    }
+    for unclear in [
+        "04/01/27",
+        "04.01.27",
+        "04-Jan-27",
+        "May 2027",
+        "Jan 4 21:15:00",
+        "2027-01-04 21:15 CST",
+        "1799097300",
+    ] {
+        assert!(text::timestamp(unclear).is_err(), "{unclear}");
+    }
+}
+
+#[test]
 fn json_transcripts() {
     for (body, expected) in [
         (
@@ -112,7 +171,12 @@ fn json_transcripts() {
         (r#"{"i\u0064": 1, "note": "\u00f6\"", "ratio": "NaN"}"#, "id=1 note=ö\" ratio=NaN"),
         ("{\"id\":1}\n{}", "line 2, column id: a value is required, as the column is NOT NULL"),
         (r#"{"id": 1.5}"#, "line 1, column id: the value has more decimal places than the column's type"),
-        (r#"{"id": 1, "note": [7]}"#, "line 1, column note: expected a string"),
+        (r#"{"id": 1, "note": [7, {"a\" b": "ö "}]}"#, r#"id=1 note=[7,{"a\" b":"ö "}]"#),
+        (r#"{"id": [7]}"#, "line 1, column id: expected a number"),
+        (r#"{"id": 1, "note": 1.10}"#, "id=1 note=1.10"),
+        (r#"[{"id": 1, "note": "}]\\"}, {"id": 2}] []"#, "id=1 note=}]\\ | id=2"),
+        ("[\n{\n\"id\": 1\n},\n{\n\"id\": true}]", "line 5, column id: expected a number"),
+        (r#"[{"id": 1}"#, "the body cannot be read as JSON: the array is not closed, on line 1"),
         (r#"{"id": 1, "note": "\ud800"}"#, "line 1, column note: expected valid escapes"),
         (r#"{"id": 1, "id": 1}"#, "line 1, column id: the column is given twice"),
         (r#"{"id": 1} {"id": 2}"#, "line 1, column at byte 11: expected one whole JSON object on the line"),
@@ -231,6 +295,21 @@ proptest! {
         let json = r#"{"id":1,"ts":"2027-01-04T09:15:00+01:00","price":1.25,"note":"\u00f6","up":true}"#;
         decode_soundly(Format::Csv, &mutated(csv.into(), edits.clone()));
         decode_soundly(Format::Ndjson, &mutated(json.into(), edits));
+    }
+
+    #[test]
+    fn a_row_means_the_same_in_a_body_that_is_not_plain(edits in edits()) {
+        let rows = mutated("1, a ,1.234,2027-01-04\n2,\"\",,\n3,n/a,-1e3,\n".into(), edits);
+        let body = |title: &str| Bytes::from([title.as_bytes(), b"id,note,ratio,day\n", &rows].concat());
+        let [plain, titled] = ["", "Title\n"].map(|title| decode(Format::Csv, &body(title), &schema()).ok());
+        prop_assert_eq!(plain, titled);
+    }
+
+    #[test]
+    fn fuzz_saved_bodies(edits in edits()) {
+        let csv = "Title;;\nid; \"ts\"; price;\n1.000; 13/1/2027 9:15 PM; -1,5;\n;;;\nTotal;;;\n";
+        decode_soundly(Format::Csv, &mutated(csv.into(), edits.clone()));
+        decode_soundly(Format::Ndjson, &mutated(r#"[{"id":1,"note":["\"", {}]},{"id":2}]"#.into(), edits));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use chrono::{DateTime, NaiveDate, NaiveDateTime};
 
-use super::Flaw;
+use super::{Flaw, dates};
 
 pub const MICROS_A_DAY: i64 = 86_400_000_000;
 
@@ -67,10 +67,10 @@ pub fn double(text: &str) -> Result<f64, Flaw> {
 }
 
 pub fn boolean(text: &str) -> Result<bool, Flaw> {
-    let among = |words: [&str; 3]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
-    if among(["true", "t", "1"]) {
+    let among = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+    if among(["true", "t", "1", "yes", "y", "on"]) {
         Ok(true)
-    } else if among(["false", "f", "0"]) {
+    } else if among(["false", "f", "0", "no", "n", "off"]) {
         Ok(false)
     } else {
         Err(Flaw::Expected("true or false"))
@@ -79,13 +79,16 @@ pub fn boolean(text: &str) -> Result<bool, Flaw> {
 
 /// Days since 1970.
 pub fn date(text: &str) -> Result<i64, Flaw> {
-    days(text.as_bytes()).ok_or(Flaw::Expected("a date such as 2027-01-04"))
+    days(text.as_bytes())
+        .or_else(|| Some(dates::date(text)?.to_epoch_days().into()))
+        .ok_or(Flaw::Expected("a date such as 2027-01-04"))
 }
 
 /// Microseconds since 1970, in UTC. A time without an offset is in UTC already.
 pub fn timestamp(text: &str) -> Result<i64, Flaw> {
     plain_timestamp(text.as_bytes())
         .or_else(|| rare_timestamp(text))
+        .or_else(|| Some(dates::timestamp(text)?.and_utc().timestamp_micros()))
         .ok_or(Flaw::Expected("a timestamp such as 2027-01-04 09:15:00.250, or RFC 3339"))
 }
 

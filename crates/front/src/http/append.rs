@@ -253,8 +253,8 @@ impl Content {
     fn by_type(headers: &HeaderMap) -> Result<Self, Refusal> {
         let header = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
         match header.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
-            "text/csv" => Ok(Self::Direct(Format::Csv)),
-            "application/x-ndjson" => Ok(Self::Direct(Format::Ndjson)),
+            "text/csv" | "text/tab-separated-values" => Ok(Self::Direct(Format::Csv)),
+            "application/x-ndjson" | "application/json" => Ok(Self::Direct(Format::Ndjson)),
             "application/vnd.apache.arrow.stream" => Ok(Self::Direct(Format::Arrow)),
             "application/vnd.apache.parquet" => Ok(Self::Parquet),
             _ => Err(Refusal::bad_request(

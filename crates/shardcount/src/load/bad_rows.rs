@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -42,6 +43,8 @@ pub struct Sifted {
     pub digest: Digest,
     pub unfit: Vec<usize>,
     pub is_only_torn: bool,
+    /// The lines of each bad row.
+    pub taken_out: Vec<Range<usize>>,
     pub bad_rows: BadRows,
 }
 
@@ -53,7 +56,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     let (header, records) = chunk.records()?;
     let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
     let (mut fitting, mut unfit) = (header.clone(), Vec::new());
-    let mut is_torn = false;
+    let (mut is_torn, mut taken_out) = (false, Vec::new());
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
@@ -80,6 +83,11 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 untried.extend([second, first]);
             }
         }
+        if let [Record { line, bytes }] = some
+            && rows.len() > taken_out.len()
+        {
+            taken_out.push(*line..line + memchr::memchr_iter(b'\n', bytes).count());
+        }
     }
     if let Some((last, _)) = rows.last_mut().filter(|(last, _)| !last.ends_with(b"\n")) {
         last.push(b'\n');
@@ -89,6 +97,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         digest: digest::of_text(&fitting, unfit.len() - usize::from(is_torn)),
         unfit,
         is_only_torn: is_torn && records.len() == 1,
+        taken_out,
         bad_rows: BadRows { header, rows },
     })
 }
@@ -107,7 +116,14 @@ fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         rows.push((std::mem::take(bad.get_mut()), format!("{}, {place}, {flaw}", chunk.file)));
     }
     let (body, digest) = (good.into_inner()?.into(), digest::of_chunk(chunk)?);
-    Ok(Sifted { body, digest, unfit: Vec::new(), is_only_torn: false, bad_rows: BadRows { header, rows } })
+    Ok(Sifted {
+        body,
+        digest,
+        unfit: Vec::new(),
+        is_only_torn: false,
+        taken_out: Vec::new(),
+        bad_rows: BadRows { header, rows },
+    })
 }
 
 /// A file for each header, since a second header in one would be loaded as a row.

@@ -7,7 +7,8 @@ use anyhow::{Context, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
-use front::body::{self, BodyError, Place};
+use front::body::csv::{self, Remark, Remarks};
+use front::body::{self, BodyError, Flaw, Place};
 use layout::Type;
 use ring::digest::Digest;
 
@@ -29,6 +30,8 @@ pub struct Checked {
     /// The place and flaw of the first row that has a closed time and is not set aside. It ends a load, but for one
     /// that had sent the chunk before it was resumed.
     pub closed_row: Option<String>,
+    /// With the lines of the file.
+    pub remarks: Remarks,
 }
 
 /// What a table asks of a row.
@@ -56,18 +59,25 @@ impl Rules {
     }
 }
 
-pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
-    let field = |TableColumn { name, ty, nullable }| {
-        let ty = Type::named(&ty).with_context(|| format!("this version does not know the type {ty}"))?;
-        anyhow::Ok(Field::new(name, ty.arrow(), nullable))
+pub fn schema(columns: &[TableColumn]) -> anyhow::Result<SchemaRef> {
+    let field = |TableColumn { name, ty, nullable }: &TableColumn| {
+        let ty = Type::named(ty).with_context(|| format!("this version does not know the type {ty}"))?;
+        anyhow::Ok(Field::new(name, ty.arrow(), *nullable))
     };
-    Ok(Arc::new(Schema::new(columns.into_iter().map(field).collect::<anyhow::Result<Vec<_>>>()?)))
+    Ok(Arc::new(Schema::new(columns.iter().map(field).collect::<anyhow::Result<Vec<_>>>()?)))
 }
 
 /// With `set_aside`, a chunk of text loses its bad rows instead, and any chunk loses those with closed times.
 pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
-    match body::decode(chunk.format, &chunk.body, &rules.schema) {
-        Ok(rows) => {
+    let title_lines = chunk.layout.as_ref().map_or(0, |layout| layout.title_lines);
+    let decoded = match chunk.format {
+        body::Format::Csv => csv::decode_with_remarks(&chunk.body, &rules.schema),
+        format => body::decode(format, &chunk.body, &rules.schema).map(|rows| (rows, Remarks::new())),
+    };
+    match decoded {
+        Ok((rows, mut remarks)) => {
+            remarks.values_mut().for_each(|line| *line += chunk.skipped);
+            remarks.extend((title_lines > 0).then_some((Remark::Title, title_lines + 1)));
             let closed_row = match rules.first_closed(&rows) {
                 None => None,
                 Some(_) if set_aside => return without_bad_rows(chunk, rules),
@@ -85,6 +95,7 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 is_only_torn: false,
                 bad_rows: None,
                 closed_row,
+                remarks,
             })
         }
         // A bad header is not a bad row.
@@ -92,25 +103,28 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
             without_bad_rows(chunk, rules)
         }
         Err(BodyError::Value { place, column, flaw }) => {
-            let place = match place {
+            let (row, header) = ("correct or delete that row", "correct the header, or change the table");
+            let (place, advice) = match place {
                 Place::Line(line) if line > chunk.header_lines => {
-                    Place::Line(line + chunk.skipped).to_string()
+                    (Place::Line(line + chunk.skipped).to_string(), row)
                 }
-                Place::Line(_) => place.to_string(),
-                Place::Row(row) => Place::Row(row + chunk.skipped).to_string(),
-                Place::Schema => "its schema".into(),
+                Place::Line(line) => (Place::Line(line + title_lines).to_string(), header),
+                Place::Row(number) => (Place::Row(number + chunk.skipped).to_string(), row),
+                Place::Schema => ("its schema".into(), "correct the file's columns, or change the table"),
             };
-            Err(anyhow!(
-                "bad_rows: {}, {place}, column {column}: {flaw}; correct or delete that row",
-                chunk.file
-            ))
+            let advice = if flaw == Flaw::Expected("UTF-8") { "save the file as UTF-8" } else { advice };
+            Err(anyhow!("bad_rows: {}, {place}, column {column}: {flaw}; {advice}", chunk.file))
         }
         Err(error) => Err(error).context(chunk.start()),
     }
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {
-    let Sifted { body, digest, unfit, is_only_torn, bad_rows } = sift(&chunk, rules)?;
-    let rest = check(Chunk { body, ..chunk }, rules, false)?;
+    let Sifted { body, digest, unfit, is_only_torn, taken_out, bad_rows } = sift(&chunk, rules)?;
+    let mut rest = check(Chunk { body, ..chunk }, rules, false)?;
+    for line in rest.remarks.values_mut() {
+        *line =
+            taken_out.iter().fold(*line, |line, gap| if gap.start <= line { line + gap.len() } else { line });
+    }
     Ok(Checked { digest, unfit, is_only_torn, bad_rows: Some(bad_rows), ..rest })
 }

@@ -1,10 +1,13 @@
 //! The files' chunks in order. They are read and checked ahead, on other threads.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::Pin;
 
 use anyhow::{Context, anyhow};
+use arrow::datatypes::SchemaRef;
 use client::ClosedTimes;
+use front::body::csv::Remark;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Peekable};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -35,6 +38,8 @@ pub struct Chunks {
     rest: Option<Chunk>,
     /// As they were when the load began.
     rules: Rules,
+    /// Each remark is made once about a file.
+    told: BTreeSet<(String, Remark)>,
     pub bad_rows: Option<BadRowsFiles>,
     pub bar: ProgressBar,
 }
@@ -53,7 +58,11 @@ impl Ahead {
 }
 
 impl Unchecked {
-    pub fn read(files: Vec<(PathBuf, Format)>, batch_rows: usize) -> anyhow::Result<Self> {
+    pub fn read(
+        files: Vec<(PathBuf, Format)>,
+        table: Option<SchemaRef>,
+        batch_rows: usize,
+    ) -> anyhow::Result<Self> {
         let size = files.iter().filter_map(|(path, _)| path.metadata().ok()).map(|file| file.len()).sum();
         let style = "{bar:32.cyan/dim} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
         let style = ProgressStyle::with_template(style)?.progress_chars("━╸━");
@@ -62,7 +71,7 @@ impl Unchecked {
         let reader = spawn_blocking(move || {
             let mut enqueue = |chunk| queue.blocking_send(chunk).map_err(|_| anyhow!("the load has stopped"));
             files.iter().try_for_each(|(path, format)| {
-                let cutting = cut::cut(path, *format, batch_rows, &progress, &mut enqueue);
+                let cutting = cut::cut(path, *format, table.as_deref(), batch_rows, &progress, &mut enqueue);
                 cutting.with_context(|| format!("cannot read {}", path.display()))
             })
         });
@@ -92,7 +101,14 @@ impl Unchecked {
             async { checking.await? }
         });
         let checked = checks.buffered(CHECKED_AHEAD).filter_map(async |checked| checked.transpose());
-        Chunks { checked: checked.boxed(), rest: None, rules: first_rules, bad_rows, bar: self.bar }
+        Chunks {
+            checked: checked.boxed(),
+            rest: None,
+            rules: first_rules,
+            told: BTreeSet::new(),
+            bad_rows,
+            bar: self.bar,
+        }
     }
 }
 
@@ -135,6 +151,12 @@ impl Chunks {
         if closed_times != self.rules.closed_times {
             let (rules, set_aside) = (Rules { closed_times, ..self.rules.clone() }, self.bad_rows.is_some());
             checked = spawn_blocking(move || check(chunk, &rules, set_aside)).await??;
+        }
+        for (&remark, line) in &checked.remarks {
+            let file = &checked.chunk.file;
+            if self.told.insert((file.clone(), remark)) {
+                self.bar.suspend(|| eprintln!("Note: {}, line {line}: {remark}.", printable(file)));
+            }
         }
         if let (Some(rows), Some(file)) = (checked.bad_rows.take(), &mut self.bad_rows) {
             file.write(rows, |flaw| self.bar.suspend(|| eprintln!("Set aside: {}", printable(flaw))))?;

@@ -14,16 +14,16 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
+use front::body::csv::Layout;
 use front::body::{self, Compression};
 use indicatif::ProgressBar;
 
 use super::arrow_file::{self, ArrowFile};
 use super::arrow_stream::ArrowStream;
+use super::lines::{self, record};
 
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
-const FULL_BODY: usize = 16 << 20;
-/// Without a limit, one stray quote would make the rest of a CSV file one record.
-const LONGEST_RECORD: usize = 32 << 20;
+pub const FULL_BODY: usize = 16 << 20;
 /// Columnar rows are added to a body this many at a time.
 const ROWS_IN_A_STEP: usize = 4_096;
 /// As much as `zstd --long=31` asks for.
@@ -31,7 +31,6 @@ const WINDOW_LOG: u32 = 31;
 /// They hold any format's magic number, and its padding.
 const FIRST_BYTES: u64 = 128;
 const BUFFER_BYTES: usize = 1 << 20;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -44,7 +43,7 @@ pub enum Format {
 impl Format {
     pub fn of(path: &Path) -> Option<Format> {
         match path.extension()?.to_ascii_lowercase().to_str()? {
-            "csv" => Some(Format::Csv),
+            "csv" | "tsv" => Some(Format::Csv),
             "ndjson" | "jsonl" | "json" => Some(Format::Ndjson),
             "arrow" | "arrows" | "feather" | "ipc" => Some(Format::Arrow),
             "parquet" => Some(Format::Parquet),
@@ -59,9 +58,11 @@ pub struct Chunk {
     pub format: body::Format,
     pub body: Bytes,
     pub file: String,
+    /// Of a CSV file.
+    pub layout: Option<Layout>,
     /// The body begins with so many lines of the file's header.
     pub header_lines: usize,
-    /// The file's lines, or its rows if it has no lines, between the header and the rest of the body.
+    /// The file's lines, or its rows if it has no lines, that come before the body's first row and are not the header.
     pub skipped: usize,
 }
 
@@ -83,16 +84,16 @@ impl Chunk {
     pub fn is_only_header(&self) -> bool {
         let mut rest = &self.body[..];
         self.format == body::Format::Csv
-            && record(&mut rest, true, &mut Vec::new()).is_ok()
+            && record(&mut rest, self.layout.as_ref(), &mut Vec::new()).is_ok()
             && rest.is_empty()
     }
 
     /// Of a text format: the header, which is empty unless it is CSV, and the records.
     pub fn records(&self) -> Result<(Vec<u8>, Vec<Record>)> {
-        let (mut rest, csv) = (&self.body[..], self.format == body::Format::Csv);
+        let (mut rest, csv) = (&self.body[..], self.layout.as_ref());
         let (mut header, mut records, mut line) =
             (Vec::new(), Vec::new(), self.header_lines + self.skipped + 1);
-        if csv {
+        if csv.is_some() {
             record(&mut rest, csv, &mut header)?;
         }
         while !rest.is_empty() {
@@ -145,10 +146,17 @@ impl Chunk {
     }
 }
 
-type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
+pub type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
 
 /// Gives `sink` the file's chunks in order, and moves `bar` on by the file's size.
-pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sink: Sink) -> Result<()> {
+pub fn cut(
+    path: &Path,
+    format: Format,
+    table: Option<&Schema>,
+    most_rows: usize,
+    bar: &ProgressBar,
+    sink: Sink,
+) -> Result<()> {
     let (name, piped) = (path.display().to_string(), path == Path::new("-"));
     if format == Format::Parquet {
         ensure!(!piped, "Parquet cannot be read from a pipe");
@@ -173,8 +181,10 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
     }
     let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
     let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
-    if format != Format::Arrow {
-        return lines(&name, input, format == Format::Csv, most_rows, sink);
+    match format {
+        Format::Csv => return lines::csv(&name, input, table, most_rows, sink),
+        Format::Ndjson => return lines::json(&name, input, most_rows, sink),
+        Format::Arrow | Format::Parquet => {}
     }
     if input.fill_buf()?.starts_with(arrow_file::MAGIC) {
         return batches(&name, ArrowFile::by_a_copy(input)?, most_rows, sink);
@@ -193,61 +203,6 @@ fn decompressed(mut input: impl Read + 'static) -> Result<Box<dyn Read>> {
     })
 }
 
-fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink: Sink) -> Result<()> {
-    let format = if csv { body::Format::Csv } else { body::Format::Ndjson };
-    if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-        input.consume(BYTE_ORDER_MARK.len());
-    }
-    let mut header = Vec::new();
-    let header_lines = if csv { record(&mut input, csv, &mut header).context("line 1")? } else { 0 };
-    let mut lines_read = header_lines;
-    loop {
-        let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
-        while rows < most_rows && body.len() < FULL_BODY {
-            let lines =
-                record(&mut input, csv, &mut body).with_context(|| format!("line {}", lines_read + 1))?;
-            if lines == 0 {
-                break;
-            }
-            (lines_read, rows) = (lines_read + lines, rows + 1);
-        }
-        // A header without rows is checked too, since it may be rows that were taken for one.
-        if rows > 0 || skipped == 0 && header_lines > 0 {
-            sink(Chunk { format, body: body.into(), file: name.into(), header_lines, skipped })?;
-        }
-        if rows == 0 {
-            return Ok(());
-        }
-    }
-}
-
-/// Appends one record to `out`, and returns how many lines it had: none at the end of the input.
-fn record(input: &mut impl BufRead, csv: bool, out: &mut Vec<u8>) -> Result<usize> {
-    let (start, mut lines, mut quoted) = (out.len(), 0, false);
-    loop {
-        let read = input.take(LONGEST_RECORD as u64).read_until(b'\n', out)?;
-        ensure!(out.len() - start < LONGEST_RECORD, "a record is over 32 MiB long; is a quote left open?");
-        lines += usize::from(read > 0);
-        quoted = csv && ends_quoted(&out[out.len() - read..], quoted);
-        if !quoted || read == 0 {
-            return Ok(lines);
-        }
-    }
-}
-
-/// As for a peer, a quote opens a field only at its start, or again just after closing it. One in `5"` does not.
-fn ends_quoted(line: &[u8], mut quoted: bool) -> bool {
-    let mut after_closing = 0;
-    for at in memchr::memchr_iter(b'"', line) {
-        if quoted {
-            (quoted, after_closing) = (false, at + 1);
-        } else {
-            quoted = at == after_closing || line[at - 1] == b',';
-        }
-    }
-    quoted
-}
-
 fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: Sink) -> Result<()> {
     // Without the file's metadata, which may count its rows: deleting a late row must leave the early chunks as they were.
     let schema = Schema::new(reader.schema().fields().clone());
@@ -256,7 +211,7 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
     let mut finish = |writer: StreamWriter<Vec<u8>>, rows: usize| {
         let (format, body, skipped) = (body::Format::Arrow, writer.into_inner()?.into(), rows_before);
         rows_before += rows;
-        sink(Chunk { format, body, file: name.into(), header_lines: 0, skipped })
+        sink(Chunk { format, body, file: name.into(), layout: None, header_lines: 0, skipped })
     };
     let (mut writer, mut rows, mut expanded) = (start()?, 0, 0);
     for batch in reader {
@@ -311,21 +266,4 @@ fn expanded_bytes(column: &ArrayRef) -> Result<usize> {
     let Ok(lengths) = length(dictionary.values()) else { return Ok(0) };
     let lengths = cast(&take(&lengths, dictionary.keys(), None)?, &DataType::Int64)?;
     Ok(lengths.as_primitive::<Int64Type>().iter().flatten().sum::<i64>() as usize)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn csv_is_cut_between_records_and_keeps_its_header() {
-        let mut chunks = Vec::new();
-        let mut sink = |chunk: Chunk| {
-            chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
-            Ok(())
-        };
-        lines("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, 2, &mut sink).unwrap();
-        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
-        assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
-    }
 }

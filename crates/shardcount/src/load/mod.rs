@@ -11,6 +11,7 @@ mod chunks;
 mod cut;
 mod digest;
 mod infer;
+mod lines;
 mod mark;
 mod send;
 
@@ -34,7 +35,7 @@ const LAST_LOOK: std::time::Duration = std::time::Duration::from_secs(3);
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// CSV with a header line, NDJSON, Arrow or Parquet; the first three also in gzip or zstd. `-` is standard input
+    /// CSV with a header line, NDJSON or a JSON array, Arrow or Parquet; the first three also in gzip or zstd. `-` is standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// [default: by each file's extension]
@@ -113,9 +114,8 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
     let files = files.collect::<anyhow::Result<_>>()?;
-    let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
-    let Table { id, columns, closed_times, recovered_at } = table(args, &client, &mut unchecked).await?;
-    let rules = Rules { schema: check::schema(columns)?, closed_times };
+    let (Table { id, columns, closed_times, recovered_at }, unchecked) = table(args, &client, files).await?;
+    let rules = Rules { schema: check::schema(&columns)?, closed_times };
     let table = Target { name: args.table.clone(), id, recovered_at, schema: rules.schema.clone() };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
@@ -127,14 +127,27 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     Ok((sender, chunks))
 }
 
-async fn table(args: &Args, client: &Client, chunks: &mut Unchecked) -> anyhow::Result<Table> {
+/// Finds or makes the table, and begins to read the files.
+async fn table(
+    args: &Args,
+    client: &Client,
+    files: Vec<(PathBuf, Format)>,
+) -> anyhow::Result<(Table, Unchecked)> {
+    let read = |schema| Unchecked::read(files, schema, args.batch_rows as usize);
     match client.table(&args.table).await {
         Err(failure) if is_unknown_table(&failure) && args.create && args.resume.is_none() => {
-            let create = infer::create_table(&args.table, chunks.first().await?)?;
+            let mut chunks = read(None)?;
+            let first = chunks.first().await?;
+            let create = infer::create_table(&args.table, first, args.bad_rows.is_some())
+                .with_context(|| format!("cannot guess a table from {}", first.file))?;
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;
-            Ok(client.table(&args.table).await?)
+            Ok((client.table(&args.table).await?, chunks))
         }
-        table => Ok(table?),
+        table => {
+            let table = table?;
+            let chunks = read(Some(check::schema(&table.columns)?))?;
+            Ok((table, chunks))
+        }
     }
 }

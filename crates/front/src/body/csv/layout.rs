@@ -1,0 +1,134 @@
+//! Finds a file's header and its separator.
+//!
+//! A line above the header is passed over only if it can be neither a row nor a header. Otherwise the first line counts
+//! as the header, and is refused if it is none.
+
+use arrow::datatypes::Schema;
+
+use super::fields::{Field, Reader, filled};
+use super::{UNNAMED, blame_position};
+use crate::body::rows::position_of;
+use crate::body::{BodyError, Flaw, text};
+
+/// In the order of preference.
+const SEPARATORS: [u8; 4] = *b",;\t|";
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The lines above the header.
+    pub title_lines: usize,
+    pub separator: u8,
+    pub names: Vec<String>,
+    /// For each field of the header, whether it has spaces around it. The values below it are then padded too. A header
+    /// that ends in separators has more fields than names.
+    pub padded: Vec<bool>,
+}
+
+/// A header's place: the lines above it, and its separator.
+type Found = (usize, u8);
+
+impl Layout {
+    /// The header is among so many first lines.
+    pub const LINES_SEARCHED: usize = 32;
+
+    /// Whether these first lines of a file are enough to find its header.
+    pub fn is_evident(text: &str, table: Option<&Schema>) -> bool {
+        find(text, table).is_some()
+    }
+
+    /// Without a table, the header is the first line of several fields that has as many as the next line.
+    pub fn of(text: &str, table: Option<&Schema>) -> Result<Self, BodyError> {
+        let widest = || best_separator(|separator| fields(&mut Reader::new(text), separator).len());
+        let (title_lines, separator) = find(text, table).unwrap_or_else(|| (0, widest()));
+        let blame = |position, flaw| blame_position(title_lines + 1, position, flaw);
+        let mut reader = Reader::new(text);
+        (0..title_lines).for_each(|_| reader.skip_line());
+
+        let mut names = Vec::new();
+        reader.clone().record(separator, |_| true, &mut names).map_err(|flaw| blame(names.len(), flaw))?;
+        let mut padded = Vec::new();
+        for name in &mut names {
+            let whole = reader.clone().field(separator, false).unwrap_or_default();
+            reader.field(separator, true).map_err(|flaw| blame(padded.len(), flaw))?;
+            // A column's own name may have spaces around it.
+            if whole.as_deref().is_some_and(|whole| is_column(table, whole)) {
+                name.clone_from(&whole);
+            }
+            padded.push(*name != whole);
+        }
+        while names.len() > 1 && names.pop_if(|name| name.is_none()).is_some() {}
+        let names = names.into_iter().enumerate();
+        let names =
+            names.map(|(position, name)| name.map(String::from).ok_or_else(|| blame(position, UNNAMED)));
+        let names = names.collect::<Result<Vec<_>, _>>()?;
+        if table.is_some() && !names.iter().any(|name| is_column(table, name)) {
+            return Err(blame(0, Flaw::NoHeader));
+        }
+        Ok(Self { title_lines, separator, names, padded })
+    }
+
+    pub fn is_padded(&self, position: usize) -> bool {
+        self.padded.get(position) == Some(&true)
+    }
+}
+
+fn find(text: &str, table: Option<&Schema>) -> Option<Found> {
+    let (mut reader, mut above) = (Reader::new(text), Vec::new());
+    while above.len() < Layout::LINES_SEARCHED && !reader.rest.is_empty() {
+        let separator = if table.is_some() { by_names(&reader, table) } else { by_width(&reader) };
+        if let Some(separator) = separator {
+            let width = fields(&mut reader, separator).len();
+            let is_title = |line: &mut Reader| is_title(&fields(line, separator), width);
+            return above.iter_mut().all(is_title).then_some((above.len(), separator));
+        }
+        above.push(reader.clone());
+        reader.skip_line();
+    }
+    None
+}
+
+/// The separator with which this line names only columns, or else the most.
+fn by_names(line: &Reader, table: Option<&Schema>) -> Option<u8> {
+    let score = |separator| {
+        let mut names = Vec::new();
+        if line.clone().record(separator, |_| false, &mut names).is_err() {
+            return 0;
+        }
+        let is_known = |name: &str| is_column(table, name) || is_column(table, name.trim().trim_matches('"'));
+        let known = names.iter().flatten().filter(|name| is_known(name)).count();
+        if known == names.len() { usize::MAX } else { known }
+    };
+    Some(best_separator(score)).filter(|&separator| score(separator) > 0)
+}
+
+fn by_width(line: &Reader) -> Option<u8> {
+    SEPARATORS.into_iter().find(|&separator| {
+        let mut reader = line.clone();
+        let names = fields(&mut reader, separator);
+        while reader.end_line() {}
+        filled(&names).count() > 1 && fields(&mut reader, separator).len() == names.len()
+    })
+}
+
+fn best_separator(score: impl Fn(u8) -> usize) -> u8 {
+    // Of equals, this gives the last.
+    SEPARATORS.into_iter().rev().max_by_key(|&separator| score(separator)).expect("there are four")
+}
+
+/// A spreadsheet fills a title's line with separators, up to the header's `width`.
+fn is_title(line: &[Field], width: usize) -> bool {
+    let is_value = |text: &str| text::double(text).is_ok() || text::timestamp(text).is_ok();
+    !line.is_empty()
+        && (line.len() < width || filled(line).count() <= 1)
+        && filled(line).next().is_none_or(|(_, first)| !is_value(first))
+}
+
+/// Of the next record. One that cannot be read has none.
+fn fields<'a>(reader: &mut Reader<'a>, separator: u8) -> Vec<Field<'a>> {
+    let mut fields = Vec::new();
+    if reader.record(separator, |_| true, &mut fields).is_ok() { fields } else { Vec::new() }
+}
+
+fn is_column(table: Option<&Schema>, name: &str) -> bool {
+    table.is_some_and(|table| position_of(table, name).is_some())
+}

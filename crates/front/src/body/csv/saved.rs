@@ -1,0 +1,115 @@
+//! Reads CSV as people and spreadsheets save it.
+//!
+//! A line is passed over only if it both looks like no row and could not be stored as one. Text is respelt only for a
+//! column that is not a `VARCHAR`.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+use std::fmt;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+
+use super::fields::filled;
+use super::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
+use crate::body::column::Value;
+use crate::body::rows::Rows;
+use crate::body::{BodyError, Place, newlines};
+
+/// What was made of a line that is not a plain row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Remark {
+    Title,
+    HeaderSkipped,
+    HeaderStored,
+    TotalsSkipped,
+    TotalsStored,
+    EmptySkipped,
+    EmptyStored,
+    Missing,
+}
+
+/// Each with the first line that it applies to.
+pub type Remarks = BTreeMap<Remark, usize>;
+
+impl fmt::Display for Remark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Title => "the lines above this header are skipped",
+            Self::HeaderSkipped => "a repeated header is skipped",
+            Self::HeaderStored => "this repeats the header, but it fits the table and is stored as a row",
+            Self::TotalsSkipped => "totals are skipped",
+            Self::TotalsStored => "this looks like totals, but it fits the table and is stored as a row",
+            Self::EmptySkipped => "an empty row is skipped",
+            Self::EmptyStored => "an empty row is stored as NULLs, since no column is NOT NULL",
+            Self::Missing => "a word for a missing value, such as n/a, is stored as NULL",
+        })
+    }
+}
+
+pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<(RecordBatch, Remarks), BodyError> {
+    let layout = Layout::of(text, Some(schema))?;
+    let mut rows = Rows::new(schema, newlines(text.as_bytes()), room);
+    let header = rows.header(layout.names.iter().map(Ok), Place::Line(layout.title_lines + 1))?;
+    let columns: Vec<_> = header.given.iter().map(|&column| schema.field(column)).collect();
+    let kinds: Vec<_> = columns.iter().map(|column| Kind::of(column.data_type())).collect();
+    let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
+
+    let (records, mut remarks) = (Records::new(text, &layout), Remarks::new());
+    let mut remark = |remark, line| _ = remarks.entry(remark).or_insert(line);
+    // It takes a pass over the body, which only a value with two readings needs.
+    let conventions = LazyCell::new(|| {
+        let mut conventions = Conventions::new(layout.separator);
+        for record in records.clone().filter(|record| record.shape == Shape::Row) {
+            filled(&record.fields).for_each(|(position, value)| conventions.learn(kinds[position], value));
+        }
+        conventions
+    });
+    for Record { line, fields, shape } in records.clone() {
+        let place = Place::Line(line);
+        let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
+        let skipped = match shape {
+            Shape::Broken(position, flaw) => return Err(rows.blame(place, header.given[position], flaw)),
+            Shape::Summary => Some(Remark::TotalsSkipped),
+            Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),
+            Shape::Header if !header_fits => Some(Remark::HeaderSkipped),
+            Shape::Empty if (0..fields.len()).any(|at| is_null(at) && !columns[at].is_nullable()) => {
+                Some(Remark::EmptySkipped)
+            }
+            _ => None,
+        };
+        match (skipped, shape) {
+            (Some(skipped), _) => {
+                remark(skipped, line);
+                continue;
+            }
+            (_, Shape::Totals(_)) => remark(Remark::TotalsStored, line),
+            (_, Shape::Header) => remark(Remark::HeaderStored, line),
+            (_, Shape::Empty) if fields.iter().all(Option::is_none) => remark(Remark::EmptyStored, line),
+            _ => {}
+        }
+        rows.admit(1)?;
+        for ((field, &column), &kind) in fields.iter().zip(&header.given).zip(&kinds) {
+            let respelt;
+            let value = match field.as_deref() {
+                None => Value::Null,
+                Some(text) if kind == Kind::Text => Value::Text(text),
+                Some(text) if text.trim().is_empty() => Value::Null,
+                Some(text) if is_missing(text.trim()) => {
+                    remark(Remark::Missing, line);
+                    Value::Null
+                }
+                Some(text) => {
+                    let outcome = kind.respell(text.trim(), || *conventions);
+                    respelt = outcome.map_err(|flaw| rows.blame(place, column, flaw))?;
+                    Value::Text(&respelt)
+                }
+            };
+            rows.push(place, column, value)?;
+        }
+        for &column in &header.absent {
+            rows.push(place, column, Value::Null)?;
+        }
+    }
+    Ok((rows.finish(), remarks))
+}

@@ -1,0 +1,148 @@
+//! Cuts CSV and JSON between records. Each chunk of CSV begins with the file's header, and none has its title.
+
+use std::io::{BufRead, BufReader, Cursor, Read};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use arrow::datatypes::Schema;
+use front::body::csv::{Layout, SUMMARY, SUMMARY_NAMES};
+use front::body::json_array::{ArrayLines, is_array};
+use front::body::{self, BodyError};
+
+use super::cut::{Chunk, FULL_BODY, Sink};
+
+/// Without a limit, one stray quote would make the rest of a CSV file one record.
+const LONGEST_RECORD: usize = 32 << 20;
+/// A header is not searched for beyond so many bytes.
+const LONGEST_TITLE: usize = 1 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// `table` helps to find the header.
+pub fn csv(
+    name: &str,
+    mut input: impl BufRead,
+    table: Option<&Schema>,
+    most_rows: usize,
+    sink: Sink,
+) -> Result<()> {
+    skip_byte_order_mark(&mut input)?;
+    // Line by line, so that a slow pipe is not waited for.
+    let (mut start, mut lines) = (Vec::new(), 0);
+    while lines <= Layout::LINES_SEARCHED
+        && start.len() < LONGEST_TITLE
+        && !Layout::is_evident(&String::from_utf8_lossy(&start), table)
+        && record(&mut input, None, &mut start).with_context(|| format!("line {}", lines + 1))? > 0
+    {
+        ensure!(lines > 0 || str::from_utf8(&start).is_ok(), "line 1 is not UTF-8; save the file as UTF-8");
+        lines += 1;
+    }
+    if start.is_empty() {
+        return Ok(());
+    }
+    let layout = Layout::of(&String::from_utf8_lossy(&start), table).map_err(|error| match error {
+        BodyError::Value { place, column, flaw } => anyhow!("bad_rows: {place}, column {column}: {flaw}"),
+        other => other.into(),
+    })?;
+    let mut input = Cursor::new(start).chain(input);
+    (0..layout.title_lines).try_for_each(|_| input.skip_until(b'\n').map(drop))?;
+    cut(name, input, Some(&layout), most_rows, sink)
+}
+
+pub fn json(name: &str, mut input: impl BufRead, most_rows: usize, sink: Sink) -> Result<()> {
+    skip_byte_order_mark(&mut input)?;
+    match is_array(input.fill_buf()?) {
+        true => cut(name, BufReader::new(ArrayLines::new(input)), None, most_rows, sink),
+        false => cut(name, input, None, most_rows, sink),
+    }
+}
+
+fn skip_byte_order_mark(input: &mut impl BufRead) -> Result<()> {
+    if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(())
+}
+
+fn cut(
+    name: &str,
+    mut input: impl BufRead,
+    csv: Option<&Layout>,
+    most_rows: usize,
+    sink: Sink,
+) -> Result<()> {
+    let format = if csv.is_some() { body::Format::Csv } else { body::Format::Ndjson };
+    let (mut header, title_lines) = (Vec::new(), csv.map_or(0, |layout| layout.title_lines));
+    let header_lines = if csv.is_some() { record(&mut input, csv, &mut header)? } else { 0 };
+    let mut lines_read = title_lines + header_lines;
+    loop {
+        let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
+        while rows < most_rows && body.len() < FULL_BODY {
+            let lines =
+                record(&mut input, csv, &mut body).with_context(|| format!("line {}", lines_read + 1))?;
+            if lines == 0 {
+                break;
+            }
+            (lines_read, rows) = (lines_read + lines, rows + 1);
+        }
+        // A header without rows is checked too, since it may be rows that were taken for one.
+        if rows > 0 || skipped == title_lines && header_lines > 0 {
+            let (body, file, layout) = (body.into(), name.into(), csv.cloned());
+            sink(Chunk { format, body, file, layout, header_lines, skipped })?;
+        }
+        if rows == 0 {
+            return Ok(());
+        }
+    }
+}
+
+/// Appends one record to `out`, and returns how many lines it had: none at the end of the input. nfdump's summary is one
+/// record, since its lines are known only together.
+pub fn record(input: &mut impl BufRead, csv: Option<&Layout>, out: &mut Vec<u8>) -> Result<usize> {
+    let (start, mut lines, mut quoted, mut is_summary) = (out.len(), 0, false, false);
+    loop {
+        let read = input.take(LONGEST_RECORD as u64).read_until(b'\n', out)?;
+        ensure!(out.len() - start < LONGEST_RECORD, "a record is over 32 MiB long; is a quote left open?");
+        lines += usize::from(read > 0);
+        let (Some(layout), line) = (csv, &out[out.len() - read..]) else { return Ok(lines) };
+        quoted = ends_quoted(line, layout, quoted);
+        is_summary = match lines {
+            1 => layout.names.len() > 1 && line.trim_ascii() == SUMMARY.as_bytes(),
+            2 => is_summary && line.starts_with(SUMMARY_NAMES.as_bytes()),
+            _ => false,
+        };
+        if !(quoted || is_summary) || read == 0 {
+            return Ok(lines);
+        }
+    }
+}
+
+/// As for a peer, a quote opens a field only at its start, or again just after closing it. One in `5"` does not.
+fn ends_quoted(line: &[u8], layout: &Layout, mut quoted: bool) -> bool {
+    let mut after_closing = 0;
+    for at in memchr::memchr_iter(b'"', line) {
+        if quoted {
+            (quoted, after_closing) = (false, at + 1);
+        } else {
+            let is_padding = |byte: u8| byte == b' ' && layout.padded.contains(&true);
+            let before = line[..at].iter().rfind(|&&byte| !is_padding(byte));
+            quoted = at == after_closing || before.is_none_or(|&byte| byte == layout.separator);
+        }
+    }
+    quoted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_is_cut_between_records_and_keeps_its_header() {
+        let mut chunks = Vec::new();
+        let mut sink = |chunk: Chunk| {
+            chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
+            Ok(())
+        };
+        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), None, 2, &mut sink).unwrap();
+        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
+        assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
+    }
+}
