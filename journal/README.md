@@ -31,6 +31,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [One batcher](one-batcher.md)
 - [The cost of a small append](cost-of-an-append.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
+- [Reading files as people save them](saved-files.md)
 - [Listeners, and what operators watch](listeners.md)
 - [The flows of real routers](flows-of-real-routers.md)
 - [What a listener keeps across a restart](listeners-across-restarts.md)

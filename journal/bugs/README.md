@@ -230,3 +230,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [580](580-files-as-people-save-them.md) | Ordinary CSV and JSON files were refused, or loaded with wrong types and extra rows | Fixed |
+| [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
+| [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
+| [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |

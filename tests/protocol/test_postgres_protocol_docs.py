@@ -63,17 +63,16 @@ def message(tag, body=b""):
 
 
 def replies(session, *messages, until=b"Z"):
-    """The tags of the replies, up to the next ReadyForQuery or the end of the connection. An error is its SQLSTATE."""
+    """The tags of the replies but ParameterStatus, up to the next ReadyForQuery or the end of the connection. An error is its SQLSTATE."""
     with socket.socket(fileno=socket.dup(session.fileno())) as link:
         link.settimeout(PATIENCE)
-        if messages:
-            link.sendall(b"".join(messages))
+        link.sendall(b"".join(messages))
         with link.makefile("rb") as stream:
             tags = []
             while tags[-1:] != [until] and (head := stream.read(5)):
                 body = stream.read(int.from_bytes(head[1:], "big") - 4)
                 tags.append(body.split(b"\0C")[1][:5] if head[:1] == b"E" else head[:1])
-    return b" ".join(tags).decode()
+    return b" ".join(tag for tag in tags if tag != b"S").decode()
 
 
 PARSE, BIND, SYNC = message(b"P", b"\0SELECT 1\0\0\0"), message(b"B", bytes(8)), message(b"S")
@@ -101,5 +100,5 @@ def test_a_simple_query_ends_the_unnamed_statement(connect):
 
 def test_an_idle_transaction_ends_its_session(connect):
     with connect(sslmode="disable", options="-c idle_in_transaction_session_timeout=1h") as session:
-        session.pgconn.send_query(b"BEGIN; SET idle_in_transaction_session_timeout = 100")
-        assert replies(session, until=None) == "C C Z 25P03"
+        begin = message(b"Q", b"BEGIN; SET idle_in_transaction_session_timeout = 100\0")
+        assert replies(session, begin, until=None) == "C C Z 25P03"
