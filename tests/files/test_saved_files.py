@@ -107,6 +107,7 @@ def test_each_way_in_gives_the_result_of_a_clean_file(cluster, tmp_path, name, c
        decimals_or_thousands=("site;bytes\nOslo;900\nBergen;12.000\n", "line 3, column bytes: the mark may set off decimals or thousands"),
        one_odd_value=("Title\n" + csv(HEADER, *ROWS).replace("64", "some"), "line 5, column bytes"),
        no_header=(csv(*ROWS), "a header that names the"),
+       units=(csv(HEADER, ["", "", "-", "-"], *ROWS), "line 2, column ts: expected a value, since a line of only dashes"),
        utf_16=(csv(HEADER, *ROWS).encode("utf-16"), "save the file as UTF-8"))
 def test_what_is_unclear_is_refused_with_its_cause(cluster, tmp_path, content, message, guessed):
     said, rows = load(cluster, tmp_path / "in.csv", content, guessed)
@@ -118,6 +119,13 @@ def test_a_guessed_table_stores_neither_empty_rows_nor_totals(cluster, tmp_path)
     assert rows == RIGHT and "line 5: an empty row is skipped" in said
     said, rows = load(cluster, tmp_path / "in.csv", csv(HEADER, *ROWS, ["", "Total", "12964", ""]), guessed=True)
     assert rows is None and "line 5 may be a row or the totals" in said
+
+
+def test_a_guess_makes_no_text_of_dates_and_no_numbers_of_lists(cluster, tmp_path):
+    said, rows = load(cluster, tmp_path / "in.json", json.dumps([it | {"ts": "04/01/2027"} for it in objects()]), guessed=True)
+    assert rows is None and "column ts: the day or the month" in said
+    said, rows = load(cluster, tmp_path / "in.csv", csv(HEADER, *with_column(2, lambda _: '"80,443,993"')), guessed=True)
+    assert rows is None and "line 2, column bytes" in said
 
 
 def test_a_line_that_is_a_valid_row_stays_one_and_is_pointed_out(cluster, tmp_path):

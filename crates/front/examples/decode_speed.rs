@@ -24,6 +24,10 @@ fn main() {
     };
     println!("{} rows, {} bytes", batch.num_rows(), csv.len());
     report("ours", &|| decode(Format::Csv, &csv, &batch.schema()).expect("sound rows").num_rows());
+    let titled = Bytes::from([b"A title\n", &csv[..]].concat());
+    report("ours, under a title", &|| {
+        decode(Format::Csv, &titled, &batch.schema()).expect("sound rows").num_rows()
+    });
     report("arrow-csv", &|| {
         let reader =
             arrow::csv::ReaderBuilder::new(batch.schema()).with_header(true).build_buffered(&csv[..]);

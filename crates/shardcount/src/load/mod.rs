@@ -142,7 +142,13 @@ async fn table(
                 .with_context(|| format!("cannot guess a table from {}", first.file))?;
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;
-            Ok((client.table(&args.table).await?, chunks))
+            let table = client.table(&args.table).await?;
+            if table.columns.iter().all(|column| column.ty != "TIMESTAMP") {
+                eprintln!(
+                    "Note: no column holds times such as 2027-01-04 09:15:00, so the table has no time column."
+                );
+            }
+            Ok((table, chunks))
         }
         table => {
             let table = table?;

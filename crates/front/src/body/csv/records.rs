@@ -21,6 +21,8 @@ pub enum Shape {
     Header,
     /// Its first value, which is at this position, is a word such as `Total`.
     Totals(usize),
+    /// Its only values are dashes, as in a line of units.
+    Dashes,
     /// nfdump's.
     Summary,
     /// The field at this position cannot be read, or the line ends too early or too late.
@@ -73,6 +75,7 @@ impl<'a> Records<'a> {
                 Shape::Header
             }
             Some((position, label)) if is_label_of_totals(label) => Shape::Totals(position),
+            _ if filled(fields).all(|(_, text)| text == "-") => Shape::Dashes,
             _ => Shape::Row,
         })
     }

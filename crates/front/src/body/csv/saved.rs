@@ -14,7 +14,7 @@ use super::fields::filled;
 use super::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
 use crate::body::column::Value;
 use crate::body::rows::Rows;
-use crate::body::{BodyError, Place, newlines};
+use crate::body::{BodyError, Flaw, Place, newlines};
 
 /// What was made of a line that is not a plain row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +70,11 @@ pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<(RecordBatc
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
             Shape::Broken(position, flaw) => return Err(rows.blame(place, header.given[position], flaw)),
+            Shape::Dashes if filled(&fields).any(|(at, _)| kinds[at] != Kind::Text) => {
+                let flaw =
+                    Flaw::Expected("a value, since a line of only dashes may be a row or part of the header");
+                return Err(rows.blame(place, header.given[0], flaw));
+            }
             Shape::Summary => Some(Remark::TotalsSkipped),
             Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),
             Shape::Header if !header_fits => Some(Remark::HeaderSkipped),

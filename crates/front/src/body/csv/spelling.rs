@@ -48,6 +48,10 @@ impl Kind {
         }
     }
 
+    pub fn depends_on_country(self, value: &str) -> bool {
+        self.readings(value).iter().flatten().any(|plain| plain != value)
+    }
+
     /// The plain form of a value. One that has no reading stays as it is.
     pub fn respell(self, value: &str, conventions: impl Fn() -> Conventions) -> Result<Cow<'_, str>, Flaw> {
         Ok(match self.readings(value) {

@@ -78,9 +78,10 @@ fn guesser(rows: &[&Record], layout: &Layout) -> impl Fn(&str) -> Result<Guess, 
         let number = Kind::Number.respell(value, || conventions)?;
         match value {
             _ if is_missing(value) => Ok(Guess::Nothing),
-            // It may as well be a list, such as "80,443".
-            _ if has_commas && number != value && value.contains(',') => {
-                Err(Flaw::Expected("a number without commas; write it so"))
+            // It may as well be a telephone number, or a list such as "80,443".
+            _ if value.starts_with('+') => Ok(Guess::of_bare(value)),
+            _ if has_commas && number != value && value.contains([',', ' ']) => {
+                Err(Flaw::Expected("a number without commas or spaces; write it so"))
             }
             _ => Ok(Guess::of_bare(&Kind::Time.respell(&number, || conventions)?)),
         }

@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamReader;
 use columns::Tally;
+use front::body::csv::Kind;
 use front::body::{self, text};
 use guess::Guess;
 use itertools::Itertools;
@@ -67,14 +68,15 @@ fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {
         let (mut tally, has_numbers) =
             (Tally::default(), values.iter().any(|(_, it)| text::double(it).is_ok()));
         for (line, value) in values {
-            let guess = match (value, value.trim_matches('"')) {
-                ("null", _) => Guess::Nothing,
-                (_, string) if value.starts_with('"') && (!has_numbers || string.is_empty()) => {
-                    Guess::of_string(string)
-                }
-                (_, bare) => Guess::of_bare(bare),
+            let (is_string, bare) = (value.starts_with('"'), value.trim_matches('"'));
+            let guess = match value {
+                "null" => Ok(Guess::Nothing),
+                // Only CSV may have these.
+                _ if Kind::Time.depends_on_country(bare) => Err(Flaw::DayOrMonth),
+                _ if is_string && (!has_numbers || bare.is_empty()) => Ok(Guess::of_string(bare)),
+                _ => Ok(Guess::of_bare(bare)),
             };
-            tally.add(Ok(guess), line);
+            tally.add(guess, line);
         }
         tally.choose(&key, set_aside).map(|guess| (key, guess.name().into()))
     };
