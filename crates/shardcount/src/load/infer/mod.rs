@@ -14,7 +14,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamReader;
 use columns::Tally;
 use front::body::csv::Kind;
-use front::body::{self, text};
+use front::body::{self, Flaw, text};
 use guess::Guess;
 use itertools::Itertools;
 use serde_json::value::RawValue;
