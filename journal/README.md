@@ -30,6 +30,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Small appends](small-appends.md)
 - [One batcher](one-batcher.md)
 - [The cost of a small append](cost-of-an-append.md)
+- [Telling a retry from other rows](telling-a-retry.md)
+- [Requests that may be late](late-requests.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Reading files as people save them](saved-files.md)
 - [Listeners, and what operators watch](listeners.md)
@@ -43,6 +45,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The log holds effects](logged-effects.md)
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
+- [Keeping the rows that `recover` gives up](salvage.md)
 - [Two recoveries at once](two-recoveries.md)
 
 ## Placement and repair

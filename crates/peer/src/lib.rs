@@ -10,12 +10,14 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod late;
 mod membership;
 mod metrics;
 mod names;
 mod pauses;
 mod producers;
 mod running;
+mod salvage;
 pub mod scram;
 mod statement;
 mod status;
@@ -37,7 +39,7 @@ use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint};
-pub use append::{Ack, Admission};
+pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
@@ -62,8 +64,10 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
+    definitions: salvage::Definitions,
     looks: status::Looks,
     pauses: pauses::Pauses,
+    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -109,7 +113,9 @@ impl Peer {
             engine,
             writer,
             intake: Default::default(),
+            definitions: Default::default(),
             looks: Default::default(),
+            heard: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
@@ -124,6 +130,7 @@ impl Peer {
         peer.serve_kills();
         peer.serve_escrows();
         peer.start_upkeep();
+        peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         tokio::spawn(host::vital(peer.clone().keep_ticking()));

@@ -25,7 +25,7 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    fn create_group(
+    pub(super) fn create_group(
         &mut self,
         cell: CellId,
         members: Members,
@@ -39,7 +39,7 @@ impl State {
     }
 
     /// The cell of these peers, if they can be a group.
-    fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
+    pub(super) fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
         let cell = |peer| self.common.peers.get(peer).map(|peer| peer.cell);
         let fits = |(place, peer)| cell(peer) == cell(&members[0]) && !members[..place].contains(peer);
         let cell = cell(&members[0]).filter(|_| members.iter().enumerate().all(fits));

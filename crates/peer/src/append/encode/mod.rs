@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use host::Priority;
-use layout::{Summary, Table, WIDTH};
-use store::Parcel;
+use layout::{Edition, Summary, Table, WIDTH};
+use store::{BatchId, Parcel, Provenance};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::labels::Admitter;
@@ -22,10 +22,11 @@ impl Peer {
         &self,
         table: &Arc<Table>,
         rows: RecordBatch,
-    ) -> Result<([Parcel; WIDTH], Summary), Error> {
+    ) -> Result<([Parcel; WIDTH], Summary, Edition), Error> {
         let labelled = self.with_labels_for(table, &rows).await;
         let encode = move |rows| {
-            layout::encode(&labelled, rows).map(|encoded| (Parcel::all(encoded.pieces), encoded.summary))
+            layout::encode(&labelled, rows)
+                .map(|encoded| (Parcel::all(encoded.pieces), encoded.summary, labelled.edition()))
         };
         self.work_on(rows, encode).await.map_err(|error| match error {
             layout::Error::TooLarge | layout::Error::TooManyHours => {
@@ -35,20 +36,13 @@ impl Peer {
         })
     }
 
-    /// The same for the same rows in any format, also once the table has more columns.
-    pub(super) async fn digest(&self, rows: &RecordBatch) -> u64 {
-        let digest = |rows: RecordBatch| {
-            let mut digest = rows.num_rows() as u64;
-            let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-            for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len())
-            {
-                mix(&number.to_le_bytes());
-                column.to_data().buffers().iter().for_each(|buffer| mix(buffer));
-                column.nulls().into_iter().for_each(|nulls| mix(nulls.validity()));
-            }
-            digest
-        };
-        self.work_on(rows.clone(), digest).await
+    /// `identity` is what a producer's retries have in common. Without a producer, each request is an append of its own.
+    pub(super) fn provenance(&self, edition: Edition, identity: Option<impl serde::Serialize>) -> Provenance {
+        let hash = |identity| xxh3_64_with_seed(&format::encode(&identity), edition.table.0);
+        Provenance {
+            batch: BatchId(identity.map_or_else(|| self.0.host.random(), hash)),
+            edition: Arc::new(edition),
+        }
     }
 
     pub(super) async fn work_on<T: Send + 'static>(
