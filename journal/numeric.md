@@ -82,3 +82,29 @@ A stored definition may call `numeric_mul`, or `/` with a `DOUBLE` result. Its s
 Its first run found that the two sides of `IN (subquery)` were no longer brought to one type. The fuzzer of scalars found a fractional power of a negative number whose exponent was whole as a double.
 Some forty statements were also run on the former program and on this one. That found what no test had: `SELECT *` dropped a column's kind, and a sort of 950,000 sums of quotients ran out of memory.
 On those 950,000 groups, queries with means took from 0.9 to 3.5 times as long as before, in one run of each on a busy machine. A mean now takes 16 bytes at the root, and took 8.
+
+## An independent check
+
+Some 170 statements, a grid of 25 values under 43 operations, and 30 statements with parameters from asyncpg and psycopg each ran on PostgreSQL, on the former program and on this one.
+The third answer is what made the results quick to read: it tells a new fault from an old difference.
+
+| found | cause | now |
+| --- | --- | --- |
+| `floor(round(extract(minute FROM ts)) / 100 * 100)` had 58 groups for 60, which was new. `round(sign(sum(drops)) / 2)` was 0 for 1, which was old | A `numeric` that is held as an integer got the integers' overload, which gives a double | It is cast first |
+| `SELECT 2 ... GROUP BY ROLLUP (1 + 1)` gave NULL for 2, and `k * (1024 * 1024)` and `k * 1048576` were one key of grouping sets | Constants are now folded before keys are matched | `unsupported`, by `bind::spellings`. An answer would need the unfolded tree beside the typed one |
+| `sum(nullif(rtt, 5::BIGINT)) / 7` kept its fraction | `nullif` took the wider kind of two integers | It takes the first |
+| `LIKE` took a quotient, `+` took text, and messages said `BinaryView` | DataFusion saw a string of bytes, or no operator | `bad_sql`, naming `NUMERIC` |
+| Several changes of type and new refusals had no line in the changelog | | Listed |
+
+Nothing was wrong in 6,000 queries each of `fuzzer` (from seed 620000) and `relational` (621000), 67,965 values of `scalars` (62000), and 4,000 statements of the numeric fuzzer (6200). All four ran before those mends, so none of them found those faults.
+Eight rollups and two nested views were made by the former program and opened by this one. The queries gave PostgreSQL's answers on each route, also with the rollups made again and three peers frozen.
+The 37 example queries that were tried, from the documents, the benchmark and the dashboard, keep their types.
+
+Left as it is:
+
+- Logarithms are doubles, and that shows under `floor`: `floor(log(3, 3.0 ^ 34))` is 33, and `floor(ln(1000.0) / ln(10.0))` is 2. PostgreSQL has 34 and 3. The powers of 2 and 10 up to the 40th were right under `log`.
+- `HAVING avg(rtt) < $1` with an infinity from asyncpg used to be answered, and is refused.
+- `abs` and `width_bucket` of a sum beyond 64 bits are refused, as they were before.
+
+Each old test that changed is as strict as before, or stricter. One reaches less: under a division, `fuzzer` now casts the argument of each integer sum, and compares a quotient of `BIGINT` sums as a double.
+The numeric fuzzer has those quotients without a cast, to the last digit.

@@ -34,6 +34,11 @@ def twins(cluster, postgres):  # noqa: F811
     "SELECT sum(k + 1) / 7, sum(k + 3000000000) / 7, sum(bytes) / count(*) / '7', sum(k) / count(*) / '7' FROM log",
     "SELECT sum(count(*)) OVER () / 7, sum(sum(k)) OVER () / 8 FROM log GROUP BY s",
     "SELECT * FROM (SELECT DISTINCT round(k / 8.0, 1) AS q, extract(day FROM ts) AS n FROM log) AS once WHERE n / 2 > 0",
+    "SELECT sum(nullif(k, bytes)) / 8, sum(nullif(bytes, k)) / 8, sum(nullif(k, price)) / 8 FROM log",
+    *[f"SELECT k, floor({whole}(extract(minute FROM ts) + 20) / 100 * 100), round({whole}(sum(bytes)) / 2), "
+      f"{whole}(sum(bytes) * 9000000000000000001)::TEXT FROM log GROUP BY 1, 2" for whole in ["round", "trunc", "floor", "ceil", "sign"]],
+    "SELECT k / (2 * 3), log.s, count(*) FROM log GROUP BY GROUPING SETS ((log.k / (2 * 3)), (1, s), ())",
+    "SELECT +sum(k) / 8, +sum(bytes) / 8, + +avg(k) FROM log",
     "SELECT sum(n) / 4 FROM generate_series(1, 10) AS n",
     "SELECT k, round(date_part('second', ts)), round(date_part('minute', ts) / 2), round(extract(minute FROM ts) / 2) FROM log GROUP BY 1, 2, 3, 4",
     "SELECT width_bucket(part / 100.0, 0, 1, 100), (part / 2)::INT AS n, part * '0.1' "
@@ -58,7 +63,7 @@ def test_answers_keep_their_types(twins, passage):
     types = {"sum(k)": "HUGEINT", "sum(bytes) * 8": "HUGEINT", "sum(k) / 2": "HUGEINT", "div(sum(bytes), 2)": "HUGEINT", "sum(bytes)::HUGEINT / 2": "HUGEINT",
              "sum(bytes) / 2": "DOUBLE", "avg(price)": "DOUBLE", "round(avg(k), 2)": "DOUBLE", "floor(avg(k)) * 2": "DOUBLE", "sum(k / 3.0)": "DOUBLE",
              "round(avg(k)::NUMERIC, 2)": "DECIMAL(38, 2)", "max(extract(hour FROM ts))": "BIGINT", "max(date_part('hour', ts)) + 1": "BIGINT",
-             "max(price::TEXT::NUMERIC)": "DECIMAL"}
+             "floor(sum(bytes))": "DOUBLE", "max(price::TEXT::NUMERIC)": "DECIMAL"}
     columns = twins.cluster.ask(passage.format(f"SELECT {', '.join(types)} FROM log"))["columns"]
     assert dict(zip(types, (column["type"] for column in columns), strict=True)) == types
 
@@ -66,6 +71,21 @@ def test_answers_keep_their_types(twins, passage):
 @pytest.mark.parametrize("value", ["'NaN'::FLOAT8::NUMERIC", "'1e2000'::NUMERIC", "round(1 / 3.0, 5000)"])
 def test_what_no_numeric_holds_is_refused(twins, value):
     assert refused(twins.cluster.ask, f"SELECT {value}").code == "unsupported"
+
+
+@pytest.mark.parametrize("value", ["avg(k) LIKE '1%'", "+max(k::TEXT)", "+(count(*) > 0)", "(sum(bytes) / 1024) >> 2", "avg(k) = max(ts)"])
+def test_an_operand_of_the_wrong_type_is_a_mistake(twins, value):
+    error = refused(twins.cluster.ask, f"SELECT {value} FROM log")
+    assert error.code == "bad_sql" and "Binary" not in error.message
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT 2, count(*) FROM log GROUP BY ROLLUP (1 + 1)",
+    "SELECT k * (2 * 3), k * 6, count(*) FROM log GROUP BY GROUPING SETS ((1), (2))",
+    "SELECT count(*), grouping(round(price)) FROM log GROUP BY GROUPING SETS ((round(price)), (round(price, 0)))",
+])
+def test_keys_that_only_postgresql_tells_apart_are_refused(twins, sql):
+    assert refused(twins.cluster.ask, sql).code == "unsupported"
 
 
 @pytest.mark.parametrize("sql, value", [

@@ -117,6 +117,9 @@ fn planned<T>(name: &str, arguments: Vec<Expr>) -> Result<PlannerResult<T>> {
     Ok(PlannerResult::Planned(built_in(name).call(arguments)))
 }
 
+/// DataFusion has no node for it, so the operand gets an alias of this name.
+pub(crate) const UNARY_PLUS: &str = "unary +";
+
 /// DataFusion would ask the operand of a unary operator for its type, before it has one. So it is given a binary one.
 pub(crate) fn as_binary(op: ast::UnaryOperator, operand: Box<ast::Expr>) -> ast::Expr {
     let left = Box::new(ast::Expr::value(ast::Value::Null));
@@ -135,7 +138,7 @@ impl ExprPlanner for Operators {
             ">>=" => planned("<<=", vec![raw.right, raw.left]),
             "unary NOT" => Ok(PlannerResult::Planned(Expr::Not(raw.right.into()))),
             "unary -" => Ok(PlannerResult::Planned(-raw.right)),
-            "unary +" => Ok(PlannerResult::Planned(raw.right)),
+            UNARY_PLUS => Ok(PlannerResult::Planned(raw.right.alias(UNARY_PLUS))),
             _ => Ok(PlannerResult::Original(raw)),
         }
     }

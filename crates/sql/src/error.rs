@@ -4,6 +4,8 @@ use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
 
+use crate::typing::NUMERIC;
+
 const MAX_MESSAGE_CHARS: usize = 400;
 /// DataFusion reports these as mistakes, though PostgreSQL runs such statements.
 const LIMITATIONS: [&str; 5] = [
@@ -80,7 +82,7 @@ impl SqlError {
     }
 }
 
-/// DataFusion's messages can quote a whole expression, and end in advice meant for its own developers.
+/// DataFusion's messages can quote a whole expression, name a numeric by how it is held, and end in advice meant for its own developers.
 fn brief(message: &str) -> String {
     let message = [
         "\nThis issue was likely",
@@ -91,7 +93,7 @@ fn brief(message: &str) -> String {
     ]
     .iter()
     .fold(message, |kept, tail| kept.split(tail).next().unwrap_or(kept));
-    let message = message.replace('\n', " ");
+    let message = message.replace('\n', " ").replace(&NUMERIC.to_string(), "NUMERIC");
     match message.char_indices().nth(MAX_MESSAGE_CHARS) {
         Some((end, _)) => format!("{}...", &message[..end]),
         None => message,

@@ -18,6 +18,7 @@ use super::expr::refuse_calls;
 use super::parameters::Use;
 use super::scope::{Scope, find};
 use super::select::{bare, numbered};
+use super::spellings::Spellings;
 use super::subtotals::Subtotals;
 use super::{Binder, unsupported, wrong};
 use crate::Mistake;
@@ -61,6 +62,7 @@ impl Computed {
 struct Grouping<'a> {
     keys: Computed,
     calls: Computed,
+    spellings: Spellings,
     input: DFSchemaRef,
     scope: &'a Scope<'a>,
     names: &'a Names,
@@ -71,7 +73,7 @@ impl Binder<'_> {
     pub(super) fn group(
         &self,
         input: LogicalPlan,
-        by: GroupByExpr,
+        (by, spellings): (GroupByExpr, Spellings),
         having: Option<ast::Expr>,
         outputs: &mut [&mut Expr],
         scope: &Scope,
@@ -89,7 +91,8 @@ impl Binder<'_> {
             return Ok(input);
         }
         let (keys, calls) = Default::default();
-        let mut grouping = Grouping { keys, calls, input: input.schema().clone(), scope, names: self.names };
+        let mut grouping =
+            Grouping { keys, calls, spellings, input: input.schema().clone(), scope, names: self.names };
         let has_plus = ast::visit_expressions(&items, |part| match part {
             ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. } => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
@@ -114,6 +117,9 @@ impl Binder<'_> {
             );
         }
         for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
+            if sets.len() > 1 && grouping.spellings.differ_for(key) {
+                return unsupported("a key of grouping sets that is written in two ways");
+            }
             // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
             let is_repeated =
                 || outputs.iter().filter(|output| Expr::clone(output).unalias() == *key).count() > 1;
@@ -183,7 +189,8 @@ impl Binder<'_> {
             }
             other => numbered(other, scope)?,
         };
-        let key = output.map_or_else(|| self.expr(written, scope), |expr| self.budget.copy(expr))?;
+        let key = output
+            .map_or_else(|| grouping.spellings.bind(self, written, scope), |expr| self.budget.copy(expr))?;
         refuse_calls(&key, "GROUP BY")?;
         grouping.keys.add(key.unalias(), self.names)
     }

@@ -14,6 +14,7 @@ mod scope;
 mod select;
 mod series;
 mod sets;
+mod spellings;
 mod subtotals;
 mod views;
 mod window;

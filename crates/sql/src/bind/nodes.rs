@@ -12,10 +12,11 @@ use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, binary_ex
 
 use super::parameters::Use;
 use super::scope::Scope;
-use super::{Binder, unsupported};
+use super::{Binder, unsupported, wrong};
 use crate::algebra::columns_read;
+use crate::context::UNARY_PLUS;
 use crate::functions::ignores_order;
-use crate::typing::{TIMESTAMP, Typer, local_time};
+use crate::typing::{TIMESTAMP, Typer, is_number, local_time};
 
 /// A column, a subquery or a parameter.
 pub(super) struct Leaf {
@@ -78,6 +79,9 @@ impl Nodes<'_> {
             Expr::Cast(ref cast) if self.may_hold_offset(&cast.expr, cast.field.data_type())? => unsupported(
                 "a cast of a column's text to TIMESTAMP, beside a parameter that is a time with an offset and has no type,",
             ),
+            Expr::Alias(ref alias) if alias.name == UNARY_PLUS && self.has_no_sign(&alias.expr) => {
+                wrong("the sign + needs a number")
+            }
             Expr::Alias(alias) => Ok(*alias.expr),
             // By the standard it belongs to the enclosing query, and would make that an aggregation.
             Expr::AggregateFunction(_) if self.reads_only_outer(&node) => {
@@ -104,6 +108,12 @@ impl Nodes<'_> {
 
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
         expr.get_type(self.typer.schema)
+    }
+
+    fn has_no_sign(&self, value: &Expr) -> bool {
+        self.type_of(value).is_ok_and(|ty| {
+            !is_number(&ty) && !matches!(ty, DataType::Null | DataType::Interval(_) | DataType::Timestamp(..))
+        })
     }
 
     /// Whether the text may be a parameter's that has come through a subquery. Its offset must not count, but would.

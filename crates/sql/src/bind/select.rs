@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQ
 
 use super::from::Relation;
 use super::scope::{Attribute, Scope};
+use super::spellings::Spellings;
 use super::{Binder, outputs, series, shown_names, unsupported, window, wrong};
 use crate::algebra;
 use crate::syntax::{default_name, folded};
@@ -58,7 +59,8 @@ impl Binder<'_> {
         }
         let in_where = self.take_uses(before);
         window::define_all(select.named_window, &mut scope, self.budget)?;
-        scope.aliases = self.select_list(select.projection, &scope)?;
+        let mut spellings = Spellings::for_keys(&select.group_by);
+        scope.aliases = self.select_list(select.projection, &scope, &mut spellings)?;
         self.put_back_uses(in_where);
 
         let mut outputs = Outputs::new(scope.aliases.clone());
@@ -76,7 +78,7 @@ impl Binder<'_> {
 
         let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
         let in_distinct = self.take_uses(before);
-        plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope, in_order)?;
+        plan = self.group(plan, (select.group_by, spellings), select.having, &mut exprs, &scope, in_order)?;
         self.put_back_uses([in_distinct, self.swap_uses_in_windows(in_outer_windows)].concat());
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;
@@ -108,13 +110,20 @@ impl Binder<'_> {
         self.narrow(self.sort(self.project(plan, outputs.columns)?, &order)?, outputs.width)
     }
 
-    fn select_list(&self, items: Vec<SelectItem>, scope: &Scope) -> Result<Vec<(String, Expr)>> {
+    fn select_list(
+        &self,
+        items: Vec<SelectItem>,
+        scope: &Scope,
+        spellings: &mut Spellings,
+    ) -> Result<Vec<(String, Expr)>> {
         let mut list = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(expr) => list.push((default_name(&expr), self.expr(expr, scope)?)),
+                SelectItem::UnnamedExpr(expr) => {
+                    list.push((default_name(&expr), spellings.bind(self, expr, scope)?))
+                }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    list.push((folded(&alias), self.expr(expr, scope)?))
+                    list.push((folded(&alias), spellings.bind(self, expr, scope)?))
                 }
                 SelectItem::Wildcard(_) => list.extend(wildcard(None, scope)?),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(path), _) => {

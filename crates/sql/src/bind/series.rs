@@ -17,7 +17,7 @@ use super::{Binder, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::{Kind, TIMESTAMP, fold_all, marked};
+use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, marked};
 
 const NAME: &str = "generate_series";
 
@@ -112,6 +112,7 @@ fn types(written: &[&DataType]) -> Result<[DataType; 3]> {
             Ok(DataType::Decimal128(38, most.max(scale)))
         }
         (_, &DataType::Decimal128(_, scale)) => Ok(DataType::Decimal128(38, scale)),
+        (_, &NUMERIC) => unsupported("generate_series of a quotient, unless it is rounded first,"),
         _ => unsupported("generate_series of other than integers, decimals, or times with an interval"),
     };
     let number = known.into_iter().try_fold(DataType::Int64, wider)?;

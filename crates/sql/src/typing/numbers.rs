@@ -89,10 +89,10 @@ fn kind_of_call(call: &ScalarFunction, operands: &[Option<Kind>]) -> Option<Kind
         _ if rounded_cast(call).is_some() => Some(Kind::Numeric),
         ("numeric" | "trim_scale", _) | ("round" | "trunc", [_, _]) => as_numeric(first),
         ("div", _) => as_numeric(widest),
+        // Integers are compared as they are, so the first is not widened.
+        ("nullif", _) if first.is_some() && widest <= Some(Kind::BigInt) => first,
         ("coalesce" | "nvl" | "nullif" | "greatest" | "least" | "abs" | "gcd" | "lcm", _) => widest,
-        ("ceil" | "floor" | "round" | "trunc" | "sign", _) => {
-            first.filter(|it| it.is_numeric()).or(Some(Kind::Double))
-        }
+        _ if gives_whole(call) => first.filter(|it| it.is_numeric()).or(Some(Kind::Double)),
         ("log", [_, _]) => widest.max(Some(Kind::Quotient)),
         (name, _) if is_inexact(name) => widest?.is_numeric().then_some(Kind::Quotient),
         _ => None,
@@ -113,6 +113,10 @@ fn kind_of_aggregate(name: &str, operands: &[Option<Kind>]) -> Option<Kind> {
         | "last_value" | "nth_value" => first,
         _ => None,
     }
+}
+
+fn gives_whole(call: &ScalarFunction) -> bool {
+    matches!((call.name(), &call.args[..]), ("ceil" | "floor" | "round" | "trunc" | "sign", [_]))
 }
 
 fn is_inexact(name: &str) -> bool {
@@ -192,9 +196,17 @@ impl Typer<'_> {
         }
     }
 
+    /// Whether the call rounds a `numeric` that is held as an integer, for which the integers' overload would give a double.
+    pub(super) fn rounds_whole_numeric(&self, call: &ScalarFunction, kinds: &[Option<Kind>]) -> Result<bool> {
+        Ok(gives_whole(call)
+            && kinds[0].is_some_and(Kind::is_numeric)
+            && is_integer(&self.type_of(&call.args[0])?))
+    }
+
     /// Casts the arguments of a function that has overloads for both doubles and numerics to those of the right one.
     pub(super) fn choose_overload(&self, call: &mut ScalarFunction, kinds: &[Option<Kind>]) -> Result<()> {
         let (ty, count) = match call.name() {
+            _ if self.rounds_whole_numeric(call, kinds)? => (NUMERIC, 1),
             name if is_inexact(name) && kind_of_call(call, kinds) == Some(Kind::Quotient) => (NUMERIC, 2),
             name if is_inexact(name) || name == "width_bucket" && widest(kinds) == Some(Kind::Double) => {
                 (DataType::Float64, 3)

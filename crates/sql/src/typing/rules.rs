@@ -156,6 +156,7 @@ impl Typer<'_> {
             {
                 Some(Kind::Quotient)
             }
+            Expr::ScalarFunction(call) if self.rounds_whole_numeric(call, &kinds)? => Some(Kind::Quotient),
             other => kind_of(other, &kinds),
         };
         self.with_kind(self.operation(node.data, &kinds, kind)?, kind)
@@ -175,6 +176,10 @@ impl Typer<'_> {
                     && !matches!(ty, DataType::Boolean | DataType::Null) =>
             {
                 Err(SqlError::BadSql("NOT needs a BOOLEAN".into()).into())
+            }
+            // DataFusion would take a numeric for a string, since it is held as one.
+            Expr::Like(_) if kinds.iter().any(Option::is_some) => {
+                Err(SqlError::BadSql("LIKE needs a VARCHAR; cast the number".into()).into())
             }
             Expr::Case(case) => self.case(case, kind),
             Expr::ScalarFunction(mut call) => {
