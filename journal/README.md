@@ -32,12 +32,15 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The cost of a small append](cost-of-an-append.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Listeners, and what operators watch](listeners.md)
+- [The flows of real routers](flows-of-real-routers.md)
+- [What a listener keeps across a restart](listeners-across-restarts.md)
 
 ## The catalog
 
 - [The catalog: commits, the latest snapshot, and the feed](catalog.md)
 - [Voters that come back](voters.md)
 - [The log holds effects](logged-effects.md)
+- [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Two recoveries at once](two-recoveries.md)
 
