@@ -18,6 +18,7 @@ The options below were weighed by reasoning, and only the chosen ones were built
 
 A dropped table keeps its producers. Forgetting them would store a retry twice after `UNDROP`. The price is that a drop frees their room only at the purge. Its rollups' builds are
 deleted at once and only the definitions kept, since the next table of that name needs the rollups' names.
+Its labels first counted towards the limit on definitions, and a look-up table that was remade 305 times in a day then stopped every `CREATE`. They now count towards the labels' budget, whose end only costs space.
 
 Expired rows need no new place: they are those between the floor and the horizon. A retention of minutes moves its horizon every second, which is 86,400 steps a day, and every peer is sent
 the whole record at each. So at most 64 batches have an age of their own, and 256 horizons are remembered. When two batches are joined the older waits for the younger.

@@ -8,6 +8,8 @@
 
 **Fix.** The wall clocks are compared with monotonic ones, and a jump holds expiry. Clocks that go back take the horizon back. See [trash.md](../trash.md).
 
+The first fix missed a horizon that was in the future before the upgrade, since no tick saw those clocks go back. The first reading now counts as a jump back.
+
 **Cost.** A stop of all peers for over 30 minutes needs `RESUME EXPIRY`. The log gets two entries a minute.
 
 **Tests.** `tests/trash/test_clock_jumps.py`, `simulate --trash`, and the scenario `time-server`.

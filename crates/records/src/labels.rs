@@ -12,7 +12,8 @@ const LABEL_BYTES: usize = 16 << 20;
 impl Common {
     /// A table must leave as much free as it holds, so that one cannot take all from the others.
     pub(crate) fn room_for_labels(&self, table: TableId) -> usize {
-        let all: usize = self.tables.values().map(|table| table.labels.bytes()).sum();
+        let stored = self.tables.values().chain(self.trash.values().map(|trashed| &trashed.table));
+        let all: usize = stored.map(|table| table.labels.bytes()).sum();
         let own = self.tables.get(&table).map_or(0, |table| table.labels.bytes());
         LABEL_BYTES.saturating_sub(all + own) / 2
     }

@@ -42,10 +42,10 @@ impl Trashed {
         Trashed { table, cause, at, age: Duration::ZERO, retention: None, lookup: None, rollups: Vec::new() }
     }
 
-    /// About how much memory it takes on every peer.
+    /// About how much memory its definitions take on every peer. Labels have a budget of their own.
     pub(crate) fn bytes(&self) -> usize {
         let rollups: usize = self.rollups.iter().map(|rollup| rollup.definition.len()).sum();
-        self.table.definition_bytes() + self.table.labels.bytes() + rollups
+        self.table.definition_bytes() + rollups
     }
 }
 

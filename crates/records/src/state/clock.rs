@@ -25,6 +25,8 @@ impl State {
         self.change_common(CommonChange::Clock(clock));
         self.change_common(CommonChange::TrashAged { since: after, passed });
 
+        // Version 22 may have left a horizon that wrong clocks had set, so the first reading counts as a jump back.
+        let jump = if before.time.is_none() && time.is_some() { -1 } else { jump };
         for (table, mut retention) in self.common.retentions.clone() {
             retention.follow(&clock, jump, self.snapshot);
             self.put_retention(table, retention)?;

@@ -130,6 +130,25 @@ fn a_jump_holds_expiry_until_the_clocks_return_or_it_is_confirmed() {
 }
 
 #[test]
+fn a_horizon_that_version_22_left_in_the_future_hides_no_fresh_row() {
+    for is_deleted in [false, true] {
+        let mut script = Script::small(14);
+        let (table, horizon) = (script.table, 9000 * HOUR);
+        script.run(Command::SetRetention { table, period: Some(DAY), restores: false });
+        script.run(Command::Expire { table, period: DAY, horizon, seen: None });
+        if is_deleted {
+            script.run(Command::DeleteExpired { table, floor: horizon, stripes: Vec::new(), seen: None });
+        }
+        script.pass(0, 0);
+        let retention = script.retention();
+        assert_eq!(
+            (retention.horizon() < 0, retention.closed_times().contains(&0)),
+            (!is_deleted, is_deleted)
+        );
+    }
+}
+
+#[test]
 fn only_rows_that_time_has_passed_are_not_sudden() {
     let mut script = Script::small(14);
     script.keep_for(Some(2 * DAY));
@@ -146,6 +165,7 @@ fn only_rows_that_time_has_passed_are_not_sudden() {
 #[test]
 fn the_records_of_a_short_retention_are_bounded_and_no_row_is_taken_for_older_than_it_is() {
     let mut script = Script::small(14);
+    script.pass(0, 0);
     script.keep_for(Some(Duration::from_hours(1)));
     for minute in 1..=1440 {
         script.expire_until(minute * MINUTE);
