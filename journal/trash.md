@@ -43,6 +43,8 @@ Each tick also records the wall clocks' time. The next expects that time plus wh
   So there are two levels. Rows always expire by the time without the lead, which needs no confirmation. A lead of over 30 minutes also holds expiry.
 - **The median is not enough.** The old rule took the time that most clocks had reached, with silent ones lowest. With a few clocks behind and a few peers down, that falls by years and recovers, which would be two jumps.
   So the cell gives an interval, and the expected time moves only if it is outside that.
+- **A slow catalog is no jump.** The expected time lags by as long as the last tick took to arrive, and with syncs of 1.1 s the first version found a lead of 13 s in 90 s.
+  Each peer now says whether its two clocks have kept pace since the tick before. If most have, up to a minute counts as delay.
 - **One cell keeps the clock,** until its tick is overdue. Two cells with different time servers would otherwise record a jump at every turn. Each other cell expires by the earlier of its own time and the expected one.
 - **Clocks that go back take the horizon back.** Nobody can tell which of the two times was right, and showing rows is the safe error. This also covers a cluster that was founded under a wrong clock, or whose administrator confirmed one.
   If those times are purged already, their rows are refused. Judging that by the receiving peer's clock was rejected: one peer at 1970 would refuse every late row.

@@ -11,7 +11,7 @@ use catalog::{CellId, Clock, PeerInfo, Tick, View};
 use net::PeerId;
 
 /// The time that is expected lags by as long as the last tick took to be committed and heard of.
-const MOST_DELAY: Duration = Duration::from_secs(2);
+pub(super) const MOST_DELAY: Duration = Duration::from_secs(2);
 /// Less than the hour of a wrong time zone, and more than a restart of all peers takes.
 const MOST_LEAD: Duration = Duration::from_mins(30);
 /// Between ticks. If all peers stop, the time since the last tick is not counted. In a shorter gap, clocks that are being
@@ -75,6 +75,8 @@ pub(super) struct Reading {
     pub passed: Duration,
     /// Whether that tick is the first that most peers have heard of since they started.
     pub is_first: bool,
+    /// Whether most wall clocks have kept pace with their monotonic ones since the tick before it.
+    pub is_steady: bool,
     /// See [`host::Host::wall_clock_pace`].
     pub pace: u32,
 }
@@ -95,7 +97,7 @@ impl Reading {
     }
 
     /// The time that the next tick records, and by how much it has jumped.
-    fn time(&self) -> (Option<i64>, i64) {
+    fn time(&self, is_keeper: bool) -> (Option<i64>, i64) {
         let Bounds { least, most } = self.agreed;
         let Some(expected) = self.expected() else {
             // While some are silent, a few clocks that are behind can be the least. The rest would then seem to jump.
@@ -105,7 +107,10 @@ impl Reading {
         };
         let time = expected.max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX));
         let jump = time - expected;
-        (Some(time), if jump.abs() > self.micros(MOST_DELAY) { jump } else { 0 })
+        // If the clocks that the last tick read have not been set since, that tick was merely slow to arrive.
+        let most_delay = if self.is_steady && is_keeper { 2 * USUAL_GAP } else { MOST_DELAY };
+        let is_delay = (-self.micros(MOST_DELAY)..=self.micros(most_delay)).contains(&jump);
+        (Some(time), if is_delay { 0 } else { jump })
     }
 
     /// `least_age` is the age at which the trash is purged.
@@ -115,9 +120,12 @@ impl Reading {
     }
 
     fn tick_after(&self, gap: Duration, cell: CellId) -> Option<Tick> {
-        let (time, jump) = self.time();
-        let is_due = match cell == self.clock.keeper {
+        let is_keeper = cell == self.clock.keeper;
+        let (time, jump) = self.time(is_keeper);
+        let is_due = match is_keeper {
             _ if time.is_some() != self.clock.time.is_some() => true,
+            // A cell that cannot tell the time lets any other go first.
+            _ if self.agreed.least.is_none() => self.passed >= 3 * (gap + MOST_DELAY),
             true => jump != 0 || self.passed >= gap,
             // Were two cells with different times to take turns, the clocks would seem to jump at every tick.
             false => self.passed >= 2 * (gap + MOST_DELAY),
@@ -170,6 +178,7 @@ mod tests {
             agreed: Bounds { least, most },
             passed: Duration::from_mins(1),
             is_first: false,
+            is_steady: false,
             pace: 1,
         };
         reading.clock.time = Some(0);
@@ -185,6 +194,14 @@ mod tests {
         assert_eq!(jump(None, None), None);
         assert_eq!(jump(Some(HOUR), None), Some(59 * MINUTE));
         assert_eq!(jump(None, Some(-HOUR)), Some(-61 * MINUTE));
+    }
+
+    #[test]
+    fn a_tick_that_was_slow_to_arrive_is_no_jump() {
+        let later = reading(Some(MINUTE + MINUTE / 6), None);
+        let jump =
+            |is_steady| Reading { is_steady, ..later }.tick_after(USUAL_GAP, CellId(0)).map(|tick| tick.jump);
+        assert_eq!([true, false].map(jump), [Some(0), Some(MINUTE / 6)]);
     }
 
     #[test]

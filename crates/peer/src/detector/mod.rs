@@ -33,7 +33,7 @@ use self::liveness::Liveness;
 use self::plan::Planner;
 use self::probes::Readings;
 use self::purge::Purger;
-use self::stopwatch::Stopwatch;
+use self::stopwatch::{Lap, Stopwatch};
 use self::stragglers::Stragglers;
 use crate::Peer;
 
@@ -108,7 +108,7 @@ impl Peer {
             timings: gauges.readings.borrow().timings(),
             // An earlier time cannot be serialised.
             clock: self.0.host.wall_clock().max(std::time::UNIX_EPOCH),
-            lap: gauges.stopwatch.read(),
+            lap: gauges.stopwatch.read(&self.0.host),
             is_full: matches!(self.0.store.trouble(), Some(StoreError::Full)),
             debts: Vec::new(),
             call: Some((asked, Instant::now())),
@@ -214,10 +214,11 @@ impl Peer {
         };
         // One monotonic clock that runs fast is not believed either.
         let passed = clocks::reached_by_most(answers.iter().map(|(peer, answer)| (peer, passed(answer))));
-        let is_first = answers.values().filter_map(|answer| answer.lap).filter(|lap| lap.is_first).count()
-            * 2
-            >= answers.len();
-        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, pace }
+        let most = |says: fn(&Lap) -> bool| {
+            answers.values().filter_map(|answer| answer.lap).filter(says).count() * 2 > answers.len()
+        };
+        let (is_first, is_steady) = (most(|lap| lap.is_first), most(|lap| lap.is_steady));
+        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, is_steady, pace }
     }
 
     /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.

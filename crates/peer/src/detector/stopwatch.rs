@@ -3,13 +3,15 @@
 //! Every peer keeps this and tells the detector, so no time goes uncounted when the detector changes or restarts.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use host::Host;
 use layout::Snapshot;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::clocks::MOST_DELAY;
 use crate::Peer;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -18,28 +20,50 @@ pub(super) struct Lap {
     pub passed: Duration,
     /// Whether the peer has heard of no earlier tick since it started.
     pub is_first: bool,
+    /// Whether its wall clock has kept pace with its monotonic one since it heard of the tick before.
+    pub is_steady: bool,
 }
 
+/// When a tick was heard of, by both clocks.
+#[derive(Clone, Copy)]
+struct Heard {
+    tick: Snapshot,
+    at: Instant,
+    wall: SystemTime,
+}
+
+/// The last tick, and the one before it.
 #[derive(Clone, Default)]
-pub(super) struct Stopwatch(Arc<Mutex<Option<(Lap, Instant)>>>);
+pub(super) struct Stopwatch(Arc<Mutex<[Option<Heard>; 2]>>);
 
 impl Stopwatch {
-    pub fn read(&self) -> Option<Lap> {
-        self.0.lock().map(|(lap, began)| Lap { passed: began.elapsed(), ..lap })
+    pub fn read(&self, host: &Host) -> Option<Lap> {
+        let ([last, before], pace) = (*self.0.lock(), host.wall_clock_pace());
+        let is_steady = before.is_some_and(|before| {
+            let by_the_wall = host.wall_clock().duration_since(before.wall);
+            by_the_wall.is_ok_and(|passed| (passed / pace).abs_diff(before.at.elapsed()) <= MOST_DELAY)
+        });
+        last.map(|Heard { tick, at, .. }| Lap {
+            tick,
+            passed: at.elapsed(),
+            is_first: before.is_none(),
+            is_steady,
+        })
     }
 }
 
 impl Peer {
     pub(super) fn start_stopwatch(&self) -> Stopwatch {
-        let (stopwatch, catalog) = (Stopwatch::default(), self.0.catalog.clone());
-        let lap = stopwatch.0.clone();
+        let (stopwatch, catalog, host) = (Stopwatch::default(), self.0.catalog.clone(), self.0.host.clone());
+        let heard = stopwatch.0.clone();
         tokio::spawn(async move {
-            let (mut tick, mut is_first) = (catalog.placed().await.clock().ticked, true);
+            let (mut tick, mut before) = (catalog.placed().await.clock().ticked, None);
             let mut views = catalog.watch();
             loop {
-                *lap.lock() = Some((Lap { tick, passed: Duration::ZERO, is_first }, Instant::now()));
+                let last = Heard { tick, at: Instant::now(), wall: host.wall_clock() };
+                *heard.lock() = [Some(last), before.replace(last)];
                 let Ok(view) = views.wait_for(|view| view.clock().ticked != tick).await else { return };
-                (tick, is_first) = (view.clock().ticked, false);
+                tick = view.clock().ticked;
             }
         });
         stopwatch
