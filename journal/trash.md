@@ -75,3 +75,22 @@ A log of version 22 must replay with its old effect, since members have acted on
 Old peers' files have `expiry_delay_ms: 30000` written out, so a new default for that key would have reached no upgraded cluster. The day is a new key, and the old one keeps its meaning as a least time.
 
 ## What was run
+
+`simulate --trash` adds three owners who drop tables or shorten retentions, sometimes purge, and take it back, while all clocks jump by a year. Before the mends of the labels, the first reading and the slow catalog,
+60 of its seeds passed, as did 200 with `--alter`. Each planted bug was caught:
+
+| bug | first seed | by |
+| --- | ---: | --- |
+| `purge-takes-all` | 0 | `comes-back` |
+| `restored-in-the-past` | 0 | `restores-exactly` |
+| `jump-believed` | 4 | `comes-back` |
+| `trash-aged-in-advance` | 8 | `comes-back` |
+| `restored-under-the-floor` | 9 | `restores-exactly` |
+| `full-disks-purge-all` | 28 | `comes-back` |
+| `trash-aged-by-clocks` | 29 | `comes-back` |
+
+A purge that arrives after its rows have come back and gone again has only unit tests.
+
+**A wrong guess.** Ticks first rested for five minutes while nothing could expire, to spare an idle log. In seed 0 a blackout of 2 s then left a lead of 73 s, and the last rows expired too late.
+Forgiving that rest at the first tick failed too, since the retention was set before that tick. Ticks now come every 30 s whatever there is.
+Seed 47 had a lead of 83 s after long outages, in which the time could not be counted. That delay is by design, so the end of a run now waits for the lead that status reports before it demands that all has expired.
