@@ -18,6 +18,7 @@ The options below were weighed by reasoning, and only the chosen ones were built
 
 A dropped table keeps its producers. Forgetting them would store a retry twice after `UNDROP`. The price is that a drop frees their room only at the purge. Its rollups' builds are
 deleted at once and only the definitions kept, since the next table of that name needs the rollups' names.
+Its labels first counted towards the limit on definitions, and a look-up table that was remade 305 times in a day then stopped every `CREATE`. They now count towards the labels' budget, whose end only costs space.
 
 Expired rows need no new place: they are those between the floor and the horizon. A retention of minutes moves its horizon every second, which is 86,400 steps a day, and every peer is sent
 the whole record at each. So at most 64 batches have an age of their own, and 256 horizons are remembered. When two batches are joined the older waits for the younger.
@@ -42,6 +43,8 @@ Each tick also records the wall clocks' time. The next expects that time plus wh
   So there are two levels. Rows always expire by the time without the lead, which needs no confirmation. A lead of over 30 minutes also holds expiry.
 - **The median is not enough.** The old rule took the time that most clocks had reached, with silent ones lowest. With a few clocks behind and a few peers down, that falls by years and recovers, which would be two jumps.
   So the cell gives an interval, and the expected time moves only if it is outside that.
+- **A slow catalog is no jump.** The expected time lags by as long as the last tick took to arrive, and with syncs of 1.1 s the first version found a lead of 13 s in 90 s.
+  Each peer now says whether its two clocks have kept pace since the tick before. If most have, up to a minute counts as delay.
 - **One cell keeps the clock,** until its tick is overdue. Two cells with different time servers would otherwise record a jump at every turn. Each other cell expires by the earlier of its own time and the expected one.
 - **Clocks that go back take the horizon back.** Nobody can tell which of the two times was right, and showing rows is the safe error. This also covers a cluster that was founded under a wrong clock, or whose administrator confirmed one.
   If those times are purged already, their rows are refused. Judging that by the receiving peer's clock was rejected: one peer at 1970 would refuse every late row.
@@ -72,3 +75,22 @@ A log of version 22 must replay with its old effect, since members have acted on
 Old peers' files have `expiry_delay_ms: 30000` written out, so a new default for that key would have reached no upgraded cluster. The day is a new key, and the old one keeps its meaning as a least time.
 
 ## What was run
+
+`simulate --trash` adds three owners who drop tables or shorten retentions, sometimes purge, and take it back, while all clocks jump by a year. Before the mends of the labels, the first reading and the slow catalog,
+60 of its seeds passed, as did 200 with `--alter`. Each planted bug was caught:
+
+| bug | first seed | by |
+| --- | ---: | --- |
+| `purge-takes-all` | 0 | `comes-back` |
+| `restored-in-the-past` | 0 | `restores-exactly` |
+| `jump-believed` | 4 | `comes-back` |
+| `trash-aged-in-advance` | 8 | `comes-back` |
+| `restored-under-the-floor` | 9 | `restores-exactly` |
+| `full-disks-purge-all` | 28 | `comes-back` |
+| `trash-aged-by-clocks` | 29 | `comes-back` |
+
+A purge that arrives after its rows have come back and gone again has only unit tests.
+
+**A wrong guess.** Ticks first rested for five minutes while nothing could expire, to spare an idle log. In seed 0 a blackout of 2 s then left a lead of 73 s, and the last rows expired too late.
+Forgiving that rest at the first tick failed too, since the retention was set before that tick. Ticks now come every 30 s whatever there is.
+Seed 47 had a lead of 83 s after long outages, in which the time could not be counted. That delay is by design, so the end of a run now waits for the lead that status reports before it demands that all has expired.
