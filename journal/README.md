@@ -33,6 +33,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Telling a retry from other rows](telling-a-retry.md)
 - [Requests that may be late](late-requests.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
+- [Reading files as people save them](saved-files.md)
 - [Listeners, and what operators watch](listeners.md)
 - [The flows of real routers](flows-of-real-routers.md)
 - [What a listener keeps across a restart](listeners-across-restarts.md)
@@ -118,6 +119,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Simulating the cluster](simulation.md)
 - [Checking the promises from outside](faults.md)
 - [Runs of the promise check](promise-checks.md)
+- [A quick CI](quick-ci.md)
 - [The baseline](baseline.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)

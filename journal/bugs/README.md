@@ -232,5 +232,10 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
 | [544](544-totals-of-flows-that-look-alike.md) | Running totals were taken from another flow's, or counted a second time | Fixed |
 | [545](545-rates-and-templates-of-another-program.md) | A program got the sampling rate or the templates of another on its machine | Fixed |
+| [560](560-query-just-after-healing.md) | A query just after a partition had healed called rows unavailable | Fixed |
 | [570](570-other-rows-under-the-latest-sequence.md) | Other rows under a producer's latest sequence were acknowledged and dropped | Fixed |
 | [571](571-expired-rows-untold.md) | A sender was not told that its rows had expired already | Fixed |
+| [580](580-files-as-people-save-them.md) | Ordinary CSV and JSON files were refused, or loaded with wrong types and extra rows | Fixed |
+| [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
+| [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
+| [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
