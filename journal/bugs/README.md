@@ -239,3 +239,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
 | [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
 | [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
+| [620](620-rounded-sum-became-a-double.md) | A rounded sum of `BIGINT`s became a double | Fixed |
