@@ -21,6 +21,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Adding a column](added-columns.md)
 - [Retention](retention.md)
 - [The trash, and clocks that jump](trash.md)
+- [An independent check of the trash and of the upgrade](trash-and-upgrade-checked.md)
 - [A simulated year](a-year.md)
 
 ## Appends

@@ -230,3 +230,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [541](541-one-exporter-too-many.md) | A 257th exporter made a listener drop all flows | Fixed |
 | [542](542-listeners-and-restarts.md) | A restart lost a listener's queue, and made its sampled flows too small | Fixed |
 | [543](543-syslog-of-real-senders.md) | Syslog that ends with a NUL was lost, and switches' messages had no host or a wrong one | Fixed |
+| [601](601-labels-in-the-trash.md) | A table that was made anew every few minutes stopped all `CREATE TABLE` | Fixed |
+| [602](602-slow-ticks-taken-for-jumps.md) | Slow disks were taken for jumps of the clocks | Fixed |
+| [603](603-full-disks-after-an-upgrade.md) | After an upgrade, full disks purged no expired rows for a day | Fixed |

@@ -160,10 +160,15 @@ impl Retention {
             .unwrap_or(self.floor)
     }
 
+    /// The earliest time of a row that has just expired because time passed. The horizon then takes one step at a time,
+    /// or a few of a second each.
+    fn earliest_usual(&self) -> i64 {
+        self.horizon().saturating_sub(step(self.expired_by) + MINUTE)
+    }
+
     /// Takes the earliest time and snapshot of the rows that the horizon has just `passed`.
     pub(crate) fn put_in_trash(&mut self, passed: Option<(i64, Snapshot)>, now: Snapshot) {
-        // As time passes, the horizon takes one step at a time, or a few of a second each.
-        let usual = self.horizon().saturating_sub(step(self.expired_by) + MINUTE);
+        let usual = self.earliest_usual();
         let is_sudden = passed.is_some_and(|(time, first)| {
             self.shortened.take().is_some_and(|shortened| first <= shortened) || time < usual
         });
@@ -206,7 +211,8 @@ impl Retention {
     pub(crate) fn follow(&mut self, clock: &Clock, jump: i64, now: Snapshot) {
         // Rows that expired under version 22 have no age yet.
         if self.trash.last().map_or(self.floor, |rows| rows.until) < self.horizon() {
-            self.trash.push(Expired { until: self.horizon(), at: now, age: Duration::ZERO, is_sudden: true });
+            let is_sudden = self.floor < self.earliest_usual();
+            self.trash.push(Expired { until: self.horizon(), at: now, age: Duration::ZERO, is_sudden });
         }
         let Some((period, time)) = self.period.zip(clock.time) else { return };
         if jump < 0 && due_horizon(period, time) < self.horizon() {

@@ -10,7 +10,7 @@ const DONE: Verdict = Some(Outcome::Done);
 const OVERTAKEN: Verdict = Some(Outcome::Refused(Refusal::Overtaken));
 
 fn keep(table: TableId, seconds: u64) -> Command {
-    Command::SetRetention { table, period: Some(Duration::from_secs(seconds)), restores: false }
+    Command::SetRetention { table, period: Some(Duration::from_secs(seconds)), restores: true }
 }
 
 fn create(script: &Script, name: &str) -> Command {

@@ -35,7 +35,7 @@ impl Script {
         Command::Commit(Commit { author, ..commit })
     }
 
-    fn use_new_table(&mut self, name: &str) {
+    pub(super) fn use_new_table(&mut self, name: &str) {
         let schema = Box::new(self.followed.table("t").unwrap().schema.clone());
         let Outcome::Table(table) = self.run(Command::CreateTable { name: name.into(), schema }) else {
             panic!()

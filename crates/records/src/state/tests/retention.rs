@@ -9,7 +9,7 @@ const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);
 impl Script {
     fn retaining() -> Script {
         let mut script = Script::small(14);
-        script.run(Command::SetRetention { table: script.table, period: Some(PERIOD), restores: false });
+        script.run(Command::SetRetention { table: script.table, period: Some(PERIOD), restores: true });
         script
     }
 
@@ -99,7 +99,7 @@ fn a_decision_from_an_old_view_deletes_nothing_that_is_retained() {
     script.delete(20, &[open]);
     assert_eq!(script.rows(), 2, "the stripe has been given newer rows");
 
-    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD * 2), restores: false });
+    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD * 2), restores: true });
     assert_eq!(script.expire(60), OUTDATED, "it was worked out from the shorter period");
     script.run(Command::DropTable { table: script.table, cascade: false, to_trash: false });
     assert_eq!(script.followed.retentions().count(), 0);
@@ -108,7 +108,7 @@ fn a_decision_from_an_old_view_deletes_nothing_that_is_retained() {
 #[test]
 fn a_deleted_stripe_takes_its_spent_groups_along_and_an_open_one_is_not_filled_again() {
     let mut script = Script::small(15);
-    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD), restores: false });
+    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD), restores: true });
     let (moving, open) = (script.append_times(100, (0, 9)), script.append_times(1, (0, 9)));
     let mut members = script.home().members;
     members[0] = (0..15).map(PeerId).find(|peer| !members.contains(peer)).unwrap();
@@ -215,8 +215,9 @@ fn a_commit_is_checked_against_the_times_that_are_closed_when_it_arrives() {
     let mut script = Script::retaining();
     script.append_times(1, (10, 19));
     script.expire(20);
+    script.delete(20, &[]);
     let mut commit_under = |period, no_rows_in| {
-        script.run(Command::SetRetention { table: script.table, period, restores: false });
+        script.run(Command::SetRetention { table: script.table, period, restores: true });
         let Command::Commit(commit) = script.commit(script.home().id, 1, None) else { panic!() };
         script.run(Command::Commit(Commit { no_rows_in, ..commit }))
     };

@@ -144,6 +144,37 @@ fn only_rows_that_time_has_passed_are_not_sudden() {
 }
 
 #[test]
+fn rows_that_version_22_was_about_to_delete_are_sudden_only_if_they_span_many_steps() {
+    for (hours, is_sudden) in [(2, false), (50, true)] {
+        let mut script = Script::small(14);
+        let table = script.table;
+        script.pass(1_000_000, 0);
+        script.run(Command::SetRetention { table, period: Some(DAY), restores: false });
+        script.run(Command::Expire { table, period: DAY, horizon: hours * HOUR, seen: None });
+        script.run(Command::DeleteExpired { table, floor: HOUR, stripes: Vec::new(), seen: None });
+        script.pass(1, 0);
+        assert_eq!(script.retention().trash[0].is_sudden, is_sudden);
+    }
+}
+
+#[test]
+fn the_labels_of_dropped_tables_never_keep_a_table_from_being_made_anew() {
+    let mut script = Script::small(14);
+    let labels = Vec::from_iter((0..2000).map(|number| format!("site{number}")));
+    for _ in 0..100 {
+        script.use_new_table("switches");
+        script.run(Command::AdmitLabels {
+            table: script.table,
+            column: layout::ColumnId(0),
+            labels: labels.clone(),
+        });
+        script.drop_to_trash();
+    }
+    let bytes: usize = script.followed.trash().map(|trashed| trashed.table.labels.bytes()).sum();
+    assert!((15 << 20..=16 << 20).contains(&bytes), "{bytes} bytes do not fill the labels' budget");
+}
+
+#[test]
 fn the_records_of_a_short_retention_are_bounded_and_no_row_is_taken_for_older_than_it_is() {
     let mut script = Script::small(14);
     script.keep_for(Some(Duration::from_hours(1)));
