@@ -10,6 +10,7 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod late;
 mod membership;
 mod metrics;
 mod names;
@@ -38,7 +39,7 @@ use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint};
-pub use append::{Ack, Admission};
+pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
@@ -64,8 +65,10 @@ struct Parts {
     writer: append::Writer,
     intake: upkeep::Intake,
     definitions: salvage::Definitions,
+    claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     pauses: pauses::Pauses,
+    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -112,7 +115,9 @@ impl Peer {
             writer,
             intake: Default::default(),
             definitions: Default::default(),
+            claims: Default::default(),
             looks: Default::default(),
+            heard: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),

@@ -25,6 +25,7 @@ pub mod state {
     pub const READ_ONLY_SQL_TRANSACTION: &str = "25006";
     pub const NO_ACTIVE_SQL_TRANSACTION: &str = "25P01";
     pub const IN_FAILED_SQL_TRANSACTION: &str = "25P02";
+    pub const IDLE_IN_TRANSACTION_SESSION_TIMEOUT: &str = "25P03";
     pub const INVALID_SQL_STATEMENT_NAME: &str = "26000";
     pub const INVALID_AUTHORIZATION_SPECIFICATION: &str = "28000";
     pub const INVALID_PASSWORD: &str = "28P01";
@@ -165,7 +166,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::ListForgotten { .. } => "42P01",
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
-        Error::Overtaken => "40001",
+        Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => "40001",
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
         Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",

@@ -40,6 +40,8 @@ impl Session<'_> {
                     self.state.allow_deletion(is_last)?;
                 }
                 let answer = self.ask(text, parameters, None).await?;
+                // The statements of one message do not stand in each other's way.
+                self.replied_at = answer.snapshot;
                 self.state.note_definition();
                 self.note_answer(&answer);
                 return Ok(Outcome::Done(answer.command));
@@ -107,9 +109,15 @@ impl Session<'_> {
                 let commit = command == Command::Commit && !state.has_failed();
                 (if commit { "COMMIT" } else { "ROLLBACK" }, state.end(commit))
             }
-            Command::Savepoint(name) => state.save(name).map(|()| ("SAVEPOINT", None))?,
+            Command::Savepoint(name) => {
+                state.save(name, kept.portals_opened()).map(|()| ("SAVEPOINT", None))?
+            }
             Command::Release(name) => state.release(&name).map(|()| ("RELEASE", None))?,
-            Command::RollbackTo(name) => ("ROLLBACK", state.roll_back_to(&name)?),
+            Command::RollbackTo(name) => {
+                let (portals_opened, warning) = state.roll_back_to(&name)?;
+                kept.close_portals_after(portals_opened);
+                ("ROLLBACK", warning)
+            }
             Command::Set { changes, local } => {
                 let in_vain = local && is_last && !state.is_in_transaction();
                 let advice = "this setting has ended with its statement; BEGIN a transaction first";
@@ -143,7 +151,7 @@ impl Session<'_> {
             other => unreachable!("the caller runs {other:?}"),
         };
         if let Some(warning) = warning {
-            self.wire.put(warning.notice("WARNING"));
+            self.notify(warning, "WARNING");
         }
         Ok(tag)
     }
@@ -188,7 +196,13 @@ impl Session<'_> {
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
         let session = Arc::new(sql::Session { parameters, settings, now: self.state.began() });
-        Options { snapshot, timeout: self.state.settings.timeout(), session, ..Options::default() }
+        Options {
+            snapshot,
+            timeout: self.state.settings.timeout(),
+            session,
+            sent_after: Some(self.replied_at),
+            ..Options::default()
+        }
     }
 
     fn note_answer(&mut self, answer: &Answer) {
@@ -196,7 +210,7 @@ impl Session<'_> {
         let horizons =
             answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
         for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
-            self.wire.put(notice.notice("NOTICE"));
+            self.notify(notice, "NOTICE");
         }
         self.last_answer = Some((answer.snapshot, bounds_by_name(columns).to_string()));
     }
