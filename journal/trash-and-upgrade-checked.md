@@ -1,6 +1,6 @@
 # An independent check of the trash and of the upgrade
 
-A tester who wrote neither read [the trash](trash.md) and the conversion of stored formats, and then tried to break them on real processes. Each trial ran once, unless it failed.
+A tester who wrote neither read [the trash](trash.md) and the conversion of stored formats, and then tried to break them on real processes. Most trials ran once.
 
 ## What broke
 
@@ -20,6 +20,7 @@ All four were suspected from the code first. Two lie where the upgrade meets the
 - Nine ways of writing a purge or `UNDROP` under lesser tokens, over HTTP and PostgreSQL. Nine malformed or read-only ones under an administrator's purged nothing.
 - All clocks set to +20 minutes, +40 minutes, -1 year, +1 year, -20 minutes, -55 years and right again, with an append at each.
 - Clocks a year ahead at the first start after an upgrade. All rows vanish with no hold, as the manual warns, and come back when the clocks are corrected.
+- Clocks ten years behind at that start, and then corrected.
 - An upgrade with broken loads of CSV, NDJSON and Parquet that were then resumed, an open invitation, listeners on the old tables, an expiry under way, a fresh drop and a voter that was away.
 
 Peers that restarted with their clocks in 1972 did not reach each other. The likely cause is the certificates' first day, and it was not looked into.
