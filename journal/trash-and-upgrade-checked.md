@@ -36,7 +36,8 @@ Wrong clocks in one cell only were read, and not run.
 | promise 35 | Weaker on purpose: expiry may be later by an unconfirmed jump or blackout |
 | promises 39 and 56 | 39 is changed on purpose, and checked both ways. 56 is stronger |
 | the state's tests of retention and order | They had moved to `restores: false`, which only old logs have. They now use the command that peers send |
-| the simulation's `rows_for` and `let_all_expire` | Looser only across a lengthened retention, and by the stated lead |
+| the simulation's `rows_for` | Looser only across a retention that may have been lengthened, where the old rule is no longer true |
+| the simulation's `let_all_expire` | It wants the same end, but is looser in time. It first waits for the lead that the cluster itself reports, so it cannot see a false lead such as bug 602's. Only `test_slow_ticks.py` checks that |
 | the catalog's digest | Stricter for version 22, with its shapes and 10,000 replayed entries. Nothing pins what version 23's new commands do until its release |
 | `files_of_version_1_…` | Refusal is checked more strictly. Reading version 1 is gone, which is safe: store 2 is older than catalog 22, so no cluster that f03f0682 can open has such files |
 | `read_forged` | As strict: it returns early only on `Undecodable`, where the old store dropped the record, and `versions.rs` checks that case |
