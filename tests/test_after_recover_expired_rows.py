@@ -112,6 +112,22 @@ def test_one_peers_note_of_the_floors_is_enough(start_cluster):
     expiry.check()
 
 
+def test_so_is_one_that_could_not_be_written_at_first(start_cluster):
+    def start_with_an_obstacle(**options):
+        cluster = start_cluster(**options)
+        [bystander] = cluster.most_dispensable(1)
+        Path(cluster.peers[bystander]["dir"], "recovery/note.new").mkdir(parents=True)
+        return cluster
+
+    expiry = Expiry(start_with_an_obstacle)
+    notes = Path(expiry.cluster.peers[expiry.lapse.bystander]["dir"], "recovery")
+    assert not (notes / "note").exists()
+    (notes / "note.new").rmdir()
+    expiry.restart_the_others(keep_notes=1)
+    expiry.lapse.recover()
+    expiry.check()
+
+
 def test_a_new_time_column_has_no_floor_of_one_that_was_given_up(start_cluster):
     cluster = start_cluster(flags=["--expiry-seconds", 1, "--stripe-rows", 10, *PATIENT])
     ask = lambda sql, **options: eventually(lambda: cluster.ask(sql, **options), "an answer")

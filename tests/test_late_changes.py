@@ -29,6 +29,11 @@ def days_kept(cluster, table):
     return cluster.request(f"/v1/tables/{table}")["retention_seconds"] // DAY
 
 
+def ask_once(cluster, sql, peer):
+    """`Cluster.ask` would hide a refusal of a change that is taken for a late one."""
+    return cluster.request("/v1/sql", json.dumps({"sql": sql, "timeout_ms": PATIENCE * 1000 // 2}), peer=peer)
+
+
 def held_back(cluster, sql):
     """The request in which `shardcount sql` sends a change. It is not passed on, and gets no reply."""
     held = []
@@ -160,14 +165,14 @@ def test_nor_does_one_without_a_ticket_that_is_held_up_on_its_way(cluster):
 
 def test_many_may_run_one_script_at_once(cluster):
     def set_up(peer):
-        cluster.ask("CREATE TABLE IF NOT EXISTS common (ts TIMESTAMP, n INT)", peer=peer)
-        cluster.ask(keep("common", 30), peer=peer)
-        cluster.ask("CREATE OR REPLACE VIEW total AS SELECT sum(n) AS n FROM common", peer=peer)
+        ask_once(cluster, "CREATE TABLE IF NOT EXISTS common (ts TIMESTAMP, n INT)", peer=peer)
+        ask_once(cluster, keep("common", 30), peer=peer)
+        ask_once(cluster, "CREATE OR REPLACE VIEW total AS SELECT sum(n) AS n FROM common", peer=peer)
 
     with ThreadPoolExecutor(12) as pool:
         list(pool.map(set_up, range(12)))
     for peer in range(12):
-        cluster.ask(keep("common", 40 + peer), peer=peer)
+        ask_once(cluster, keep("common", 40 + peer), peer=peer)
     assert days_kept(cluster, "common") == 51
 
 
@@ -184,7 +189,7 @@ def test_a_peer_that_has_just_woken_adds_to_a_table_that_was_made_meanwhile(star
         time.sleep(2)
     for statement in "CREATE ROLLUP r AS SELECT a, sum(b) FROM t GROUP BY a", "ALTER TABLE t ADD COLUMN d INT":
         try:
-            cluster.ask(statement, peer=paused)
+            ask_once(cluster, statement, peer=paused)
         except Refused as error:
             assert error.code in ("no_quorum", "timeout"), error
 
@@ -196,4 +201,4 @@ def test_once_it_has_answered_a_query_it_drops_such_a_table_too(start_cluster):
         eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (a INT, b INT)"), "a table")
         time.sleep(2)
     eventually(lambda: cluster.ask("SELECT count(*) FROM t", peer=paused), "an answer")
-    cluster.ask("DROP TABLE t", peer=paused)
+    ask_once(cluster, "DROP TABLE t", peer=paused)

@@ -2,6 +2,7 @@
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, files, given_up, status
@@ -124,6 +125,40 @@ def test_rows_on_peers_that_were_off_join_the_trash_when_those_start(start_clust
     assert given_up(cluster) == [("t", 4 * ROWS)] and status(cluster)["salvage"]["unreadable_rows"] == 0
     ask(cluster, "UNDROP TABLE t AS lost")
     check(cluster, "lost", [0, 1, 2, 3])
+
+
+def test_a_tail_is_not_taken_again_when_the_few_members_that_had_sealed_it_go_off(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    send(cluster, "t", 0)
+    end, sealers = LostEnd(cluster), cluster.most_dispensable(2)
+    obstacles = [Path(cluster.peers[peer]["dir"], "fragments/unfinished") for peer in cluster.healthy() if peer not in sealers]
+    for obstacle in obstacles:
+        obstacle.mkdir(parents=True)
+    send(cluster, "t", 1, 2)
+    eventually(lambda: all(files(cluster, peer, "fragments/[0-9]*") for peer in sealers), "two members to seal the stripe")
+    end.stop(blackout=True)
+    for obstacle in obstacles:
+        obstacle.rmdir()
+    end.resume()
+    cluster.await_whole()
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
+    cluster.kill(*sealers)
+    await_search(cluster)
+    ask(cluster, "UNDROP TABLE t AS lost")
+    check(cluster, "lost", [1, 2])
+
+
+def test_they_have_the_name_that_their_table_came_back_under(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    cluster.deliver("t", "n\n1\n")
+    ask(cluster, "DROP TABLE IF EXISTS t")
+    ask(cluster, "UNDROP TABLE t AS u")
+    end = LostEnd(cluster)
+    cluster.deliver("u", "n\n2\n")
+    end.recover()
+    assert given_up(cluster) == [("u", 1)]
 
 
 def test_rows_whose_labels_no_peer_has_are_refused(start_cluster):

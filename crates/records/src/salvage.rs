@@ -144,6 +144,10 @@ impl View {
         self.holdings.tails.get(&copy).map(Arc::as_ref)
     }
 
+    pub fn tails(&self) -> impl Iterator<Item = &Tail> {
+        self.holdings.tails.values().map(Arc::as_ref)
+    }
+
     pub fn cuts(&self) -> Cuts {
         Cuts {
             entries: self.common.cuts.iter().copied().collect(),

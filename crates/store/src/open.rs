@@ -143,6 +143,8 @@ pub struct Joined {
     digests: Vec<[Digest; WIDTH]>,
     /// Each with the number of appends from which on it is needed.
     editions: Vec<(usize, Option<Edition>)>,
+    /// The commit of the last piece of version 2.
+    last_without_edition: Snapshot,
     /// What the last reader was given. The several reads of one query name the same prefix.
     shown: Arc<Directory>,
     packed: BTreeMap<Lane, Packed>,
@@ -154,7 +156,7 @@ impl Joined {
     }
 
     fn add(&mut self, staged: &Staged, snapshot: Snapshot) -> Result<(), FragmentError> {
-        let Staged { piece, provenance, .. } = staged;
+        let Staged { piece, provenance, born, .. } = staged;
         let mut lanes = Vec::with_capacity(self.lanes.len());
         for run in piece.lanes.runs() {
             let run = run.ok().filter(|(lane, symbols)| symbols.count() == piece.directory.lane_len(*lane));
@@ -178,9 +180,14 @@ impl Joined {
         self.digests.push(piece.digests);
         let before = self.editions.last().map(|(_, edition)| edition);
         let edition = provenance.as_ref().and_then(|own| match before {
-            Some(before) => Some(before.clone()?.union(&own.edition)),
-            None => Some(Edition::clone(&own.edition)),
+            Some(Some(before)) => Some(before.clone().union(&own.edition)),
+            // A writer that has heard of the earlier pieces' commits has their columns and labels.
+            Some(None) if *born < self.last_without_edition => None,
+            _ => Some(Edition::clone(&own.edition)),
         });
+        if provenance.is_none() {
+            self.last_without_edition = snapshot;
+        }
         if before != Some(&edition) {
             self.editions.push((self.digests.len(), edition));
         }

@@ -12,7 +12,7 @@ pub struct Manifest {
     pub digests: [Digest; WIDTH],
     /// Half of the digest in the name of each prefix of the stripe.
     pub checks: Vec<u32>,
-    /// `None` if some of its pieces are of version 2.
+    /// `None` if it has pieces of version 2, and none that was written after their commits.
     pub edition: Option<Edition>,
 }
 

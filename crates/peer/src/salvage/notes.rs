@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use layout::{Edition, Snapshot, Table, TableId};
@@ -36,6 +38,8 @@ pub(crate) struct Definitions {
     /// Those to write, each with a snapshot that has it and a peer that has that snapshot.
     wanted: Mutex<BTreeMap<TableId, (Snapshot, PeerId)>>,
     changed: Notify,
+    /// Whether the last attempt to write them failed. No append waits for the next one.
+    is_failing: AtomicBool,
 }
 
 impl Definitions {
@@ -49,7 +53,7 @@ impl Definitions {
 
     /// `took` is how long the pieces of these editions took to sync.
     pub async fn await_written(&self, editions: &[Arc<Edition>], took: Duration) {
-        if !editions.is_empty() {
+        if !editions.is_empty() && !self.is_failing.load(Relaxed) {
             let has_all = |kept: &Kept| editions.iter().all(|edition| decodes(kept, edition));
             _ = timeout((3 * took).clamp(WAITS.0, WAITS.1), self.kept.subscribe().wait_for(has_all)).await;
         }
@@ -73,6 +77,7 @@ impl Peer {
                     has_failed = true;
                 }
             }
+            definitions.is_failing.store(has_failed, Relaxed);
             if has_failed {
                 sleep(RETRY).await;
             }

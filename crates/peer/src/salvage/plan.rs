@@ -102,7 +102,9 @@ impl<'a> Plan<'a> {
 
     fn settle_what_is_listed(&mut self) {
         let (view, survey) = (self.view, self.survey);
-        for entry in view.all_stripes().filter_map(|stripe| stripe.entries(0)).flatten() {
+        // A tail's pieces stay loose once they have been copied, and the members that listed them as spent may be off.
+        let copied = view.tails().flat_map(|tail| tail.entries.iter().copied());
+        for entry in view.all_stripes().filter_map(|stripe| stripe.entries(0)).flatten().chain(copied) {
             self.settle(entry.append, self.batch_of(entry.append));
         }
         for (name, appends) in &survey.spent {

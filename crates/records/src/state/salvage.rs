@@ -139,11 +139,14 @@ impl State {
         let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| TableId(self.next_serial()), |known| known.table.id);
+        // The members' definition has the name from before an `UNDROP ... AS`.
+        let name = &self.common.tables.get(&definition.id).map_or(definition, Arc::as_ref).name;
         let table = match &known {
             Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,
             Some(known) if known.table.decodes(&edition) => known.table.clone(),
             _ => Arc::new(Table {
                 id,
+                name: name.clone(),
                 schema: definition.schema.altered_at(self.snapshot),
                 ..definition.clone()
             }),

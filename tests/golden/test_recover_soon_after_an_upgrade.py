@@ -1,0 +1,31 @@
+"""A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
+import pytest
+from golden_cluster import RELEASES, Golden, tended
+
+from recovery.lost_end import LostEnd, ask, by_every_route
+
+from cluster import eventually
+
+STRIPE_ROWS = 3000
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
+def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as golden:
+        for peer in golden.peers:
+            peer["argv"] = [binary, "peer", "--config", peer["file"]]
+        # The command would find that the certificates name the addresses of the capture.
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+        golden.launch(*golden.members)
+        golden.await_serving()
+        golden.check_last_appends()
+        end, cells = LostEnd(golden), golden.facts["cells"]
+        sealed = lambda: {file.name for peer in golden.members for file in golden.fragments(peer)}
+        for cell in cells:
+            before = sealed()
+            golden.deliver("in_flight", "sequence\n" + "-1\n" * STRIPE_ROWS, peer=cell[-1])
+            eventually(lambda before=before: sealed() - before, "the stripe to be sealed")
+        end.recover()
+        assert golden.status()["salvage"]["undecodable_rows"] == 0
+        ask(golden, "UNDROP TABLE in_flight AS lost")
+        assert by_every_route(golden, "SELECT count(*) FROM lost WHERE sequence < 100") == [[STRIPE_ROWS * len(cells)]]
