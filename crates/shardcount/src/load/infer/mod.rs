@@ -1,0 +1,112 @@
+//! Guesses a table from the first chunk of a load.
+//!
+//! A column gets the narrowest type that keeps each of its values as it is: `007` and a number of 20 digits stay text, and so do
+//! `1.1` and `1.10` in one column of CSV, which may be versions. Columns may be NULL, and numbers get the widest type of their kind, since later rows have not been seen.
+
+mod columns;
+mod csv;
+mod guess;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use arrow::datatypes::DataType;
+use arrow::ipc::reader::StreamReader;
+use columns::Tally;
+use front::body::csv::Kind;
+use front::body::{self, Flaw, text};
+use guess::Guess;
+use itertools::Itertools;
+use serde_json::value::RawValue;
+
+use super::cut::Chunk;
+
+/// Each column's name and type, in the file's order.
+type Columns = Vec<(String, String)>;
+
+/// Rows that cannot be read have no say. They are found again when the chunk is checked.
+pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool) -> Result<String> {
+    let (columns, advice) = match (&chunk.layout, chunk.format) {
+        (Some(layout), _) => (
+            csv::columns(chunk, layout, set_aside)?,
+            "begin with a header, and separate its names by commas, semicolons, tabs or bars",
+        ),
+        (None, body::Format::Arrow) => (from_arrow(&chunk.body)?, "add one"),
+        (None, _) => {
+            (from_json(chunk, set_aside)?, "give each row an object, alone on a line or in a bare array")
+        }
+    };
+    ensure!(columns.len() > 1, "a table needs two columns or more; {advice}");
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    // A name in lower case needs no quotes in queries, and still matches the file's.
+    let fold = columns.iter().map(|(name, _)| name.to_ascii_lowercase()).all_unique();
+    let define = |(name, ty): &(String, String)| {
+        format!("    {} {ty}", quoted(&if fold { name.to_ascii_lowercase() } else { name.clone() }))
+    };
+    Ok(format!(
+        "CREATE TABLE IF NOT EXISTS {} (\n{}\n)",
+        quoted(table),
+        columns.iter().map(define).join(",\n")
+    ))
+}
+
+fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {
+    let (mut values, mut positions) = (Vec::new(), BTreeMap::new());
+    for (line, bytes) in (chunk.skipped + 1..).zip(chunk.body.split(|&byte| byte == b'\n')) {
+        let object: BTreeMap<String, &RawValue> = serde_json::from_slice(bytes).unwrap_or_default();
+        // The values are slices of the line, so their addresses give the keys' order.
+        for (key, value) in object.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr()) {
+            let position = *positions.entry(key).or_insert_with_key(|key| {
+                values.push((key.clone(), Vec::new()));
+                values.len() - 1
+            });
+            values[position].1.push((line, value.get()));
+        }
+    }
+    ensure!(!values.is_empty(), "expected one JSON object a line, or an array of objects");
+    let column = |(key, values): (String, Vec<(usize, &str)>)| {
+        let (mut tally, has_numbers) =
+            (Tally::default(), values.iter().any(|(_, it)| text::double(it).is_ok()));
+        for (line, value) in values {
+            let (is_string, bare) = (value.starts_with('"'), value.trim_matches('"'));
+            let guess = match value {
+                "null" => Ok(Guess::Nothing),
+                // Only CSV may have these.
+                _ if Kind::Time.depends_on_country(bare) => Err(Flaw::DayOrMonth),
+                _ if is_string && (!has_numbers || bare.is_empty()) => Ok(Guess::of_string(bare)),
+                _ => Ok(Guess::of_bare(bare)),
+            };
+            tally.add(guess, line);
+        }
+        tally.choose(&key, set_aside).map(|guess| (key, guess.name().into()))
+    };
+    values.into_iter().map(column).collect()
+}
+
+fn from_arrow(body: &[u8]) -> Result<Columns> {
+    let schema = StreamReader::try_new(body, None)?.schema();
+    schema.fields().iter().map(|field| Ok((field.name().clone(), type_of(field.data_type())?))).collect()
+}
+
+fn type_of(ty: &DataType) -> Result<String> {
+    use DataType::*;
+    let name = match ty {
+        Dictionary(_, values) => return type_of(values),
+        Decimal32(digits, scale)
+        | Decimal64(digits, scale)
+        | Decimal128(digits, scale)
+        | Decimal256(digits, scale) => {
+            return Ok(format!("DECIMAL({}, {scale})", digits.min(&18)));
+        }
+        Boolean => "BOOLEAN",
+        Int8 | UInt8 | Int16 => "SMALLINT",
+        UInt16 | Int32 => "INT",
+        UInt32 | Int64 | UInt64 => "BIGINT",
+        Float16 | Float32 | Float64 => "DOUBLE",
+        Date32 | Date64 => "DATE",
+        Timestamp(..) => "TIMESTAMP",
+        Null | Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => "VARCHAR",
+        other => bail!("no column can hold Arrow's {other}"),
+    };
+    Ok(name.into())
+}
