@@ -43,6 +43,7 @@ The catalog refuses the change if it would undo something since that snapshot, a
 
 - 300 shorter and shorter retentions, each through a new login at the next of 28 peers: none was refused. A peer whose view lags by more than a login would refuse one.
 - Of about 500 older tests that append or change tables, 34 met a refusal, 24 of them in one file that remakes its tables for each case. None met a refused append. `Cluster.ask` now sends such a change once more.
+  That blinded three older tests which show that a live change is *not* refused, so those send theirs only once.
 - The promise check's workload remakes tables and changes retentions and views every few seconds, under appends, each on a new connection. In two runs, 32 of 107 and 51 of 172 of its attempts got `overloaded`. It retries, as it always did.
 
 So a curl script without `--retry` that alters a table, loads it and drops it within a minute gets an error that it did not get before. That very order of requests is one of the scenario's races.

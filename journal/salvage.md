@@ -76,7 +76,29 @@ The entries that may have had a quorum are then kept ([198](bugs/198-recover-dro
   Only pieces with the same holders share a stripe now.
 - One of the first six seeds with two cells restored a kept append: its producer had first tried a peer of the other cell. I had taken batches for a cell's own affair.
 - With `--trash`, four seeds of ten were left with unreadable stripes. In the one that was traced, a dropped table had been purged in the lost end, and came back into the trash without its fragments. A member now notes which tables are left before it deletes.
- TRASH` just after a recovery left fragments behind. A purge spares what entered the trash after it was asked for, and the search may have reported in between. Given-up rows now count as in the trash since the recovery.
+- In one test `PURGE TRASH` just after a recovery left fragments behind. A purge spares what entered the trash after it was asked for, and the search may have reported in between. Given-up rows now count as in the trash since the recovery.
+
+## A second look
+
+A tester who wrote none of this read it, and then tried it on real processes. Four guesses from the reading were right:
+[640](bugs/640-a-tail-restored-twice.md), [641](bugs/641-given-up-rows-of-an-old-stripe.md), [642](bugs/642-given-up-rows-on-newcomers.md) and [643](bugs/643-given-up-rows-under-a-former-name.md). These held:
+
+- Nine kinds of query on a restored tail, by every route, gave the answers of a table with the same rows. A look-up table's tail came back whole.
+- A second recovery took nothing twice, whether it kept the `UNDROP` of the first one's rows or gave it up.
+- 9,000 loose pieces, which take two commands, all came back.
+- The definitions of purged tables left the disks after three minutes.
+
+The median of 60 appends of 1,000 rows, on 14 peers of a busy machine, with the two versions taking turns:
+
+| | f03f0682 | with definitions |
+| --- | ---: | ---: |
+| no new label | 10.9 ms | 10.1 ms |
+| a new label in each | 15.3 ms | 21.2 ms |
+| one member cannot write `definitions/` | 15.1 ms | 63.9 ms |
+
+That member made every append wait its 50 ms. It now waits no more once a write has failed.
+
+Of the tests of the peers' notes of periods, one had no successor: that a failed write is tried again. The note of floors has that test now.
 
 ## What is left
 
@@ -86,4 +108,7 @@ The entries that may have had a quorum are then kept ([198](bugs/198-recover-dro
 - A table that was in use at the cut, and was dropped and purged in the lost end, still comes back unreadable. The note could tell, but a wrong note would then delete a table in use.
 - If the original table is purged before the members have copied its tails, the copies stay unreadable.
 - If no member could write its list in `spent/`, some rows may be restored twice.
-- The cost of the added bytes and syncs was not measured.
+- A second recovery that gives up the first one's salvage may take a tail twice, if every member that had sealed it is off. That was only reasoned.
+- A retry of a kept append leaves pieces for about a minute. They are restored if the first attempt is of version 2 (seen), or its list in `spent/` is gone (reasoned).
+- The lists in `spent/` stay as long as the log's head does. With little traffic that is until it has 8 MiB, and each member reads them all every 90 s.
+- The cost of the added bytes, and of the syncs of a seal, was not measured.

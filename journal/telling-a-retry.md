@@ -59,3 +59,9 @@ The count should be just the rows that the reply's snapshot does not show. Only 
 
 A retry that can no longer be read gets the count that the first writer made by its view, which the record keeps too. The key is left out of the reply when it is 0, so most replies are as they were.
 The room for producers still reckons 128 bytes a record, since old logs must be refused as they were. The three new fields add 56 bytes in memory, by their types.
+
+## A second look
+
+A tester who wrote none of this found no 200 without its rows, and no true retry that was refused or stored twice.
+f03f0682 took appends of up to 70,003 rows in four formats. After the upgrade and an `ADD COLUMN`, each got its first reply in another format, among them compressed Arrow, gzipped JSON and Parquet of several row groups.
+So did an empty append, and a retry after `UNDROP ... AS`.

@@ -239,3 +239,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
 | [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
 | [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
+| [640](640-a-tail-restored-twice.md) | Given-up rows were restored twice after two peers went off | Fixed |
+| [641](641-given-up-rows-of-an-old-stripe.md) | Rows that joined a stripe from before the upgrade could not be restored | Fixed |
+| [642](642-given-up-rows-on-newcomers.md) | Given-up rows were missed if newcomers joined another cell after `recover` | Fixed |
+| [643](643-given-up-rows-under-a-former-name.md) | Given-up rows were listed under their table's former name | Fixed |

@@ -2,9 +2,8 @@
 import pytest
 from golden_cluster import RELEASES, Golden, tended
 
-from recovery.lost_end import LostEnd, ask, by_every_route
-
 from cluster import eventually
+from recovery.lost_end import LostEnd, ask, by_every_route
 
 STRIPE_ROWS = 3000
 
@@ -28,4 +27,6 @@ def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
         end.recover()
         assert golden.status()["salvage"]["undecodable_rows"] == 0
         ask(golden, "UNDROP TABLE in_flight AS lost")
-        assert by_every_route(golden, "SELECT count(*) FROM lost WHERE sequence < 100") == [[STRIPE_ROWS * len(cells)]]
+        # The retry of the append that was in flight may have left pieces, which come back too.
+        census = f"SELECT sequence, count(*) FROM lost WHERE sequence <= {golden.facts['acknowledged']} GROUP BY 1"
+        assert by_every_route(golden, census) == [[-1, STRIPE_ROWS * len(cells)]]

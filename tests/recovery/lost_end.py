@@ -21,6 +21,10 @@ def voters_now(cluster: Cluster) -> list[int]:
     return [int(voter[1:]) for voter in status(cluster)["catalog"]["voters"]]
 
 
+def cells_now(cluster: Cluster) -> list[list[int]]:
+    return [[int(peer["id"][1:]) for peer in cell["peers"]] for cell in cluster.request("/v1/map")["cells"]]
+
+
 def files(cluster: Cluster, peer: int, pattern: str) -> list[Path]:
     return list(Path(cluster.peers[peer]["dir"]).glob(pattern))
 
@@ -74,7 +78,8 @@ def await_search(cluster: Cluster) -> None:
     def is_done() -> bool:
         now = cluster.status()
         salvage = now["catalog"]["writable"] and now["salvage"]
-        return bool(salvage) and (salvage["cells_searching"], salvage["silent_peers"]) == (0, len(cluster.dead))
+        listed = {peer for cell in cells_now(cluster) for peer in cell}
+        return bool(salvage) and (salvage["cells_searching"], salvage["silent_peers"]) == (0, len(cluster.dead & listed))
 
     eventually(is_done, "the search for given-up rows")
 

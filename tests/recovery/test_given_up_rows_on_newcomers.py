@@ -1,16 +1,17 @@
 """Peers that joined in the lost end join again after the recovery, and must return to the cell whose given-up rows they have."""
-from lost_end import LostEnd, ask, await_search, files, given_up, voters_now
+from lost_end import LostEnd, ask, await_search, cells_now, files, given_up, voters_now
 
 from cluster import eventually
 
 
-def order(cluster, verb, peers):
+def order(cluster, verb, peers, until=lambda _: True):
     for peer in peers:
-        eventually(lambda peer=peer: cluster.request(f"/v1/peers/p{peer}/{verb}", ""), "an order to be taken")
+        eventually(lambda peer=peer: until(cluster.request(f"/v1/peers/p{peer}/{verb}", "")), f"the order to {verb} p{peer}")
 
 
 def retire(cluster, peers):
-    cluster.command("drain", *(f"p{peer}" for peer in peers))
+    order(cluster, "drain", peers)
+    order(cluster, "drain", peers, until=lambda left: not any(left.values()))
     cluster.kill(*peers)
 
 
@@ -18,8 +19,7 @@ def test_pieces_draw_a_peer_back_to_its_cell(start_cluster):
     cluster = start_cluster(peers=38, flags=["--cell-size", 19])
     ask(cluster, "CREATE TABLE IF NOT EXISTS t (a INT, b INT, c INT)")
     voters = voters_now(cluster)
-    cells = [[int(peer["id"][1:]) for peer in cell["peers"]] for cell in cluster.request("/v1/map")["cells"]]
-    cells = [[peer for peer in cell if peer not in voters] for cell in cells]
+    cells = [[peer for peer in cell if peer not in voters] for cell in cells_now(cluster)]
     newcomers = cells[0][:5] + cells[1][:5]
     retire(cluster, newcomers)
     order(cluster, "remove", newcomers)

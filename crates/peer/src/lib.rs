@@ -94,7 +94,7 @@ impl Peer {
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &store);
-        let cell = upkeep::cell_of_most(&store.stripes());
+        let cell = upkeep::cell_of_most(&store);
         let catalog =
             catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;

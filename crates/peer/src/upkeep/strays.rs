@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use catalog::{CellId, View};
 use layout::StripeId;
+use store::Store;
 use tokio::time::sleep;
 
 use super::chore::Chore;
@@ -20,10 +21,14 @@ use crate::Peer;
 /// Each look at a cell costs a voter a whole view.
 const PAUSE: Duration = Duration::from_secs(5);
 
-/// `stripes` are in order, and so by cell.
-pub(crate) fn cell_of_most(stripes: &[StripeId]) -> Option<CellId> {
-    let cells = stripes.chunk_by(|&a, &b| CellId::of_stripe(a) == CellId::of_stripe(b));
-    cells.max_by_key(|stripes| stripes.len()).map(|stripes| CellId::of_stripe(stripes[0]))
+/// Pieces count if there is no fragment, since only their own cell searches a peer for rows that `recover` gave up.
+pub(crate) fn cell_of_most(store: &Store) -> Option<CellId> {
+    // Both lists are in order, and so by cell.
+    let mut cells = Vec::from_iter(store.stripes().into_iter().map(CellId::of_stripe));
+    if cells.is_empty() {
+        cells.extend(store.oldest_staged().into_keys().map(CellId::of_group));
+    }
+    cells.chunk_by(CellId::eq).max_by_key(|same| same.len()).map(|same| same[0])
 }
 
 impl Peer {
