@@ -96,7 +96,7 @@ The median of 60 appends of 1,000 rows, on 14 peers of a busy machine, with the 
 | a new label in each | 15.3 ms | 21.2 ms |
 | one member cannot write `definitions/` | 15.1 ms | 63.9 ms |
 
-That member made every append wait its 50 ms. It now waits no more once a write has failed.
+That member made every append wait its 50 ms. It now waits no more once a write has failed: 12.6 ms, against 11.9 ms for f03f0682.
 
 Of the tests of the peers' notes of periods, one had no successor: that a failed write is tried again. The note of floors has that test now.
 
