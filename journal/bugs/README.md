@@ -243,3 +243,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [602](602-slow-ticks-taken-for-jumps.md) | Slow disks were taken for jumps of the clocks | Fixed |
 | [603](603-full-disks-after-an-upgrade.md) | After an upgrade, full disks purged no expired rows for a day | Fixed |
 | [620](620-rounded-sum-became-a-double.md) | A rounded sum of `BIGINT`s became a double | Fixed |
+| [640](640-a-tail-restored-twice.md) | Given-up rows were restored twice after two peers went off | Fixed |
+| [641](641-given-up-rows-of-an-old-stripe.md) | Rows that joined a stripe from before the upgrade could not be restored | Fixed |
+| [642](642-given-up-rows-on-newcomers.md) | Given-up rows were missed if newcomers joined another cell after `recover` | Fixed |
+| [643](643-given-up-rows-under-a-former-name.md) | Given-up rows were listed under their table's former name | Fixed |
