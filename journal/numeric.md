@@ -102,7 +102,7 @@ The 37 example queries that were tried, from the documents, the benchmark and th
 
 Left as it is:
 
-- Logarithms are doubles, and that shows under `floor`: `floor(log(3, 3.0 ^ 34))` is 33, and `floor(ln(1000.0) / ln(10.0))` is 2. PostgreSQL has 34 and 3. The powers of 2 and 10 up to the 40th were right under `log`.
+- Logarithms are doubles, and that shows under `floor`: `floor(ln(1000.0) / ln(10.0))` is 2, where PostgreSQL has 3. `floor(log(3, 3.0 ^ 34))` was 33, since no double holds that power. A logarithm that is nearly whole is now checked against the exact power.
 - `HAVING avg(rtt) < $1` with an infinity from asyncpg used to be answered, and is refused.
 - `abs` and `width_bucket` of a sum beyond 64 bits are refused, as they were before.
 

@@ -38,6 +38,7 @@ def twins(cluster, postgres):  # noqa: F811
     *[f"SELECT k, floor({whole}(extract(minute FROM ts) + 20) / 100 * 100), round({whole}(sum(bytes)) / 2), "
       f"{whole}(sum(bytes) * 9000000000000000001)::TEXT FROM log GROUP BY 1, 2" for whole in ["round", "trunc", "floor", "ceil", "sign"]],
     "SELECT k / (2 * 3), log.s, count(*) FROM log GROUP BY GROUPING SETS ((log.k / (2 * 3)), (1, s), ())",
+    "SELECT k, floor(log(3, 3.0 ^ (k + 25))), ceil(log(7, 7.0 ^ (k + 15))), floor(log(1.1, 1.1 ^ (k % 9))) FROM log GROUP BY k",
     "SELECT +sum(k) / 8, +sum(bytes) / 8, + +avg(k) FROM log",
     "SELECT sum(n) / 4 FROM generate_series(1, 10) AS n",
     "SELECT k, round(date_part('second', ts)), round(date_part('minute', ts) / 2), round(extract(minute FROM ts) / 2) FROM log GROUP BY 1, 2, 3, 4",

@@ -38,8 +38,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "ln"(x: Numeric) -> Numeric = Numeric::approximately(ln(&x)?)?;
     "log"(x: Numeric) -> Numeric = Numeric::approximately(positive(x.to_double()?)?.log10())?;
     "log10"(x: Numeric) -> Numeric = Numeric::approximately(positive(x.to_double()?)?.log10())?;
-    "log"(base: Numeric, x: Numeric) -> Numeric =
-        Numeric::approximately(log(positive(base.to_double()?)?, positive(x.to_double()?)?)?)?;
+    "log"(base: Numeric, x: Numeric) -> Numeric = Numeric::approximately(log_to(&base, &x)?)?;
     "width_bucket"(x: Numeric, low: Numeric, high: Numeric, count: i64) -> i64 = of_numerics(&x, &low, &high, count)?;
 };
 
@@ -53,6 +52,17 @@ fn to_places(operands: &[Expr]) -> ValueType {
         Some(places @ ..=MOST_FIXED_PLACES) => ValueType::widest_decimal(places.max(0) as u8),
         _ => ValueType::Numeric,
     }
+}
+
+/// Exact for a power of the base, also one that no double holds, since a logarithm is often floored.
+fn log_to(base: &Numeric, x: &Numeric) -> crate::Result<f64> {
+    let near = log(positive(base.to_double()?)?, positive(x.to_double()?)?)?;
+    let whole = near.round();
+    let is_power = || {
+        let power = base.whole_power(&Numeric::new(whole as i128, 0));
+        matches!(power, Some(Ok(power)) if power.compare(x).is_eq())
+    };
+    Ok(if near != whole && (near - whole).abs() < 1e-9 && is_power() { whole } else { near })
 }
 
 /// Near 1, the digits that count are those that the nearest double would drop.
