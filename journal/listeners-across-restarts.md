@@ -79,6 +79,6 @@ These are known to be left, by reasoning:
 
 - An exporter that makes the TCP flags a key, and sends only totals, can have two flows that start together taken for one. Flags that add up within one flow look the same.
 - An exporter that is moved to another listener and back has the bytes in between counted by both, for the flows that ran throughout.
-- A datagram of deltas that the network delivers twice is stored twice.
+- A datagram of deltas that the network delivers twice is stored twice if its exporter numbers nothing ([681](bugs/681-datagram-delivered-twice.md)).
 
 Of the older tests that the rewrite changed, one had become less strict: nothing checked any more that a port of version 9 is refused another port's template. `a_port_borrows_no_template_from_one_that_counts_its_own_messages` does now.

@@ -34,9 +34,11 @@ pub enum Loss {
     TooManyConnections,
     /// Records that the table cannot hold.
     Refused,
+    /// A datagram of flows that has come before.
+    Duplicate,
 }
 
-const LOSSES: [(Loss, &str); 10] = [
+const LOSSES: [(Loss, &str); 11] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
@@ -47,6 +49,7 @@ const LOSSES: [(Loss, &str); 10] = [
     (Loss::SocketFull, "socket_full"),
     (Loss::TooManyConnections, "too_many_connections"),
     (Loss::Refused, "refused"),
+    (Loss::Duplicate, "duplicate"),
 ];
 
 pub struct Counters {

@@ -12,6 +12,7 @@
 mod config;
 mod counters;
 mod deliver;
+mod duplicates;
 mod framing;
 mod parse;
 mod queue;

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::counters::{Counters, Loss, Seldom};
+use crate::duplicates::Duplicates;
 use crate::framing::{self, Frame, Framing};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
@@ -105,6 +106,7 @@ impl Receiver {
     async fn datagrams(self, socket: UdpSocket, exporters: Option<(ExportersFile, Exporters)>) {
         let ((mut file, exporters), mut buffer) = (exporters.unzip(), vec![0; LARGEST_DATAGRAM]);
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
+        let mut duplicates = Duplicates::default();
         let mut tick = pin!(sleep_until(self.host.next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
@@ -124,7 +126,7 @@ impl Receiver {
                 _ = socket.local_addr().and_then(|itself| SockRef::from(&socket).connect(&itself.into()));
             }
             let Some((length, sender)) = self.admit(arrived).await else { continue };
-            for record in self.parse(&mut parser, &buffer[..length], sender) {
+            for record in self.parse_once(&mut duplicates, &mut parser, &buffer[..length], sender) {
                 if self.stopping.is_cancelled() {
                     self.queue.push(record).await;
                 } else if !self.queue.offer(record) {
@@ -231,6 +233,21 @@ impl Receiver {
             }
         }
         None
+    }
+
+    fn parse_once(
+        &self,
+        duplicates: &mut Duplicates,
+        parser: &mut Parser,
+        bytes: &[u8],
+        sender: SocketAddr,
+    ) -> Vec<Record> {
+        let Some(numbered) = parser.numbered(bytes) else { return self.parse(parser, bytes, sender) };
+        let parse = || self.parse(parser, bytes, sender);
+        duplicates.parse_once((sender, bytes), numbered, self.started.elapsed(), parse).unwrap_or_else(|| {
+            self.counters.lose(Loss::Duplicate, 1);
+            Vec::new()
+        })
     }
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use self::netflow::Exporters;
-pub use self::sequence::Missed;
+pub use self::sequence::{Missed, Numbered};
 use crate::Protocol;
 use crate::counters::Loss;
 use crate::rate::Given;
@@ -52,6 +52,15 @@ impl Parser {
             Self::Syslog => vec![syslog::parse(bytes, arrival).ok_or(Loss::Malformed)],
             Self::Netflow(exporters) => exporters.parse(bytes, arrival),
             Self::Sflow(agents) => agents.parse(bytes, arrival),
+        }
+    }
+
+    /// `None` for syslog, and for a datagram whose header cannot be read.
+    pub fn numbered(&self, bytes: &[u8]) -> Option<Numbered> {
+        match self {
+            Self::Syslog => None,
+            Self::Netflow(_) => netflow::numbered(bytes),
+            Self::Sflow(_) => sflow::header(bytes).map(sflow::numbered),
         }
     }
 

@@ -17,6 +17,13 @@ pub struct Missed {
     pub records: u64,
 }
 
+/// A datagram's sequence number, and which of its sender's counts that belongs to.
+#[derive(Clone, Copy)]
+pub struct Numbered {
+    pub source: u64,
+    pub sequence: u32,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Sequence {
     pub latest: u32,

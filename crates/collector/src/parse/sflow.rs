@@ -13,7 +13,7 @@ use sflow_parser::{SampleData, parse_datagram};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::packet::{self, Layer};
-use super::sequence::{Missed, Sequence};
+use super::sequence::{Missed, Numbered, Sequence};
 use super::{Arrival, Parsed, word};
 use crate::counters::Loss;
 use crate::rate::{Announced, Given, Rate};
@@ -52,20 +52,28 @@ impl Agents {
     }
 
     fn note_sequence(&mut self, sender: IpAddr, header: &[u8]) {
-        let (agent, rest) = header.split_at(header.len() - 8);
-        let number = word(rest, 0).expect("the number and the uptime end the header");
+        let Numbered { source, sequence: number } = numbered(header);
         if self.sequences.len() > MAX_AGENTS {
             self.sequences.clear();
         }
-        let sequence =
-            self.sequences.entry((sender, xxh3_64(agent))).or_insert(Sequence::starting_at(number));
+        let sequence = self.sequences.entry((sender, source)).or_insert(Sequence::starting_at(number));
         sequence.note(number, Some(1), &mut self.missed.datagrams);
     }
 }
 
+/// Its length depends on the kind of the agent's address: none, IPv4 or IPv6.
+pub fn header(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.get(..20 + [0usize, 4, 16].get(word(bytes, 4)? as usize)?)
+}
+
+pub fn numbered(header: &[u8]) -> Numbered {
+    let (agent, rest) = header.split_at(header.len() - 8);
+    let sequence = word(rest, 0).expect("the number and the uptime end the header");
+    Numbered { source: xxh3_64(agent), sequence }
+}
+
 fn header_and_samples(bytes: &[u8]) -> Option<(&[u8], Vec<&[u8]>)> {
-    // The header's length depends on the kind of the agent's address: none, IPv4 or IPv6.
-    let (header, rest) = bytes.split_at_checked(20 + [0, 4, 16].get(word(bytes, 4)? as usize)?)?;
+    let (header, rest) = bytes.split_at(header(bytes)?.len());
     (word(bytes, 0)? == 5 && bytes.len() <= LARGEST_DATAGRAM).then_some(header).zip(items(rest))
 }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::message::{Message, Version};
 use self::stream::{Context, Stream};
-use super::sequence::Missed;
+use super::sequence::{Missed, Numbered};
 use super::{Arrival, Parsed};
 use crate::counters::Loss;
 
@@ -62,6 +62,11 @@ struct Exporter {
     streams: Vec<Stream>,
     #[serde(skip)]
     bytes: usize,
+}
+
+pub fn numbered(mut datagram: &[u8]) -> Option<Numbered> {
+    let Message { version, domain, sequence, .. } = Message::next(&mut datagram)?;
+    Some(Numbered { source: (version as u64) << 32 | u64::from(domain), sequence })
 }
 
 impl Exporters {
