@@ -74,7 +74,7 @@ A cast to `DOUBLE` avoids both, and so does dividing after the aggregate.
 ## Old rollups
 
 A stored definition may call `numeric_mul`, or `/` with a `DOUBLE` result. Its sheets hold sums of rounded quotients, so it cannot give today's answers, and its constants have lost their scales, so it cannot be converted into the definition that its SQL now means.
-`rollup::former_quotients` makes those keys and measures match no query, and leaves the others in service.
+`rollup::retired` makes those keys and measures match no query, and leaves the others in service.
 
 ## How it was checked
 

@@ -68,3 +68,8 @@ def test_new_rows_join_the_old_in_stripes_and_in_rollups(golden):
         assert rollup["name"] in status["names"] and rollup["name"] not in str(status["abandoned"])
         assert golden.answer(rollup["sql"])["rows"] == alike(golden.answer(rollup["sql"], rollups=False)["rows"])
     test_its_rollups_serve(golden)
+
+
+def test_status_names_the_rollups_that_serve_fewer_queries(golden):
+    outdated = [rollup["name"] for rollup in golden.facts["rollups"] if rollup not in golden.exact_rollups()]
+    assert sorted(eventually(golden.status, "the status")["rollups"]["outdated"]) == sorted(outdated)

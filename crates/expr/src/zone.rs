@@ -89,6 +89,16 @@ impl Zone {
         }
     }
 
+    /// The first and the last reading of each span that its clocks repeat, until the calendar has run through a whole cycle.
+    pub fn repeats(&self) -> impl Iterator<Item = (Timestamp, Timestamp)> {
+        let end = within_reach(Timestamp((YEAR_2100 + FOUR_CENTURIES - 1) * SECOND));
+        self.0.preceding(end).filter_map(|change| {
+            let moment = change.timestamp().as_microsecond();
+            let (before, after) = (self.offset(Timestamp(moment - 1)), micros(change.offset()));
+            (after < before).then_some((Timestamp(moment + after), Timestamp(moment + before - 1)))
+        })
+    }
+
     fn offsets_when_showing(&self, local: Timestamp) -> AmbiguousOffset {
         self.0.to_ambiguous_timestamp(Offset::UTC.to_datetime(within_reach(local))).offset()
     }

@@ -172,8 +172,9 @@ impl Definition {
     /// were built by the old definition, and are added to new ones: the converted definition must compute the same wherever it serves.
     fn upgrade(version: u32, payload: &[u8]) -> Result<Definition, Undecodable> {
         match version {
-            rollup1::VERSION => format::carry(format::decode::<rollup1::Definition>(payload)?)
-                .map(crate::former_quotients::retire_all),
+            rollup1::VERSION => {
+                format::carry(format::decode::<rollup1::Definition>(payload)?).map(crate::retired::retire_all)
+            }
             other => Err(Undecodable::Version(other)),
         }
     }

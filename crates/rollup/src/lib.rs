@@ -14,9 +14,9 @@ mod cells;
 mod defaults;
 mod definition;
 mod fit;
-mod former_quotients;
 mod keys;
 mod names;
+mod retired;
 mod sheet;
 
 pub use cells::{Cells, MOST_LINES};

@@ -91,6 +91,9 @@ fn describe(status: &Value) {
             println!("salvage   {count} {what}");
         }
     }
+    for rollup in status["rollups"]["outdated"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+        println!("rollups   {rollup} serves fewer queries since an upgrade: drop it and create it again");
+    }
     match status["expiry_held"].as_str() {
         Some("clocks") => println!(
             "expiry    held, since the clocks have jumped by {} seconds or all peers were off: check the clocks, and run RESUME EXPIRY",

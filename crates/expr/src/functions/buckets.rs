@@ -8,7 +8,7 @@ use super::times::floor;
 use crate::calendar::Timestamp;
 use crate::unit::Unit;
 use crate::zone::Zone;
-use crate::{DAY, Error, Interval, Result};
+use crate::{DAY, Error, Expr, Interval, Node, Op, Result, ValueType};
 
 /// Where `time_bucket` counts from: Monday, 3 January 2000.
 pub(super) const BUCKET_ORIGIN: i64 = 10_959 * DAY;
@@ -56,6 +56,26 @@ fn bucket_in(zone: &Zone, width: Interval, time: Timestamp) -> Result<Timestamp>
     match zone.instant(local)? {
         later if later.0 > time.0 => local.shifted(-zone.offset(time)),
         start => Ok(start),
+    }
+}
+
+impl Expr {
+    /// Whether it is a `time_bucket` of a day or more, and a bucket may start at a time that its zone's clocks show twice.
+    pub fn is_long_bucket_that_may_start_twice(&self) -> bool {
+        let (Node::Apply(Op::Call(name), _), [width, _, zone]) = (&self.node, self.operands()) else {
+            return false;
+        };
+        let width = width.as_interval();
+        if name != "time_bucket"
+            || zone.ty != ValueType::Varchar
+            || width.is_some_and(|it| it.length() < DAY.into())
+        {
+            return false;
+        }
+        let Some((width, Ok(zone))) = width.zip(zone.as_text().map(str::parse::<Zone>)) else { return true };
+        zone.repeats().any(|(first, last)| {
+            bucket(width, last, Timestamp(BUCKET_ORIGIN)).is_ok_and(|start| start.0 >= first.0)
+        })
     }
 }
 

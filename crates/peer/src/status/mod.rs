@@ -16,6 +16,7 @@ use catalog::{CellId, Condition, Hold, View, seniority};
 use futures::future::join_all;
 use layout::{PARITY, Snapshot, WIDTH};
 use net::{PeerId, Request};
+use rollup::Definition;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -58,6 +59,8 @@ pub struct RollupStatus {
     pub pending: usize,
     /// Those that are no longer built, and why.
     pub abandoned: BTreeMap<String, String>,
+    /// Those with a key or an aggregate that an earlier version computed otherwise, and that serves no query.
+    pub outdated: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -262,6 +265,13 @@ impl Peer {
                 abandoned: view
                     .rollups()
                     .filter_map(|rollup| Some((rollup.name.clone(), rollup.abandoned.clone()?)))
+                    .collect(),
+                outdated: view
+                    .rollups()
+                    .filter(|it| {
+                        Definition::from_bytes(&it.definition).is_some_and(|it| it.has_retired_parts())
+                    })
+                    .map(|rollup| rollup.name.clone())
                     .collect(),
             },
             retentions_held: view

@@ -1,7 +1,9 @@
-//! In definitions of version 1, quotients of decimals were doubles, with functions of their own that are now gone.
+//! Keys and measures that definitions of version 1 computed otherwise, so that their sheets must serve no query.
 //!
-//! The sheets of such a key or measure hold rounded values, so they must serve no query. Each such call becomes plain
-//! arithmetic on doubles inside a `CASE` with no `WHEN`, which no SQL is bound to. The rollup keeps its shape and the
+//! Quotients of decimals were doubles, with functions of their own that are now gone, and become plain arithmetic on
+//! doubles. A bucket of a day or more whose start comes twice in its zone began at the later reading.
+//!
+//! Each such call is put inside a `CASE` with no `WHEN`, which no SQL is bound to. The rollup keeps its shape and the
 //! columns that it reads, so it is still built, and its other keys and measures serve as before.
 
 use expr::{Arithmetic, Expr, Node, Op, ValueType};
@@ -14,7 +16,24 @@ pub(crate) fn retire_all(mut definition: Definition) -> Definition {
     definition
 }
 
+impl Definition {
+    pub fn has_retired_parts(&self) -> bool {
+        let measured = self.measures.iter().flat_map(|it| it.argument.iter().chain(&it.filter));
+        self.keys.iter().chain(measured).any(is_retired)
+    }
+}
+
+fn retired(expr: Expr) -> Expr {
+    Expr::apply(expr.ty, Op::Case, vec![expr])
+}
+
+fn is_retired(expr: &Expr) -> bool {
+    matches!((&expr.node, expr.operands()), (Node::Apply(Op::Case, _), [_]))
+        || expr.operands().iter().any(is_retired)
+}
+
 fn retire(expr: &mut Expr) {
+    let may_start_twice = expr.is_long_bucket_that_may_start_twice();
     let Node::Apply(op, operands) = &mut expr.node else { return };
     operands.iter_mut().for_each(retire);
     // A decimal was rounded before any cast to an integer. The cast does that itself, so these sheets still serve.
@@ -39,16 +58,17 @@ fn retire(expr: &mut Expr) {
         ("/" | "numeric", ValueType::Double) => {
             apply(ValueType::Numeric, Op::Call(name.clone())).cast(ValueType::Double)
         }
+        (_, ty) if may_start_twice => apply(ty, Op::Call(name.clone())),
         _ => return,
     };
-    *expr = Expr::apply(plain.ty, Op::Case, vec![plain]);
+    *expr = retired(plain);
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Float64Array};
+    use arrow::array::{ArrayRef, Float64Array, Int64Array};
     use expr::Literal;
     use layout::ColumnId;
 
@@ -66,6 +86,37 @@ mod tests {
             expr::functions::bind("round", vec![price.clone(), zero]).unwrap().cast(ValueType::Int);
         retire(&mut former);
         assert_eq!(former, price.cast(ValueType::Int));
+    }
+
+    #[test]
+    fn only_buckets_that_may_start_twice_are_retired_and_they_keep_their_values() {
+        let times = [Arc::new(Int64Array::from(vec![1_792_888_200_000_000])) as ArrayRef];
+        let times = times.map(|it| arrow::compute::cast(&it, &ValueType::Timestamp.arrow()).unwrap());
+        for (zone, hours, expected) in [
+            ("Atlantic/Azores", 24, true),
+            ("America/Havana", 24, true),
+            ("Atlantic/Azores", 1, false),
+            ("America/New_York", 24, false),
+            ("America/New_York", 25, true),
+            ("Europe/London", 7 * 24, false),
+        ] {
+            let width = Literal::Interval { months: 0, days: 0, nanos: hours * 3_600_000_000_000 };
+            let operands = vec![
+                Expr::literal(ValueType::Interval, width),
+                column(ValueType::Timestamp),
+                Expr::literal(ValueType::Varchar, Literal::Text(zone.into())),
+            ];
+            let key = expr::functions::bind("time_bucket", operands).unwrap();
+            let former = Definition { width: layout::HOUR, keys: vec![key.clone()], measures: Vec::new() };
+            let former: format::rollup1::Definition = format::carry(former).unwrap();
+            let opened = Definition::from_bytes(&format::encode_after(vec![1], &former)).unwrap();
+            assert_eq!(
+                [opened.has_retired_parts(), opened.keys[0] != key],
+                [expected; 2],
+                "{zone}, {hours} h"
+            );
+            assert_eq!(&opened.keys[0].evaluate(&times, 1).unwrap(), &key.evaluate(&times, 1).unwrap());
+        }
     }
 
     #[test]
