@@ -39,6 +39,13 @@ The catalog refuses the change if it would undo something since that snapshot, a
 - An addition is doubted only after a pause, and only against a drop. Before, additions were never doubted, which gave two of the scenario's violations.
 - Appends need no new record: a table in the trash keeps its producers. A producer that sends all its appends again, in steps of one, is never refused.
 
+## Purges
+
+A purge is refused once if a table, a recovery's rows or suddenly expired rows went into the trash since it may have been sent ([680](bugs/680-late-purge.md)). `RESUME EXPIRY` is if the hold began since. Two other rules were rejected by reasoning:
+
+- Count all expired rows. Under a short retention more expire every second, so each retry after `Retry-After` would meet new ones and be refused again.
+- Obey, but spare what is younger than the request may be. `DROP TABLE` and `PURGE TRASH` with curl would then report success and free nothing.
+
 ## What it costs
 
 - 300 shorter and shorter retentions, each through a new login at the next of 28 peers: none was refused. A peer whose view lags by more than a login would refuse one.
@@ -53,4 +60,5 @@ So a curl script without `--retry` that alters a table, loads it and drops it wi
 - A second late copy that arrives after the first was refused.
 - A late drop or view if no rows have come since the later change, and a late drop of the first table of a name.
 - A copy of an append that was not its producer's last, or had no producer, or whose table was purged. It adds rows to the new table, but can no longer make another append's rows vanish.
-- `PURGE`, `UNDROP`, drops of rollups, and the orders about tokens, peers and producers. These are guarded against pauses only.
+- A late purge of rows that expired meanwhile only because time passed.
+- `UNDROP`, drops of rollups, and the orders about tokens, peers and producers. These are guarded against pauses only.

@@ -239,3 +239,5 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
 | [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
 | [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
+| [680](680-late-purge.md) | A late `PURGE` or `RESUME EXPIRY` acted on what came after it | Fixed |
+| [681](681-datagram-delivered-twice.md) | A datagram of flows that the network delivered twice was stored twice | Fixed |

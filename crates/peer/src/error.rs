@@ -90,7 +90,7 @@ pub enum Error {
     )]
     Overtaken,
     #[error(
-        "this change was not made, since it would undo a recent one and may have been held up on its way; send it again if it is still wanted"
+        "this change was not made, since it would undo a recent one, or make it final, and may have been held up on its way; send it again if it is still wanted"
     )]
     MayBeLate,
     #[error(

@@ -6,12 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Undated, View};
+use catalog::{Command, Outcome, Purged, Undated, View};
 use layout::Snapshot;
 use parking_lot::Mutex;
-use sql::{Alteration, Statement};
+use sql::{Alteration, Statement, TrashOrder};
 use tokio::time::Instant;
 
+use crate::trash::table_to_purge;
 use crate::{Error, Peer};
 
 /// Longer than a statement's usual time limit. A longer one would have more live clients send a request twice.
@@ -81,6 +82,12 @@ pub(crate) fn undated(statement: &Statement, view: &View) -> Option<Undated> {
         Statement::CreateTable { name, .. } => addition(Some(name), None, Vec::new()),
         Statement::CreateRollup { name, job, .. } => addition(None, Some(name), vec![job.table]),
         Statement::AlterTable { name, .. } => addition(None, None, vec![view.table(name)?.id]),
+        Statement::Trash(TrashOrder::PurgeTable(table)) => Undated::Purge(table_to_purge(view, table).ok()?),
+        Statement::Trash(TrashOrder::PurgeExpired { table }) => {
+            Undated::Purge(Purged::Expired(view.table(table)?.id))
+        }
+        Statement::Trash(TrashOrder::PurgeAll) => Undated::Purge(Purged::All),
+        Statement::Trash(TrashOrder::ResumeExpiry) => Undated::ResumeExpiry,
         _ => return None,
     })
 }

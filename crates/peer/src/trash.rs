@@ -27,6 +27,17 @@ fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
     })
 }
 
+pub(crate) fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Error> {
+    // Sent again after a lost reply, it would otherwise purge the next of that name.
+    if table.id.is_none() && view.trash().filter(|it| it.table.name == table.name).count() > 1 {
+        return Err(Error::BadSql(format!(
+            "the trash has several tables {0}; say which with PURGE TABLE {0} ID n, as /v1/status lists them",
+            table.name
+        )));
+    }
+    Ok(Purged::Table(find(view, table)?.table.id))
+}
+
 impl Peer {
     pub(crate) async fn tend_trash(
         &self,
@@ -37,16 +48,7 @@ impl Peer {
         let purge = |what| Command::Purge { what, seen: asked };
         let command = match order {
             TrashOrder::Undrop { table, new_name } => return self.undrop(asked, view, table, new_name).await,
-            TrashOrder::PurgeTable(table) => {
-                // Sent again after a lost reply, it would otherwise purge the next of that name.
-                if table.id.is_none() && view.trash().filter(|it| it.table.name == table.name).count() > 1 {
-                    return Err(Error::BadSql(format!(
-                        "the trash has several tables {0}; say which with PURGE TABLE {0} ID n, as /v1/status lists them",
-                        table.name
-                    )));
-                }
-                purge(Purged::Table(find(view, &table)?.table.id))
-            }
+            TrashOrder::PurgeTable(table) => purge(table_to_purge(view, &table)?),
             TrashOrder::PurgeExpired { table } => {
                 purge(Purged::Expired(view.table(&table).ok_or(Error::UnknownTable(table))?.id))
             }

@@ -252,6 +252,8 @@ pub enum Undated {
         /// The tables that it builds on.
         to: Vec<TableId>,
     },
+    Purge(crate::Purged),
+    ResumeExpiry,
 }
 
 /// What a new group is for.

@@ -50,7 +50,7 @@ impl Trashed {
 }
 
 /// What to purge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Purged {
     Table(TableId),
     /// The expired rows of a table that is in use.

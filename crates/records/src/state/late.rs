@@ -6,12 +6,14 @@
 //!
 //! Each refusal costs a live client a retry, so a request is refused only where harm is at stake. Making, changing and
 //! dropping an empty table never is, and neither is dropping the first table of a name that nobody has changed.
+//!
+//! A purge undoes the safekeeping of what went into the trash, and `RESUME EXPIRY` undoes a hold.
 
 use layout::{Snapshot, SqlView, TableId};
 
 use super::order::Subject;
 use super::{Decision, State};
-use crate::{Commit, Outcome, Refusal, Undated};
+use crate::{Commit, Outcome, Purged, Refusal, Undated};
 
 impl State {
     /// The change itself follows as a command that is born at `arrived`, so `order` guards it from there on.
@@ -83,7 +85,37 @@ impl State {
                 let tables = self.tables_under([&**view]);
                 Some((Subject::Name(view.name.clone()), self.latest_before_rows([change], &tables)?))
             }
+            Undated::Purge(what) => {
+                Some((Subject::Trash(*what), self.last_trashed(*what).filter(|&at| at > sent_after)?))
+            }
+            Undated::ResumeExpiry => {
+                let held_at = common.clock.hold().map(|_| common.clock.held_at);
+                Some((Subject::Hold, held_at.filter(|&at| at > sent_after)?))
+            }
             Undated::Addition { .. } => None,
+        }
+    }
+
+    /// When the latest of what a purge would delete went into the trash. Rows that expired only because time passed do not
+    /// count: more of them may come every second, so a purge would be refused however often it was sent.
+    fn last_trashed(&self, what: Purged) -> Option<Snapshot> {
+        let common = &self.common;
+        match what {
+            Purged::Table(id) => Some(common.trash.get(&id)?.at),
+            Purged::Expired(id) => common
+                .retentions
+                .get(&id)?
+                .trash
+                .iter()
+                .filter(|rows| rows.is_sudden)
+                .map(|rows| rows.at)
+                .max(),
+            Purged::Unsalvaged => Some(common.salvage.as_ref()?.since),
+            Purged::All => self
+                .parts_of_trash(self.snapshot)
+                .into_iter()
+                .filter_map(|part| self.last_trashed(part))
+                .max(),
         }
     }
 

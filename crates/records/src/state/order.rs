@@ -12,7 +12,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
-use crate::{AccessChange, Command, Outcome, Refusal};
+use crate::{AccessChange, Command, Outcome, Purged, Refusal};
 
 /// Far more than are changed while one change is on its way.
 pub(super) const MOST_SUBJECTS: usize = 4096;
@@ -28,6 +28,8 @@ pub(super) enum Subject {
     Peer(PeerId),
     /// All that a drop takes along: a table's retention, columns and rollups, and the views that read it.
     Parts(TableId),
+    Trash(Purged),
+    Hold,
 }
 
 /// When each subject was last dealt with.

@@ -94,15 +94,20 @@ impl State {
             Purged::Unsalvaged if self.common.salvage.is_some() => self.end_salvage(),
             Purged::Unsalvaged => {}
             Purged::All => {
-                let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
-                let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
-                let expired = self.common.retentions.keys().copied().map(Purged::Expired);
-                for part in Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged])) {
+                for part in self.parts_of_trash(seen) {
                     self.purge(part, seen)?;
                 }
             }
         }
         Ok(Outcome::Done)
+    }
+
+    /// What [`Purged::All`] stands for.
+    pub(super) fn parts_of_trash(&self, seen: Snapshot) -> Vec<Purged> {
+        let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
+        let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
+        let expired = self.common.retentions.keys().copied().map(Purged::Expired);
+        Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged]))
     }
 
     /// What was decided before a recovery may rest on entries that are lost.
