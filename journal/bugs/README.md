@@ -242,5 +242,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [601](601-labels-in-the-trash.md) | A table that was made anew every few minutes stopped all `CREATE TABLE` | Fixed |
 | [602](602-slow-ticks-taken-for-jumps.md) | Slow disks were taken for jumps of the clocks | Fixed |
 | [603](603-full-disks-after-an-upgrade.md) | After an upgrade, full disks purged no expired rows for a day | Fixed |
+| [620](620-rounded-sum-became-a-double.md) | A rounded sum of `BIGINT`s became a double | Fixed |
 | [680](680-late-purge.md) | A late `PURGE` or `RESUME EXPIRY` acted on what came after it | Fixed |
 | [681](681-datagram-delivered-twice.md) | A datagram of flows that the network delivered twice was stored twice | Fixed |
