@@ -247,3 +247,5 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [641](641-given-up-rows-of-an-old-stripe.md) | Rows that joined a stripe from before the upgrade could not be restored | Fixed |
 | [642](642-given-up-rows-on-newcomers.md) | Given-up rows were missed if newcomers joined another cell after `recover` | Fixed |
 | [643](643-given-up-rows-under-a-former-name.md) | Given-up rows were listed under their table's former name | Fixed |
+| [680](680-late-purge.md) | A late `PURGE` or `RESUME EXPIRY` acted on what came after it | Fixed |
+| [681](681-datagram-delivered-twice.md) | A datagram of flows that the network delivered twice was stored twice | Fixed |
