@@ -37,7 +37,8 @@ The catalog refuses the change if it would undo something since that snapshot, a
 - A drop or a view's text is doubted only if rows have come since the change that it would undo. Until then a late drop takes nothing that was stored in trust of that change.
 - A shorter retention is doubted without rows too. Nothing would show it until rows had gone.
 - An addition is doubted only after a pause, and only against a drop. Before, additions were never doubted, which gave two of the scenario's violations.
-- Appends need no new record: a table in the trash keeps its producers. A producer that sends all its appends again, in steps of one, is never refused.
+- The first guess was that appends need no new record, since a table in the trash keeps its producers. But `late-and-unmarked` runs with a trash of 2 s, and on a slower run two copies came after the purge and were stored.
+  So a drop now notes each producer's last append apart from the trash, up to 32,768 in all. A producer that sends all its appends again, in steps of one, is never refused.
 
 ## Purges
 
@@ -60,6 +61,6 @@ So a curl script without `--retry` that alters a table, loads it and drops it wi
 - A request that a proxy held for over a minute, or passes on over a connection that has had a reply since.
 - A second late copy that arrives after the first was refused.
 - A late drop or view if no rows have come since the later change, and a late drop of the first table of a name.
-- A copy of an append that was not its producer's last, or had no producer, or whose table was purged. It adds rows to the new table, but can no longer make another append's rows vanish.
+- A copy of an append that was not its producer's last, or had no producer. It adds rows to the new table, but can no longer make another append's rows vanish.
 - A late purge of rows that expired meanwhile only because time passed.
 - `UNDROP`, drops of rollups, and the orders about tokens, peers and producers. These are guarded against pauses only.

@@ -3,6 +3,8 @@ import contextlib
 import http.client
 import json
 
+import pytest
+
 from cluster import CSV, PATIENCE, refused
 
 CREATE = "CREATE TABLE {} (ts TIMESTAMP, v INT)"
@@ -41,16 +43,17 @@ def test_so_is_one_whose_connection_has_had_a_reply_since_the_drop(cluster):
         assert twice(cluster, "dated", load) == [[1]]
 
 
-def test_a_copy_of_the_last_append_to_the_dropped_table_must_be_sent_again(cluster):
+@pytest.mark.parametrize("table, how", [("trashed", ""), ("purged", "PURGE")])
+def test_a_copy_of_the_last_append_to_the_dropped_table_must_be_sent_again(cluster, table, how):
     def append():
-        return cluster.append("single", "v\n1\n", producer="p", sequence=1, peer=0)
+        return cluster.append(table, "v\n1\n", producer="p", sequence=1, peer=0)
 
-    cluster.ask(CREATE.format("single"))
+    cluster.ask(CREATE.format(table))
     append()
-    cluster.ask("DROP TABLE single")
-    cluster.ask(CREATE.format("single"))
+    cluster.ask(f"DROP TABLE {table} {how}")
+    cluster.ask(CREATE.format(table))
     error = refused(append)
     assert error.code == "overloaded" and "table_id" in error.message
-    assert cluster.rows("SELECT count(*) FROM single") == [[0]]
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
     assert append() == append()
-    assert cluster.rows("SELECT count(*) FROM single") == [[1]]
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[1]]

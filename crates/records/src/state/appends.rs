@@ -154,8 +154,7 @@ impl State {
         }
         if let Some((name, sequence)) = producer {
             let (sequence, body) = (*sequence, commit.request.and_then(|request| request.body));
-            let latest =
-                Producer { sequence, snapshot, rows, author, digest, body, behind, copy_refused: None };
+            let latest = Producer { sequence, snapshot, rows, author, digest, body, behind };
             self.producers.record(table, name, latest);
         }
         Ok(Outcome::Committed { snapshot, rows, behind })

@@ -163,14 +163,8 @@ impl State {
         if self.producers.get(commit.table, name).is_some_and(|known| known.sequence + 1 == *sequence) {
             return Ok(());
         }
-        let table = &self.common.tables[&commit.table];
-        let dropped =
-            self.common.trash.values().filter(|it| it.at > sent_after && it.table.name == table.name);
-        let has_it = |id| {
-            self.producers.get(id, name).is_some_and(|it| it.sequence == *sequence && it.has_rows_of(commit))
-        };
-        let last = dropped.filter(|it| has_it(it.table.id)).max_by_key(|it| it.at);
-        let Some(original) = last.and_then(|it| self.producers.get_mut(it.table.id, name)) else {
+        let original = self.last_appends.original_of(&self.common.tables[&commit.table].name, commit);
+        let Some(original) = original.filter(|original| original.dropped > sent_after) else {
             return Ok(());
         };
         let refused = *original.copy_refused.get_or_insert(self.snapshot);

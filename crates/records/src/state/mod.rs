@@ -8,6 +8,7 @@ mod arrivals;
 mod cells;
 mod clock;
 mod groups;
+mod last_appends;
 mod late;
 mod order;
 mod producers;
@@ -76,6 +77,8 @@ pub struct State {
     /// When a change of each subject was last refused because it may have been late.
     #[serde(default)]
     refused_once: Touched,
+    #[serde(default)]
+    last_appends: last_appends::LastAppends,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,

@@ -32,9 +32,6 @@ pub(super) struct Producer {
     pub body: Option<u64>,
     #[serde(default)]
     pub behind: Option<Behind>,
-    /// When a copy of this append was refused by a later table of the same name.
-    #[serde(default)]
-    pub copy_refused: Option<Snapshot>,
 }
 
 impl Producer {
@@ -86,8 +83,8 @@ impl Producers {
         self.0.get(&table)?.by_name.get(name).copied()
     }
 
-    pub fn get_mut(&mut self, table: TableId, name: &str) -> Option<&mut Producer> {
-        self.0.get_mut(&table)?.by_name.get_mut(name)
+    pub fn of(&self, table: TableId) -> impl Iterator<Item = (&Arc<str>, &Producer)> {
+        self.0.get(&table).into_iter().flat_map(|of_table| &of_table.by_name)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -242,7 +242,8 @@ fn a_producer_gets_its_first_reply_again() {
     let mut script = Script::small(28);
     let group = script.home().id;
     let first = script.append(group, 5, Some(7));
-    assert_eq!(script.append(GroupId(999), 6, Some(7)), first);
+    assert_eq!(script.append(GroupId(999), 5, Some(7)), first);
+    assert_eq!(script.append(group, 6, Some(7)), Outcome::Refused(Refusal::StaleSequence { latest: 7 }));
     assert_eq!(script.append(group, 5, Some(6)), Outcome::Refused(Refusal::StaleSequence { latest: 7 }));
     assert_eq!(script.append(GroupId(999), 1, Some(9)), Outcome::Refused(Refusal::GroupClosed));
     assert!(matches!(script.append(group, 1, Some(9)), Outcome::Committed { rows: 1, .. }));

@@ -111,7 +111,6 @@ fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
         digest: 0,
         body: None,
         behind: None,
-        copy_refused: None,
     };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
