@@ -263,7 +263,7 @@ mod tests {
     use super::*;
 
     /// Small appends with late rows and NULLs. Some are so scattered that their zones span hours.
-    fn directory(random: &mut StdRng) -> Directory {
+    fn directory(random: &mut StdRng, first: Snapshot) -> Directory {
         let columns =
             [("at", Type::Timestamp), ("id", Type::BigInt), ("x", Type::BigInt), ("y", Type::BigInt)];
         let columns = columns.map(|(name, ty)| (name.into(), ty, true));
@@ -281,16 +281,27 @@ mod tests {
             let ids: ArrayRef = Arc::new(Int64Array::from_iter(ids));
             let arrays = vec![Arc::new(times), ids.clone(), ids.clone(), ids];
             let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
-            directory
-                .append(&layout::encode(&table, batch).unwrap().pieces[0].directory, Snapshot(append as u64));
+            directory.append(
+                &layout::encode(&table, batch).unwrap().pieces[0].directory,
+                Snapshot(first.0 + append as u64),
+            );
         }
         directory
     }
 
     #[test]
     fn skipping_by_periods_finds_what_asking_every_zone_does() {
+        compare_with_asking_every_zone(Snapshot(1));
+    }
+
+    #[test]
+    fn no_way_of_skipping_finds_a_hidden_zone() {
+        compare_with_asking_every_zone(Snapshot(0));
+    }
+
+    fn compare_with_asking_every_zone(first: Snapshot) {
         let random = &mut StdRng::seed_from_u64(1);
-        let directory = directory(random);
+        let directory = directory(random, first);
         for _ in 0..3000 {
             let mut span = |unit: i64| {
                 (
@@ -320,7 +331,8 @@ mod tests {
             for wanted in [&[Reach::Coded][..], &[Reach::Edge], &[Reach::Inside, Reach::Edge]] {
                 let numbers = (0..zones).filter(|&number| share.is_wanted(0, &directory, number, wanted));
                 let plain = numbers.map(|number| directory.zone(number));
-                let plain: Vec<_> = plain.filter(|zone| zone.snapshot <= share.scan.snapshot).collect();
+                let seen = Snapshot(1)..=share.scan.snapshot;
+                let plain: Vec<_> = plain.filter(|zone| seen.contains(&zone.snapshot)).collect();
                 assert_eq!(share.zones(0, &directory, zones, wanted), plain);
                 let lines = share.lines(0, &directory, zones, Slice(7), wanted);
                 assert!(lines.ones().eq(plain.iter().flat_map(|zone| zone.lines_of(Slice(7)))));
