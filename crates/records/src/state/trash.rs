@@ -26,6 +26,9 @@ impl State {
         self.drop_rollups(|rollup| rollup.table == id)?;
         self.change_common(CommonChange::TableDropped(id, self.snapshot));
         self.restored.remove(&id);
+        // A log of version 22 has neither a trash nor a digest of a body, and must leave no note.
+        let producers = self.producers.of(id).filter(|(_, last)| to_trash || last.body.is_some());
+        self.last_appends.note_drop(&table.name, producers, self.snapshot);
         if to_trash {
             self.put_in_trash(trashed);
             self.close_stripes_of(id)?;
@@ -94,15 +97,20 @@ impl State {
             Purged::Unsalvaged if self.common.salvage.is_some() => self.end_salvage(),
             Purged::Unsalvaged => {}
             Purged::All => {
-                let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
-                let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
-                let expired = self.common.retentions.keys().copied().map(Purged::Expired);
-                for part in Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged])) {
+                for part in self.parts_of_trash(seen) {
                     self.purge(part, seen)?;
                 }
             }
         }
         Ok(Outcome::Done)
+    }
+
+    /// What [`Purged::All`] stands for.
+    pub(super) fn parts_of_trash(&self, seen: Snapshot) -> Vec<Purged> {
+        let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
+        let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
+        let expired = self.common.retentions.keys().copied().map(Purged::Expired);
+        Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged]))
     }
 
     /// What was decided before a recovery may rest on entries that are lost.
