@@ -38,6 +38,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | bd31f5c | 9101 | the last 28 of those, started beside it in case it ran late | 27 of 28 | 19,969 | 11,040 | 300 |
 | bd31f5c | 9102 | eight new cases, which were not kept | 6 of 8 | 18,861 | 9,469 | 91 |
 | 83f3572 | 10101 | all, with the audit | 97 of 101 | 99,542 | 60,709 | 1,104 |
+| 4f359644 | 53201; 3201 for the first eight | all, with the audit, before any scenario was added | 98 of 102 | 121,307 | 65,831 | 1,171 |
+| 4f359644 | 3202, 53201, 53202 | eight new scenarios | 7 of 8 | 10,541 | 5,347 | 137 |
+| 1b380714 with changes that were not yet committed | 53202, 53203 | `given-up-rows`, and twice in cells | 3 of 3 | 5,250 | 2,058 | 39 |
+| 4a6239a7 | 53203, 53204 | six of the new scenarios | 6 of 6 | 7,567 | 4,121 | 113 |
+| dc7e98c0 | 53205; 53201 for `late-and-unmarked` | those on late requests, the trash and given-up rows, and `upgrade` | 16 of 16 | 23,570 | 13,175 | 147 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -215,6 +220,39 @@ Run by one who had not written the code, at a load average of 28 to 297. After i
 - **`late-and-unmarked`, `stolen-peer` and `listener-and-load`** failed as on 9101, for bugs 265, 285, 53 and 417.
 - **`five-wiped`: 74, for the first time.** The scenario waited in vain for status to count unreadable stripes. It had emptied five peers while stripes were moving. Status counted four for two seconds and then none, which was true: a full scan was then answered rightly.
   Probably a move supplied the tenth fragment, but no log shows that. The scenario does not check that its loss lasts. It has not been changed, or run again.
+
+## On 4f359644 to dc7e98c0
+
+Run by one who had not written the code, at a load average of 170 to 680. Promises 82 to 92 and eight scenarios were added for what is new since f03f0682.
+No acknowledged row was lost. In the whole check, 17 answers could not be judged. These failed on 4f359644:
+
+- **`given-up-rows-in-cells`, 53202: 84.** Eight appends were twice in the restored tables, and each had been sent to both cells. Commit 58263cb5 had mended that meanwhile, and later binaries pass.
+  The scenario is stricter than recovery.md, which allows a second copy if a cell could not be reached.
+- **`late-and-unmarked`: 19.** Two violations, where 9101 had 20. Late copies of two appends were stored in the next tables of their names, and the producer's own rows then got `stale_sequence`.
+  The scenario's trash lasts 2 s, and a copy was known only while its table was in the trash. `late-with-a-trash` differs only in its trash of a day, and passed. The scenario was left as it is, and commit 3ca8ec68 mends the product.
+- **`long-queries`: 25.** Bug 427. Repair went on steadily, at about three stripes a second, and had 51 of 355 left when its 90 s ran out.
+- **`listener-and-load`: 70.** The load did not end in 180 s, as under bug 417. It was not traced further.
+- **`stolen-peer`: 64.** What is left of bug 53, as on 2202.
+
+On dc7e98c0 `late-and-unmarked` passes. But 3ca8ec68 knows a copy only by its body, which was found by reading and then tried. After a `DROP` and a `CREATE`, the same rows with other line ends
+were refused on 4a6239a7 and stored on dc7e98c0. That breaks promise 88, and no scenario sends a late copy in another form.
+
+A first attempt ran nine scenarios and the simulation on seven cores, and was stopped after three minutes. Only `time-server` had ended: it broke promise 23 before its first fault, with a new leader every few seconds.
+From then on each scenario had about 1.7 cores, and `time-server` passed on the same seed.
+
+The simulation ran beside the check. It has no switch that forces a recovery, and makes one in a sixth of its runs.
+
+| binary | first seeds | plain | `--alter` | `--large` | `--trash` | passed runs that restored given-up rows |
+| --- | --- | --- | --- | --- | --- | ---: |
+| 4f359644 | 3210000, 3230000, 3240000, 3220000 | 69 of 69 | 42 of 42 | 28 of 31 | 27 of 33 | 29 |
+| 4a6239a7 | 3310000, 3330000, 3340000 and 3360000, 3320000 and 3350000 | 99 of 99 | 58 of 58 | 108 of 108 | 244 of 244 | 76 |
+| dc7e98c0 | 3410000, 3430000, 3440000, 3420000 | 34 of 34 | 23 of 23 | 6 of 6 | 31 of 31 | 14 |
+
+- **`--large` 3240019, 3240024 and 3240025** had an append in two tables. In the first, a kept append had been retried at another peer. That fits commit 58263cb5.
+- **`--trash` 3220008, 3220014, 3220021 and 3220023 to 3220025** never became whole. The first four were replayed: each had unreadable stripes after a recovery, and dropped tables in the trash. That fits commit 89f87296.
+
+All nine pass on 4a6239a7, which shows little: a seed takes another course on other code, and only one of them gave rows up there. The new seeds are the evidence.
+A seed can also take another course under `--log debug,openraft=off`, with which 3220008 passed. It failed as before with `info` and with `warn,simulate=debug`.
 
 ## The other failures
 
