@@ -7,6 +7,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 - [Every bug, and its state](bugs/README.md)
 - [What the fixes cost](costs-of-the-fixes.md)
+- [What the trash, salvage and the other fixes cost](costs-of-the-trash-and-salvage.md)
 
 ## Coding and storing
 
