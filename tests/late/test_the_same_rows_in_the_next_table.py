@@ -57,3 +57,11 @@ def test_a_copy_of_the_last_append_to_the_dropped_table_must_be_sent_again(clust
     assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
     assert append() == append()
     assert cluster.rows(f"SELECT count(*) FROM {table}") == [[1]]
+
+
+def test_so_must_the_same_rows_in_other_bytes(cluster):
+    cluster.ask(CREATE.format("respelt"))
+    cluster.append("respelt", "v\n1\n", producer="p", sequence=1)
+    cluster.ask("DROP TABLE respelt")
+    cluster.ask(CREATE.format("respelt"))
+    assert refused(cluster.append, "respelt", "v\r\n1\r\n", producer="p", sequence=1).code == "overloaded"

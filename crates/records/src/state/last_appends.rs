@@ -13,11 +13,11 @@ use super::producers::Producer;
 use crate::Commit;
 
 /// Enough for three tables with a producer on each of 9,000 switches. Those of the oldest drops go first.
-const MOST_NOTES: usize = 1 << 15;
+const MOST_NOTES: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Append {
-    /// Of its body, or else of its rows.
+    /// Of its rows, or of its body. An append has a note under each, since the next table may have other columns.
     digest: u64,
     sequence: u64,
     producer: Arc<str>,
@@ -43,9 +43,10 @@ impl LastAppends {
     ) {
         let table = Arc::<str>::from(table);
         for (producer, &Producer { sequence, digest, body, .. }) in producers {
-            let (producer, table) = (producer.clone(), table.clone());
-            let append = Append { digest: body.unwrap_or(digest), sequence, producer, table };
-            self.0.insert(append, Note { dropped, copy_refused: None });
+            for digest in body.into_iter().chain([digest]) {
+                let append = Append { digest, sequence, producer: producer.clone(), table: table.clone() };
+                self.0.insert(append, Note { dropped, copy_refused: None });
+            }
         }
         if self.0.len() > MOST_NOTES {
             let mut notes = Vec::from_iter(std::mem::take(&mut self.0));
@@ -58,10 +59,12 @@ impl LastAppends {
     /// The note of the append that `commit`, to a table of this name, is a copy of.
     pub fn original_of(&mut self, table: &str, commit: &Commit) -> Option<&mut Note> {
         let (producer, sequence) = commit.producer.as_ref().filter(|_| !self.0.is_empty())?;
-        let digest = commit.request?.body.unwrap_or(commit.digest);
-        let (producer, table) = (producer.as_str().into(), table.into());
-        let append = Append { digest, sequence: *sequence, producer, table };
+        let (producer, table): (Arc<str>, Arc<str>) = (producer.as_str().into(), table.into());
+        let under =
+            |digest| Append { digest, sequence: *sequence, producer: producer.clone(), table: table.clone() };
         // Looking for it mutably would copy a path of the map for every commit.
-        if self.0.contains_key(&append) { self.0.get_mut(&append) } else { None }
+        let digests = commit.request?.body.into_iter().chain([commit.digest]);
+        let append = digests.map(under).find(|append| self.0.contains_key(append))?;
+        self.0.get_mut(&append)
     }
 }
