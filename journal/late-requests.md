@@ -38,7 +38,7 @@ The catalog refuses the change if it would undo something since that snapshot, a
 - A shorter retention is doubted without rows too. Nothing would show it until rows had gone.
 - An addition is doubted only after a pause, and only against a drop. Before, additions were never doubted, which gave two of the scenario's violations.
 - The first guess was that appends need no new record, since a table in the trash keeps its producers. But `late-and-unmarked` runs with a trash of 2 s, and on a slower run two copies came after the purge and were stored.
-  So a drop now notes each producer's last append apart from the trash, up to 32,768 in all. A producer that sends all its appends again, in steps of one, is never refused.
+  So a drop now notes each producer's last append apart from the trash, up to 32,768 in all. A first form noted only the digest of the body, and let the same rows pass in other bytes. A producer that sends all its appends again, in steps of one, is never refused.
 
 ## Purges
 

@@ -235,7 +235,7 @@ No acknowledged row was lost. In the whole check, 17 answers could not be judged
 - **`stolen-peer`: 64.** What is left of bug 53, as on 2202.
 
 On dc7e98c0 `late-and-unmarked` passes. But 3ca8ec68 knows a copy only by its body, which was found by reading and then tried. After a `DROP` and a `CREATE`, the same rows with other line ends
-were refused on 4a6239a7 and stored on dc7e98c0. That breaks promise 88, and no scenario sends a late copy in another form.
+were refused on 4a6239a7 and stored on dc7e98c0. That broke promise 88, and no scenario sends a late copy in another form. An append now has a note under each digest, and `tests/late` has the case.
 
 A first attempt ran nine scenarios and the simulation on seven cores, and was stopped after three minutes. Only `time-server` had ended: it broke promise 23 before its first fault, with a new leader every few seconds.
 From then on each scenario had about 1.7 cores, and `time-server` passed on the same seed.
