@@ -124,9 +124,10 @@ impl Reading {
         let (time, jump) = self.time(is_keeper);
         let is_due = match is_keeper {
             _ if time.is_some() != self.clock.time.is_some() => true,
+            true if jump != 0 => true,
             // A cell that cannot tell the time lets any other go first.
             _ if self.agreed.least.is_none() => self.passed >= 3 * (gap + MOST_DELAY),
-            true => jump != 0 || self.passed >= gap,
+            true => self.passed >= gap,
             // Were two cells with different times to take turns, the clocks would seem to jump at every tick.
             false => self.passed >= 2 * (gap + MOST_DELAY),
         };
