@@ -31,6 +31,15 @@ The replay gives 614, 506, 438 and 352 s for a `TEST_LOAD` of 0.4, 0.5, 0.6 and 
 For 10 cores at 0.8 it gives 1,007 s; the real run, from an earlier record that packed the jobs closer, took 878 s without the simulation's end.
 Above 0.6 the simulation would end last, so a higher load adds risk and saves little. On two cores the replay gives 100 minutes.
 
+## A whole run
+
+From a fresh clone with no cached build, on 32 cores, commit ba708e23 took 1,097 s by the wall clock: 416 for the build and 677 for 3,050 tests. The simulation ended last, after 6,279 s of CPU.
+So the replay was too hopeful: at the lowest priority the simulation gets less of the machine than the budget leaves on paper. Two tests failed.
+
+- A unit test showed that a jump back was recorded late if only the upper bound of the time was known. The product was mended.
+- `test_slow_ticks.py` saw a lead of 27 s. Its run took 33 s by the monotonic clock and 55 s by the wall clock, so the virtual machine's clock had really been set, and the cluster was right to report a jump.
+  The test now measures that, and is skipped after a step of over 2 s. Its assertion is unchanged.
+
 ## Choices
 
 **A process for each job, not pytest-xdist.** xdist hands a worker its next test before the last has ended, so a budget would have to block inside workers.
