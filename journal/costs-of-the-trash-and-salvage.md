@@ -51,3 +51,39 @@ Five new medians are above the old range:
 | disk after loading | 0.423 (0.420 to 0.426) | 0.428 |
 
 The third new run is the worst of the six in most figures. A seed decides the faults as well as the rows, so these runs cannot tell a hard seed from slower code.
+
+## The worst seed again
+
+So f03f0682 and a later commit, dc7e98c0, ran that seed in turn, on another machine of the same kind. These runs were shorter, and had one death instead of two.
+No answer was wrong, no query failed or was refused, 0.000% of the attempts to append were refused, and no fault hit the leader.
+
+```sh
+target/release/shardcount bench --rough --seed 3726666845 --small-rows 1M --queries 380 --settle-limit 30 --grace 30
+```
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the whole mix | 49, 398 | 45, 377 | 46, 355 | 52, 380 | 45, 377 | 44, 378 |
+| dashboard | 40, 221 | 37, 132 | 39, 156 | 42, 162 | 37, 141 | 36, 155 |
+| adhoc | 60, 352 | 52, 282 | 58, 309 | 62, 302 | 53, 300 | 57, 298 |
+| heavy | 129, 608 | 121, 484 | 135, 531 | 129, 537 | 134, 529 | 108, 479 |
+| acknowledgement | 69, 601 | 69, 332 | 66, 384 | 75, 447 | 65, 329 | 65, 359 |
+| slowest acknowledgement | 2,179 | 2,658 | 2,180 | 3,543 | 3,468 | 2,145 |
+| peers' cores in the timed part | 11.8 | 11.1 | 10.9 | 12.1 | 11.0 | 10.8 |
+| bulk load, million rows a second | 4.38 | 4.49 | 4.58 | 4.08 | 4.33 | 4.56 |
+| small appends (only 2 s), thousand rows a second | 440 | 441 | 437 | 419 | 441 | 465 |
+| peers' cores in the small appends | 10.8 | 10.6 | 10.5 | 11.6 | 11.3 | 10.8 |
+| disk bytes a CSV byte, after loading | 0.414 | 0.415 | 0.417 | 0.425 | 0.430 | 0.418 |
+| the same at the end | 0.560 | 0.543 | 0.548 | 0.559 | 0.556 | 0.559 |
+| private MiB, the mean at the end | 142 | 129 | 148 | 150 | 140 | 139 |
+| private MiB, the largest peer | 210 | 214 | 216 | 219 | 215 | 210 |
+
+**The seed is hard for both versions.** The old code has the slow acknowledgements and the 11 cores too, and in all six runs stripes were still degraded after 50 s.
+With equal faults the mix's p99 is 377 ms before and 378 after, and the rises in the acknowledgements' p99, the heavy p50 and the mean memory are gone.
+
+## What remains
+
+- **Disk after loading is 1 to 2% larger**, above the old range in both comparisons. The new pieces and notes are the likely cause, but their bytes were not counted.
+- **The bulk load may be slower:** by 1% in the first comparison, inside the old range, and by 4% in the second, below it. The small appends took 1% and 7% more cores.
+  The digests and the seals' syncs are a guess at the cause. No profile was taken.
+- **The slowest acknowledgement** had a median of 3.5 s against about 2.2 s in both comparisons. It is one append in some 300,000, the ranges overlap, and the cause is not known.
