@@ -131,7 +131,7 @@ impl Routing<'_> {
 
     /// A peer knows only its own cell's builds. If that cell has no rows, the others are taken to have built theirs.
     fn is_built(&self, rollup: &Rollup) -> bool {
-        !self.view.chain(rollup.id).is_empty() || self.view.stripes(self.table.id).next().is_none()
+        !self.view.chain(rollup.id).is_empty() || !self.view.has_stripes(self.table.id)
     }
 
     fn fits(&self, definition: Definition) -> bool {

@@ -14,7 +14,7 @@ use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::view::{Common, Holdings};
-use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
+use crate::{CellId, Group, Members, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -161,16 +161,15 @@ impl Holdings {
             CellChange::Appended { stripe, table, group, entry, ref summary } => {
                 self.append(stripe, table, group, entry, summary);
             }
-            CellChange::Closed(stripe) => self.stripe(stripe).closed = true,
-            CellChange::Sealed(stripe, slots) => self.stripe(stripe).set_sealed(slots),
+            CellChange::Closed(stripe) => self.stripes.update(stripe, |it| it.closed = true),
+            CellChange::Sealed(stripe, slots) => self.stripes.update(stripe, |it| it.set_sealed(slots)),
             CellChange::Moving(stripe, target) => self.start_move(stripe, target),
-            CellChange::Arrived(stripe, slots) => self.stripe(stripe).arrived = slots,
-            CellChange::Moved(stripe) => self.end_move(stripe),
-            CellChange::Held(stripe, peer, slot) => {
-                let past = &mut self.stripe(stripe).past;
-                past.retain(|&(holder, _)| holder != peer);
-                past.push((peer, slot));
-            }
+            CellChange::Arrived(stripe, slots) => self.stripes.update(stripe, |it| it.arrived = slots),
+            CellChange::Moved(stripe) => self.stripes.update(stripe, Stripe::end_move),
+            CellChange::Held(stripe, peer, slot) => self.stripes.update(stripe, |it| {
+                it.past.retain(|&(holder, _)| holder != peer);
+                it.past.push((peer, slot));
+            }),
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })
@@ -179,36 +178,35 @@ impl Holdings {
             }
             CellChange::Rechained(Rechain { group, rollup, ref replace, ref build, .. }) => {
                 let mut builds = self.chains.remove(&rollup).map_or_else(Vec::new, |chain| chain.builds);
-                builds.splice(replace.clone(), build.clone());
-                if !builds.is_empty() {
+                let replaced = Vec::from_iter(builds.splice(replace.clone(), build.clone()));
+                if builds.is_empty() {
+                    self.stripes.unchain(rollup);
+                } else {
+                    self.stripes.rechain(rollup, &replaced, build.as_slice());
                     self.chains.insert(rollup, Chain { home: group, builds });
                 }
             }
             CellChange::Salvaged(ref stripe, ref tail) => {
                 self.salvaged.insert(tail.as_ref().map_or(stripe.id, |tail| tail.kept.id));
                 self.tails.extend(tail.clone().map(|tail| (stripe.id, tail)));
-                self.stripes.insert(stripe.id, stripe.clone());
+                self.stripes.insert(stripe.clone());
             }
             CellChange::SalvageEnded => (self.floors_at_cut, self.salvaged, self.tails) = Default::default(),
-            CellChange::Deleted(stripe) => drop(self.stripes.remove(&stripe)),
+            CellChange::Deleted(stripe) => self.stripes.remove(stripe),
             CellChange::TableDropped(table) => {
-                let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);
-                self.stripes = kept.map(|(&id, stripe)| (id, stripe.clone())).collect();
+                let doomed = Vec::from_iter(self.stripes.of(table).map(|stripe| stripe.id));
+                doomed.into_iter().for_each(|id| self.stripes.remove(id));
             }
         }
     }
 
-    fn stripe(&mut self, id: StripeId) -> &mut Stripe {
-        Arc::make_mut(&mut self.stripes[&id])
-    }
-
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
-        let stripe = Arc::make_mut(self.stripes.entry(id).or_insert_with(|| {
+        if self.stripes.get(id).is_none() {
             // The members that a detour leaves out may have been sent pieces by an earlier attempt.
             let used = &self.groups[&group];
             let displaced = crate::seats(&self.groups[&used.home()].members)
                 .filter(|(peer, _)| !used.members.contains(peer));
-            Arc::new(Stripe {
+            self.stripes.insert(Arc::new(Stripe {
                 id,
                 table,
                 group,
@@ -224,38 +222,45 @@ impl Holdings {
                 arrived: SlotSet::default(),
                 past: displaced.collect(),
                 entries: Some(Box::default()),
-            })
-        }));
-        assert!(!stripe.closed, "an append to a closed stripe");
-        if stripe.appends > 0 {
-            stripe.summary.merge(summary);
+            }));
         }
-        stripe.appends += 1;
-        stripe.last = entry.snapshot;
-        stripe.digest = stripe.digest.then(entry);
-        stripe.entries.as_mut().expect("an open stripe has entries").push_back((entry, stripe.digest));
-    }
-
-    fn end_move(&mut self, id: StripeId) {
-        let stripe = self.stripe(id);
-        let now = stripe.moving_to.take().expect("only a move that has begun ends");
-        // A slot that has not arrived has the same member as before, who may yet need the entries to seal.
-        let sealed = std::mem::take(&mut stripe.arrived).union(stripe.sealed);
-        stripe.set_sealed(sealed);
-        stripe.group = now;
+        self.stripes.update(id, |stripe| stripe.append(entry, summary));
     }
 
     fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {
-        let from = self.groups[&self.stripes[&id].group].members;
+        let from = self.groups[&self.stripes[id].group].members;
         let to = target.map_or(from, |target| self.groups[&target].members);
-        let stripe = self.stripe(id);
-        stripe.moving_to = target;
-        stripe.moves += 1;
-        stripe.arrived = SlotSet::default();
-        for (leaving, coming) in crate::seats(&from).zip(crate::seats(&to)).filter(|(a, b)| a != b) {
+        self.stripes.update(id, |stripe| stripe.start_move(target, &from, &to));
+    }
+}
+
+impl Stripe {
+    fn append(&mut self, entry: Entry, summary: &Summary) {
+        assert!(!self.closed, "an append to a closed stripe");
+        if self.appends > 0 {
+            self.summary.merge(summary);
+        }
+        self.appends += 1;
+        self.last = entry.snapshot;
+        self.digest = self.digest.then(entry);
+        self.entries.as_mut().expect("an open stripe has entries").push_back((entry, self.digest));
+    }
+
+    fn end_move(&mut self) {
+        self.group = self.moving_to.take().expect("only a move that has begun ends");
+        // A slot that has not arrived has the same member as before, who may yet need the entries to seal.
+        let sealed = std::mem::take(&mut self.arrived).union(self.sealed);
+        self.set_sealed(sealed);
+    }
+
+    fn start_move(&mut self, target: Option<GroupId>, from: &Members, to: &Members) {
+        self.moving_to = target;
+        self.moves += 1;
+        self.arrived = SlotSet::default();
+        for (leaving, coming) in crate::seats(from).zip(crate::seats(to)).filter(|(a, b)| a != b) {
             for seat in [leaving, coming] {
-                if !stripe.past.contains(&seat) {
-                    stripe.past.push(seat);
+                if !self.past.contains(&seat) {
+                    self.past.push(seat);
                 }
             }
         }

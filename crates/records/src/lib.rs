@@ -3,6 +3,7 @@
 //! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
 //! - `state` checks and applies commands, and says what changed.
 //! - `view` is one cell's part of the state, and `history` holds the changes that keep a view current.
+//! - `stripes` indexes a cell's stripes, so that nothing has to pass over all of them.
 //! - `panel` says which peers decide between the voters and a `recover` that would give them up.
 //!
 //! Nothing here does I/O, reads a clock or knows Raft, so the same commands give the same records on every peer.
@@ -24,6 +25,7 @@ mod rollups;
 mod salvage;
 mod settings;
 mod state;
+mod stripes;
 mod trash;
 mod view;
 
@@ -45,6 +47,7 @@ pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
 pub use state::State;
+pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};
 

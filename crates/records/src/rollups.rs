@@ -5,7 +5,6 @@
 //! builds of a chain, and every stripe in it is closed. Where a stripe is, or moves to, makes no difference.
 //! A build goes on listing a stripe that has expired, until it is *trimmed* of that stripe's cells.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -119,13 +118,12 @@ impl View {
         group.members.iter().filter(|&&peer| self.is_up(peer)).count() >= WIDTH - PARITY
     }
 
-    /// This cell's stripes that are ready to be rolled up, and have not been.
+    /// This cell's stripes that are ready to be rolled up, and have not been. In no order.
     pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = &'a Stripe> + use<'a> {
-        let done: BTreeSet<_> = self.chain(rollup.id).iter().flat_map(|build| &build.stripes).collect();
         let wanted = rollup.abandoned.is_none();
         let horizon = self.retention(rollup.table).map_or(i64::MIN, crate::Retention::horizon);
-        let is_ready = move |stripe: &&Stripe| wanted && stripe.closed && !stripe.lies_before(horizon);
-        self.stripes(rollup.table).filter(is_ready).filter(move |stripe| !done.contains(&stripe.id))
+        let backlog = wanted.then(|| self.holdings.stripes.backlog(rollup.id, rollup.table));
+        backlog.into_iter().flatten().filter(move |stripe| !stripe.lies_before(horizon))
     }
 
     /// How many of this cell's stripes wait for a rollup, counted once for each.

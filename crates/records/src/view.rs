@@ -8,11 +8,12 @@ use imbl::{OrdMap, OrdSet};
 use layout::log::{Leader, Process, TermEnds};
 use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::dates::{Dates, Past};
 use crate::lookups::Contents;
 use crate::rollups::Chain;
+use crate::stripes::Stripes;
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
@@ -48,9 +49,10 @@ pub struct Common {
 
 /// The part that only one cell follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
-    pub stripes: OrdMap<StripeId, Arc<Stripe>>,
+    pub stripes: Stripes,
     pub chains: OrdMap<RollupId, Chain>,
     /// See [`crate::Cuts::stripes`]. They are those of the last salvage.
     #[serde(default)]
@@ -64,6 +66,22 @@ pub struct Holdings {
     /// By their copies, while the salvage is open.
     #[serde(default)]
     pub tails: OrdMap<StripeId, Arc<crate::Tail>>,
+}
+
+impl Serialize for Holdings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Holdings::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Holdings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Holdings, D::Error> {
+        let mut holdings = Holdings::deserialize(deserializer)?;
+        for (&rollup, chain) in &holdings.chains {
+            holdings.stripes.rechain(rollup, &[], &chain.builds);
+        }
+        Ok(holdings)
+    }
 }
 
 /// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.
@@ -169,18 +187,13 @@ impl View {
         self.holdings.groups.get(&id)
     }
 
-    /// This cell's stripes of one table, by id.
-    pub fn stripes(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
-        self.all_stripes().filter(move |stripe| stripe.table == table)
-    }
-
-    /// This cell's stripes of all tables, by id.
+    /// This cell's stripes of all tables, by id. What runs often should ask an index instead: see `stripes`.
     pub fn all_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
-        self.holdings.stripes.values().map(Arc::as_ref)
+        self.holdings.stripes.iter()
     }
 
     pub fn stripe(&self, id: StripeId) -> Option<&Stripe> {
-        self.holdings.stripes.get(&id).map(Arc::as_ref)
+        self.holdings.stripes.get(id)
     }
 
     /// All who have been given a slot of the stripe.
@@ -215,8 +228,6 @@ impl View {
 
     /// The stripes that are new, different or gone since an earlier view. The cost follows the changes.
     pub fn stripes_changed_since(&self, earlier: &View) -> Vec<StripeId> {
-        use imbl::ordmap::DiffItem::{Add, Remove, Update};
-        let changes = earlier.holdings.stripes.diff(&self.holdings.stripes);
-        changes.map(|(Add(&id, _) | Remove(&id, _) | Update { new: (&id, _), .. })| id).collect()
+        self.holdings.stripes.changed_since(&earlier.holdings.stripes)
     }
 }

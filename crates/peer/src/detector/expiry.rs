@@ -7,8 +7,7 @@ pub(super) fn plan(view: &View, time: i64) -> impl Iterator<Item = Command> {
     view.retentions().filter_map(move |(table, retention)| {
         let period = retention.in_force()?;
         let horizon = due_horizon(period, time);
-        let passes_rows =
-            view.stripes(table).any(|stripe| stripe.has_rows_between(retention.horizon(), horizon));
+        let passes_rows = view.has_rows_between(table, retention.horizon(), horizon);
         passes_rows.then_some(Command::Expire { table, period, horizon, seen: Some(view.snapshot()) })
     })
 }

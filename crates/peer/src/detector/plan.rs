@@ -59,7 +59,7 @@ impl Planner {
     ) -> Vec<Command> {
         let steps = view.rebalance(unsteady, settings);
         if steps.is_empty() {
-            self.uneven.take_if(|_| view.all_stripes().all(|stripe| stripe.moving_to.is_none()));
+            self.uneven.take_if(|_| view.moving_stripes().len() == 0);
             return steps;
         }
         if now - *self.uneven.get_or_insert(now) >= REBALANCE_AFTER { steps } else { Vec::new() }
@@ -67,7 +67,7 @@ impl Planner {
 
     fn close_stripes(&mut self, view: &View, now: Instant) -> Vec<Command> {
         let (earlier, mut commands) = (std::mem::take(&mut self.open), Vec::new());
-        for &Stripe { id, appends, summary, .. } in view.all_stripes().filter(|stripe| !stripe.closed) {
+        for &Stripe { id, appends, summary, .. } in view.open_stripes() {
             let growth = match earlier.get(&id) {
                 Some(&growth) if growth.appends == appends => growth,
                 growth => Growth { opened: growth.map_or(now, |growth| growth.opened), grew: now, appends },

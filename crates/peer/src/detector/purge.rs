@@ -48,7 +48,7 @@ impl Purger {
         for (table, retention) in view.retentions() {
             let is_held = hold.is_some() || retention.is_held;
             let floor = if is_held { retention.floor } else { self.due_floor(retention, lacks_room) };
-            let expired = view.stripes(table).filter(|stripe| stripe.lies_before(floor));
+            let expired = view.stripes_before(table, floor);
             let stripes: Vec<_> = expired.map(|stripe| stripe.id).take(MOST_DELETIONS).collect();
             if lacks_room && !stripes.is_empty() {
                 self.made_room = Some(now);
@@ -66,7 +66,7 @@ impl Purger {
         let mut tables = Vec::from_iter(view.trash().filter(|trashed| trashed.age >= self.period));
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
             let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);
-            let here = dropped.filter(|trashed| view.stripes(trashed.table.id).next().is_some());
+            let here = dropped.filter(|trashed| view.has_stripes(trashed.table.id));
             if let Some(oldest) = here.min_by_key(|trashed| trashed.at) {
                 tracing::warn!(
                     table = oldest.table.name,

@@ -31,7 +31,8 @@ pub(super) fn drop_doomed(store: &Store, view: &View) {
     });
     let Some(oldest) = doomed.values().map(|&(_, born)| born).min() else { return };
     // A piece that did commit is still staged if one before it is missing, perhaps only for an error of reading.
-    for stripe in view.all_stripes().filter(|stripe| stripe.last > oldest && !store.is_sealed(stripe.id)) {
+    for stripe in view.unsealed_stripes().filter(|stripe| stripe.last > oldest && !store.is_sealed(stripe.id))
+    {
         for entry in stripe.entries(0).into_iter().flatten().filter(|it| doomed.contains_key(&it.append)) {
             store.keep_for(stripe.id, entry.append);
         }

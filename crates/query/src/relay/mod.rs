@@ -31,7 +31,7 @@ pub(crate) use self::retained::horizon;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
-use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits, overlaps};
+use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits};
 use crate::protocol::{Aim, Round};
 use crate::rollups::Candidate;
 use crate::traffic::Traffic;
@@ -127,11 +127,12 @@ impl Round {
         let (began, mut is_counted) = (Instant::now(), !self.is_repeated);
         for part in self.retained(view, table)? {
             let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
-            for stripe in view.stripes(table.id).filter(|stripe| stripe.summary.untimed || !part.untimed) {
-                let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
-                if relay.bounds.time.is_none_or(in_window)
-                    && let Some(wanted) = Wanted::at(stripe, self.snapshot)
-                {
+            let in_window = match relay.bounds.time {
+                Some(window) => view.stripes_within(table.id, window),
+                None => view.stripes(table.id),
+            };
+            for stripe in in_window.filter(|stripe| stripe.summary.untimed || !part.untimed) {
+                if let Some(wanted) = Wanted::at(stripe, self.snapshot) {
                     stripes.push(wanted);
                     groups.insert(stripe.group);
                 }

@@ -42,8 +42,7 @@ impl Round {
         let mut timed = Part { round: self.clone(), untimed: false };
         let Some((lo, column)) = horizon.zip(table.schema.time()) else { return Ok(vec![timed]) };
         Arc::make_mut(&mut timed.round.job).narrow(Between { column, lo, hi: i64::MAX });
-        if window(&self.job, table).is_some() || !view.stripes(table.id).any(|stripe| stripe.summary.untimed)
-        {
+        if window(&self.job, table).is_some() || view.untimed_stripes(table.id).next().is_none() {
             return Ok(vec![timed]);
         }
         // Rows with no time never expire, but fail any bound. Rollups drop them along with the expired buckets.

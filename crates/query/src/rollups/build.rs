@@ -70,6 +70,7 @@ impl Chain<'_> {
         let is_in_reach =
             |stripe: &&Stripe| self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group));
         let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).filter(is_in_reach).collect();
+        waiting.sort_unstable_by_key(|stripe| stripe.id);
         let mut most = next_rows(self.builds());
         while !waiting.is_empty() {
             let (mut rows, mut together) = (0, Summary::default());

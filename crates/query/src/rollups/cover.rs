@@ -15,7 +15,7 @@ use super::Read;
 use crate::error::{Failure, unable};
 use crate::merge::Gathered;
 use crate::partials;
-use crate::plan::{Span, contains, share_of};
+use crate::plan::{Span, contains, overlaps, share_of};
 use crate::protocol::{Done, Effort, Round};
 use crate::quorum::{Quorum, digest_of, first_ten};
 use crate::relay::{Relay, Wanted};
@@ -100,7 +100,10 @@ impl<'a> Cover<'a> {
         builds.retain(|build| has_cells(build) || has_keys(build.0));
         for (build, span) in builds {
             cover.builds.push((build.id, span));
-            cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
+            // The others are read only for their keys, and cover no stripe that is wanted.
+            if window.is_none_or(|window| build.summary.time.is_some_and(|time| overlaps(window, time))) {
+                cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
+            }
             for reading in candidate.fit.readings() {
                 let size = build.sheets[reading.sheet];
                 let joined = |width: i64| (width / candidate.definition.width) as u64;

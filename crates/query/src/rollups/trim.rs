@@ -31,7 +31,11 @@ impl Trim {
         let floor = view.retention(rollup.table).map(|it| it.floor).filter(|&floor| floor > i64::MIN)?;
         let chain = view.chain(rollup.id);
         let left = |build: &Build| Vec::from_iter(build.stripes.iter().filter_map(|&id| view.stripe(id)));
-        let counts: Vec<_> = chain.iter().map(|build| (build.stripes.len(), left(build).len())).collect();
+        // Only what lies under the floor is ever deleted.
+        let is_whole = |build: &Build| build.summary.time.is_some_and(|(first, _)| first >= floor);
+        let count_left =
+            |build: &Build| if is_whole(build) { build.stripes.len() } else { left(build).len() };
+        let counts: Vec<_> = chain.iter().map(|build| (build.stripes.len(), count_left(build))).collect();
         let parts = choose(&counts)?;
         let last = &chain[parts.end - 1];
         let stripes: Vec<&Stripe> = left(last);

@@ -7,7 +7,8 @@
 //! Nothing needs either, so both wait until the cell has no other moves, and neither spends the peers that repair needs.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 
 use layout::PARITY;
 use net::PeerId;
@@ -23,7 +24,7 @@ const MOST_MOVES: usize = 128;
 impl View {
     /// The next steps towards even loads. Nobody in `without` is given anything.
     pub fn rebalance(&self, without: &[PeerId], settings: &Settings) -> Vec<Command> {
-        if self.all_stripes().any(|stripe| stripe.moving_to.is_some()) {
+        if self.moving_stripes().len() > 0 {
             return Vec::new();
         }
         let loads = self.loads(settings);
@@ -61,7 +62,7 @@ impl View {
                 continue;
             }
             let lineage = Lineage::of(self, Some(home));
-            let mut stripes = self.all_stripes().filter(|stripe| self.home_of(stripe) == home.id);
+            let mut stripes = self.cohorts().map(|it| it.sample).filter(|it| self.home_of(it) == home.id);
             let worst =
                 if stripes.all(|stripe| self.spares(stripe, &[]) > PARITY) { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
@@ -115,17 +116,19 @@ impl View {
         pairs.retain(|(from, to)| {
             (loads.is_in_use(to) || is_beside(from, to)) && self.is_as_spread(&to.members, &from.members)
         });
-        // In no order of time, so that each day's rows end up as even as the whole.
-        let mut stripes: Vec<_> = self.all_stripes().filter(|stripe| stripe.is_sealed()).collect();
-        stripes.sort_by_cached_key(|stripe| xxh3_64(&stripe.id.0.to_le_bytes()));
+        let mut unmoved = BTreeMap::new();
         while moves.len() < MOST_MOVES {
             let gains =
                 pairs.iter().enumerate().filter_map(|(pair, (from, to))| Some((loads.gain(from, to)?, pair)));
             let Some(((_, gap), pair)) = gains.max() else { break };
             let (from, to) = pairs[pair];
-            let fits =
-                |it: &&Stripe| it.group == from.id && 2 * self.size(it) <= gap && self.may_shift(it, to);
-            match stripes.iter().position(fits).map(|place| stripes.remove(place)) {
+            let stripes: &mut Vec<_> = unmoved.entry(from.id).or_insert_with(|| self.shuffled(from));
+            let mut verdicts = BTreeMap::new();
+            let fits = |&(stripe, cohort): &(&Stripe, usize)| {
+                2 * self.size(stripe) <= gap
+                    && *verdicts.entry(cohort).or_insert_with(|| self.may_shift(stripe, to))
+            };
+            match stripes.iter().position(fits).map(|place| stripes.remove(place).0) {
                 Some(stripe) => {
                     loads.shift(self.size(stripe), from, to);
                     moves.push(stripe.move_to(Target::Existing(to.id)));
@@ -134,6 +137,16 @@ impl View {
             }
         }
         moves
+    }
+
+    /// The group's sealed stripes, each with the number of its cohort. They are in no order of time, so that each day's rows
+    /// end up as even as the whole.
+    fn shuffled(&self, group: &Group) -> Vec<(&Stripe, usize)> {
+        let numbered =
+            self.cohorts_in(group.id).zip(0..).flat_map(|(it, number)| it.stripes().zip(repeat(number)));
+        let mut stripes = Vec::from_iter(numbered.filter(|(stripe, _)| stripe.is_sealed()));
+        stripes.sort_by_cached_key(|(stripe, _)| xxh3_64(&stripe.id.0.to_le_bytes()));
+        stripes
     }
 
     /// Whether it gives nobody a second slot, and leaves enough peers who have had none to repair any four.

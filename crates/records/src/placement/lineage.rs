@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use layout::{Slot, SlotSet};
 use net::PeerId;
 
-use crate::{Group, View, WIDTH, seats};
+use crate::{Cohort, Group, View, WIDTH, seats};
 
 #[derive(Default)]
 pub(crate) struct Lineage {
@@ -39,14 +39,16 @@ impl Lineage {
     pub fn of(view: &View, home: Option<&Group>) -> Lineage {
         let mut lineage =
             Lineage { home: home.map_or(Vec::new(), |it| it.members.to_vec()), ..Lineage::default() };
-        let present = view.groups().flat_map(|group| seats(&group.members).map(|seat| (group.home(), seat)));
-        let past = view
-            .all_stripes()
-            .flat_map(|stripe| stripe.past.iter().map(|&seat| (view.home_of(stripe), seat)));
-        for (under, (peer, slot)) in present.chain(past) {
+        let present =
+            view.groups().flat_map(|group| seats(&group.members).map(|seat| (group.home(), seat, 1)));
+        let past = view.cohorts().flat_map(|Cohort { sample, tally, .. }| {
+            let home = view.home_of(sample);
+            sample.past.iter().map(move |&seat| (home, seat, tally.stripes as u32))
+        });
+        for (under, (peer, slot), count) in present.chain(past) {
             lineage.in_cell.entry(peer).or_default().insert(slot);
             if home.is_some_and(|home| home.id == under) {
-                lineage.uses.entry(peer).or_default()[usize::from(slot.0)] += 1;
+                lineage.uses.entry(peer).or_default()[usize::from(slot.0)] += count;
             }
         }
         lineage

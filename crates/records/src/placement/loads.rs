@@ -7,7 +7,7 @@ use layout::GroupId;
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Group, Settings, Stripe, View, WIDTH};
+use crate::{Cohort, Group, Settings, Stripe, View, WIDTH};
 
 /// A query pays for each home with calls, and gains by sharing its scan, so the best number grows as the root of the
 /// data. The second home comes at so many full stripes.
@@ -39,11 +39,10 @@ impl View {
         // An empty home counts a little, for what it will be given.
         let homes = self.homes().map(|home| (home.id, 1)).collect();
         let mut loads = Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0 };
-        for stripe in self.all_stripes() {
-            let (home, size) =
-                (self.holdings.groups[&stripe.moving_to.unwrap_or(stripe.group)].home(), self.size(stripe));
-            *loads.homes.entry(home).or_default() += size;
-            loads.largest_stripe = loads.largest_stripe.max(size);
+        for Cohort { sample, tally, heaviest, .. } in self.cohorts() {
+            let home = self.holdings.groups[&sample.moving_to.unwrap_or(sample.group)].home();
+            *loads.homes.entry(home).or_default() += tally.weight * self.columns(sample);
+            loads.largest_stripe = loads.largest_stripe.max(heaviest * self.columns(sample));
         }
         for home in self.homes() {
             home.members
@@ -59,14 +58,17 @@ impl View {
 
     /// Of one fragment.
     pub(super) fn size(&self, stripe: &Stripe) -> u64 {
-        stripe.summary.weight
-            * self.stored_table(stripe.table).map_or(1, |table| table.schema.columns().len() as u64)
+        stripe.summary.weight * self.columns(stripe)
+    }
+
+    fn columns(&self, stripe: &Stripe) -> u64 {
+        self.stored_table(stripe.table).map_or(1, |table| table.schema.columns().len() as u64)
     }
 
     /// How many homes the cell's data calls for, among so many peers.
     pub(super) fn homes_wanted(&self, peers: usize, settings: &Settings) -> usize {
         let stripes =
-            self.all_stripes().map(|stripe| stripe.summary.rows).sum::<u64>() / settings.stripe_rows.max(1);
+            self.cohorts().map(|cohort| cohort.tally.rows).sum::<u64>() / settings.stripe_rows.max(1);
         let side_by_side = (peers / WIDTH).max(1) as u64;
         let homes = match stripes / side_by_side {
             ..STRIPES_FOR_SEVERAL => side_by_side.min(1 + (stripes / STRIPES_FOR_TWO).isqrt()),

@@ -172,7 +172,7 @@ impl View {
         (excess <= self.excess(&current.members) || is_repair()).then_some(target)
     }
 
-    /// Better members than those of [`Target::New`], at the price of a pass over all stripes.
+    /// Better members than those of [`Target::New`], at the price of a pass over all cohorts.
     pub(crate) fn side_group(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Members> {
         let (current, held) = self.history(stripe);
         self.variant(current, without, &held, &Lineage::of(self, self.group(current.home())))

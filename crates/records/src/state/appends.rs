@@ -43,7 +43,7 @@ impl State {
 
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
         let holdings = self.holdings.get(&CellId::of_stripe(id));
-        Ok(holdings.and_then(|holdings| holdings.stripes.get(&id)).ok_or(Refusal::Outdated)?)
+        holdings.and_then(|holdings| holdings.stripes.get(id)).ok_or(Refusal::Outdated)
     }
 
     /// What became of the earlier deliveries of a commit whose producer has gone on since it was born, and so has a
@@ -59,11 +59,8 @@ impl State {
         }
         let holdings = self.holdings.get(&CellId::of_group(commit.group))?;
         let suspects = || {
-            holdings.stripes.values().filter(|stripe| {
-                stripe.table == commit.table
-                    && (stripe.group == commit.group || stripe.moves > 0)
-                    && stripe.first <= latest.snapshot
-                    && stripe.last > commit.born
+            holdings.stripes.grown_since(commit.table, commit.born).filter(|stripe| {
+                (stripe.group == commit.group || stripe.moves > 0) && stripe.first <= latest.snapshot
             })
         };
         let mut entries = suspects().filter_map(|stripe| stripe.entries(0)).flatten();
@@ -191,8 +188,8 @@ impl State {
     /// A new column takes room in the rows that are there. `None` for a log, and for a look-up table without rows.
     pub(super) fn lookup_with_column(&self, table: TableId, ty: Type) -> Result<Option<Contents>, Refusal> {
         let Some(&contents) = self.common.lookups.get(&table) else { return Ok(None) };
-        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
-        let rows: u64 = stripes.filter(|it| it.table == table).map(|it| it.summary.rows).sum();
+        let cohorts = self.holdings.values().flat_map(|holdings| holdings.stripes.cohorts_of(table));
+        let rows: u64 = cohorts.map(|cohort| cohort.tally.rows).sum();
         let bytes = contents.bytes + rows * lookup_width(ty);
         if bytes > MAX_LOOKUP_BYTES {
             Err(Refusal::LookupFull)

@@ -139,10 +139,7 @@ impl State {
 
     pub(super) fn drop_if_spent(&mut self, id: GroupId) {
         let cell = CellId::of_group(id);
-        let mut stripes = self.holdings[&cell].stripes.values();
-        if self.group(id).is_ok_and(|group| !group.open)
-            && !stripes.any(|stripe| stripe.group == id || stripe.moving_to == Some(id))
-        {
+        if self.group(id).is_ok_and(|group| !group.open) && !self.holdings[&cell].stripes.uses(id) {
             self.change_cell(cell, CellChange::GroupDropped(id));
         }
     }

@@ -133,9 +133,9 @@ impl State {
     ) -> Option<Snapshot> {
         let mut changes = changes.into_iter().flatten().peekable();
         changes.peek()?;
-        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
-        let last_rows =
-            stripes.filter(|stripe| tables.contains(&stripe.table)).map(|stripe| stripe.last).max()?;
+        let cohorts_of = |&table| self.holdings.values().flat_map(move |it| it.stripes.cohorts_of(table));
+        let latest = tables.iter().flat_map(cohorts_of).filter_map(|cohort| cohort.stripes().next());
+        let last_rows = latest.map(|stripe| stripe.last).max()?;
         changes.filter(|&at| at <= last_rows).max()
     }
 

@@ -49,7 +49,7 @@ impl State {
             let floors =
                 before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
             self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
-            let open = before.stripes.values().filter(|it| !it.closed).map(|it| (it.name(), it.last));
+            let open = before.stripes.open().map(|it| (it.name(), it.last));
             self.holdings[&cell].cut =
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
         }
@@ -74,14 +74,15 @@ impl State {
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();
+            before.chains.keys().for_each(|&rollup| holdings.stripes.unchain(rollup));
             holdings.floors_at_cut = before.groups.keys().map(|&group| (group, Snapshot(0))).collect();
-            for (id, stripe) in before.stripes.iter().filter(|(_, stripe)| stripe.last > cut) {
+            for stripe in before.stripes.iter().filter(|stripe| stripe.last > cut) {
                 if stripe.first > cut {
-                    holdings.stripes.remove(id);
-                    holdings.salvaged.remove(id);
-                    first_lost = first_lost.min(CellId::serial_of(*id));
+                    holdings.stripes.remove(stripe.id);
+                    holdings.salvaged.remove(&stripe.id);
+                    first_lost = first_lost.min(CellId::serial_of(stripe.id));
                 } else if let Some(kept) = stripe.cut_back(cut, cuts) {
-                    holdings.stripes.insert(*id, Arc::new(kept));
+                    holdings.stripes.insert(Arc::new(kept));
                 }
             }
         }
@@ -114,13 +115,14 @@ impl State {
                 // Members may have dropped an older piece, on the word of a lost entry.
                 holdings.groups[id].floor = resumed;
             }
-            for id in before.stripes.keys() {
-                let stripe = Arc::make_mut(&mut holdings.stripes[id]);
-                stripe.closed = true;
-                // A lost entry may have abandoned its move, so no report from before counts. And like any stripe
-                // that has moved, it is then read only by members who have caught up with the query's snapshot.
-                stripe.arrived = SlotSet::EMPTY;
-                stripe.moves += MOVES_GAP;
+            for id in before.stripes.iter().map(|stripe| stripe.id) {
+                holdings.stripes.update(id, |stripe| {
+                    stripe.closed = true;
+                    // A lost entry may have abandoned its move, so no report from before counts. And like any stripe
+                    // that has moved, it is then read only by members who have caught up with the query's snapshot.
+                    stripe.arrived = SlotSet::EMPTY;
+                    stripe.moves += MOVES_GAP;
+                });
             }
         }
     }

@@ -52,15 +52,12 @@ impl State {
         let view = self.view(cell);
         let chain = view.chain(change.rollup);
         let replaced = chain.get(change.replace.clone()).ok_or(Refusal::Outdated)?;
-        let kept = chain[..change.replace.start].iter().chain(&chain[change.replace.end..]);
-        let mut covered: BTreeSet<_> = kept.flat_map(|build| &build.stripes).collect();
         // These may have expired since they were rolled up.
         let inherited: BTreeSet<_> = replaced.iter().flat_map(|build| &build.stripes).collect();
-        let mut added = change.build.iter().flat_map(|build| &build.stripes);
-        let sound = added.all(|id| {
-            let here = |stripe: &crate::Stripe| stripe.closed && stripe.table == table;
-            (inherited.contains(id) || view.stripe(*id).is_some_and(here)) && covered.insert(id)
-        });
+        let waits = |id| view.holdings.stripes.is_in_backlog(change.rollup, table, id);
+        let (mut added, mut covered) =
+            (change.build.iter().flat_map(|build| &build.stripes), BTreeSet::new());
+        let sound = added.all(|id| (inherited.contains(id) || waits(*id)) && covered.insert(id));
         let is_elsewhere = view.keeper(change.rollup).is_none_or(|keeper| keeper.id != change.group);
         if !sound
             || replaced.len() < chain.len() && is_elsewhere

@@ -464,6 +464,7 @@ proptest! {
                 prop_assert_eq!(view.best_target(stripe, lost).1.len(), lost.len().min(owned + fresh));
                 prop_assert_eq!(view.is_stranded(stripe, lost), owned + fresh < lost.len());
             }
+            crate::stripes::tests::check(view, script.table, (0, 0), Snapshot(pick as u64 % view.snapshot.0));
             let used = |id| view.all_stripes().any(|stripe| stripe.group == id || stripe.moving_to == Some(id));
             prop_assert!(view.groups().all(|group| group.open || used(group.id)));
             prop_assert!(view.groups().all(|group| group.members.iter().collect::<BTreeSet<_>>().len() == 14));

@@ -1,0 +1,240 @@
+//! A cell's stripes, with indexes by which a question costs what its answer holds, however old the cell is.
+//!
+//! The indexes are derived. They are neither stored nor sent, but rebuilt when the stripes are read, and every change of a
+//! stripe goes through [`Stripes::update`], so none can be missed. An open stripe is listed only as open, since every peer
+//! of its cell applies every append: each question looks at the few open stripes one by one.
+
+mod backlogs;
+mod cohorts;
+#[cfg(test)]
+pub(crate) mod tests;
+mod times;
+
+use std::ops::Index;
+use std::sync::Arc;
+use std::vec::IntoIter;
+
+use imbl::{OrdMap, OrdSet};
+use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use self::backlogs::Backlogs;
+pub use self::cohorts::{Cohort, Tally};
+use self::cohorts::{Cohorts, Kind};
+use self::times::Times;
+use crate::{Stripe, View};
+
+#[derive(Clone, Default)]
+pub struct Stripes {
+    by_id: OrdMap<StripeId, Arc<Stripe>>,
+    open: OrdSet<(TableId, StripeId)>,
+    unsealed: OrdSet<StripeId>,
+    /// By the group that they are moving to.
+    moving: OrdSet<(GroupId, StripeId)>,
+    cohorts: Cohorts,
+    times: Times,
+    backlogs: Backlogs,
+}
+
+/// All that the indexes know of a stripe.
+#[derive(PartialEq)]
+struct Listing {
+    table: TableId,
+    is_sealed: bool,
+    moving_to: Option<GroupId>,
+    closed: Option<Closed>,
+}
+
+#[derive(PartialEq)]
+struct Closed {
+    kind: Kind,
+    summary: Summary,
+    last: Snapshot,
+}
+
+impl Listing {
+    fn of(stripe: &Stripe) -> Listing {
+        let &Stripe { table, moving_to, summary, last, .. } = stripe;
+        let closed = stripe.closed.then(|| Closed { kind: Kind::of(stripe), summary, last });
+        Listing { table, is_sealed: stripe.is_sealed(), moving_to, closed }
+    }
+}
+
+impl Stripes {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn get(&self, id: StripeId) -> Option<&Stripe> {
+        self.by_id.get(&id).map(Arc::as_ref)
+    }
+
+    /// By id.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        self.by_id.values().map(Arc::as_ref)
+    }
+
+    /// Those that are new, different or gone. The cost follows the changes.
+    pub fn changed_since(&self, earlier: &Stripes) -> Vec<StripeId> {
+        use imbl::ordmap::DiffItem::{Add, Remove, Update};
+        let changes = earlier.by_id.diff(&self.by_id);
+        changes.map(|(Add(&id, _) | Remove(&id, _) | Update { new: (&id, _), .. })| id).collect()
+    }
+
+    pub fn insert(&mut self, stripe: Arc<Stripe>) {
+        let (id, new) = (stripe.id, Listing::of(&stripe));
+        let old = self.by_id.insert(id, stripe).as_deref().map(Listing::of);
+        self.relist(id, old, Some(new));
+    }
+
+    pub fn update(&mut self, id: StripeId, change: impl FnOnce(&mut Stripe)) {
+        let stripe = Arc::make_mut(&mut self.by_id[&id]);
+        let old = Listing::of(stripe);
+        change(stripe);
+        let new = Listing::of(stripe);
+        self.relist(id, Some(old), Some(new));
+    }
+
+    pub fn remove(&mut self, id: StripeId) {
+        let old = self.by_id.remove(&id).as_deref().map(Listing::of);
+        self.relist(id, old, None);
+    }
+
+    fn relist(&mut self, id: StripeId, old: Option<Listing>, new: Option<Listing>) {
+        if old == new {
+            return;
+        }
+        let closed_in = |listing: &Option<Listing>| Some(listing.as_ref()?.closed.as_ref()?.kind.table);
+        self.backlogs.relist(id, closed_in(&old), closed_in(&new));
+        if let Some(Listing { table, moving_to, closed, .. }) = old {
+            self.unsealed.remove(&id);
+            moving_to.into_iter().for_each(|target| _ = self.moving.remove(&(target, id)));
+            match closed {
+                Some(closed) => {
+                    self.times.remove(id, &closed);
+                    self.cohorts.remove(id, &closed);
+                }
+                None => _ = self.open.remove(&(table, id)),
+            }
+        }
+        if let Some(Listing { table, is_sealed, moving_to, closed }) = new {
+            self.unsealed.extend((!is_sealed).then_some(id));
+            self.moving.extend(moving_to.map(|target| (target, id)));
+            match closed {
+                Some(closed) => {
+                    self.times.insert(id, &closed);
+                    self.cohorts.insert(id, closed);
+                }
+                None => _ = self.open.insert((table, id)),
+            }
+        }
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = &Stripe> {
+        self.open.iter().map(|&(_, id)| &self[id])
+    }
+
+    fn open_in(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
+        self.open.range((table, StripeId(0))..=(table, StripeId(u64::MAX))).map(|&(_, id)| &self[id])
+    }
+
+    pub fn unsealed(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        self.unsealed.iter().map(|&id| &self[id])
+    }
+
+    /// Whether any stripe is in the group, or is moving to it.
+    pub fn uses(&self, group: GroupId) -> bool {
+        let mut coming = self.moving.range((group, StripeId(0))..=(group, StripeId(u64::MAX)));
+        coming.next().is_some() || self.cohorts_in(group).next().is_some()
+    }
+}
+
+impl Index<StripeId> for Stripes {
+    type Output = Stripe;
+
+    fn index(&self, id: StripeId) -> &Stripe {
+        &self.by_id[&id]
+    }
+}
+
+impl std::fmt::Debug for Stripes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.by_id.fmt(f)
+    }
+}
+
+impl Serialize for Stripes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.by_id.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Stripes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Stripes, D::Error> {
+        let by_id = OrdMap::<StripeId, Arc<Stripe>>::deserialize(deserializer)?;
+        let mut stripes = Stripes { by_id: by_id.clone(), ..Stripes::default() };
+        by_id.iter().for_each(|(&id, stripe)| stripes.relist(id, None, Some(Listing::of(stripe))));
+        Ok(stripes)
+    }
+}
+
+fn by_id<'a>(stripes: impl Iterator<Item = &'a Stripe>) -> IntoIter<&'a Stripe> {
+    let mut stripes = Vec::from_iter(stripes);
+    stripes.sort_unstable_by_key(|stripe| stripe.id);
+    stripes.into_iter()
+}
+
+impl View {
+    /// This cell's stripes of one table, by id.
+    pub fn stripes(&self, table: TableId) -> IntoIter<&Stripe> {
+        by_id(self.holdings.stripes.of(table))
+    }
+
+    pub fn has_stripes(&self, table: TableId) -> bool {
+        self.holdings.stripes.of(table).next().is_some()
+    }
+
+    /// Those whose times overlap the `window`, whose ends are included. By id.
+    pub fn stripes_within(&self, table: TableId, window: (i64, i64)) -> IntoIter<&Stripe> {
+        by_id(self.holdings.stripes.within(table, window))
+    }
+
+    /// Whether some stripe may have rows in `from..until`.
+    pub fn has_rows_between(&self, table: TableId, from: i64, until: i64) -> bool {
+        from < until && self.holdings.stripes.within(table, (from, until - 1)).next().is_some()
+    }
+
+    /// Those that have some rows without a time, in no order.
+    pub fn untimed_stripes(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
+        self.holdings.stripes.untimed(table)
+    }
+
+    /// Those whose rows all have times before this one, in no order.
+    pub fn stripes_before(&self, table: TableId, time: i64) -> impl Iterator<Item = &Stripe> {
+        self.holdings.stripes.before(table, time)
+    }
+
+    /// By table and id.
+    pub fn open_stripes(&self) -> impl Iterator<Item = &Stripe> {
+        self.holdings.stripes.open()
+    }
+
+    /// Those that not all 14 have sealed, the open ones included. By id.
+    pub fn unsealed_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        self.holdings.stripes.unsealed()
+    }
+
+    pub fn moving_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        let stripes = &self.holdings.stripes;
+        stripes.moving.iter().map(|&(_, id)| &stripes[id])
+    }
+
+    /// Each stripe is in one of them.
+    pub fn cohorts(&self) -> impl Iterator<Item = Cohort<'_>> {
+        self.holdings.stripes.cohorts()
+    }
+
+    pub fn cohorts_in(&self, group: GroupId) -> impl Iterator<Item = Cohort<'_>> {
+        self.holdings.stripes.cohorts_in(group)
+    }
+}
