@@ -8,7 +8,7 @@ use format::{Undecodable, v22};
 use layout::Snapshot;
 use layout::log::ClusterId;
 use net::PeerId;
-use records::{History, Proposal, Receipt, State};
+use records::{History, Part, Proposal, Receipt, State};
 use serde::{Deserialize, Serialize};
 
 /// Some 15 s of all cells' commits at Larchmont's rate.
@@ -34,6 +34,7 @@ impl StateMachine for Replicated {
     type Proposal = Proposal;
     type Receipt = Receipt;
     type History = History;
+    type Part = Part;
 
     fn apply(&mut self, at: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
         self.0.apply(at, proposals)
@@ -52,6 +53,15 @@ impl StateMachine for Replicated {
         if let Some(history) = history {
             changes.into_iter().for_each(|change| history.push(self.snapshot, change, HISTORY));
         }
+    }
+
+    fn split(self) -> (Replicated, impl Iterator<Item = Part> + Send) {
+        let (core, parts) = self.0.split();
+        (Replicated(core), parts)
+    }
+
+    fn join(&mut self, part: Part, like: Option<&Replicated>) {
+        self.0.put_back(part, like.map(|like| &like.0));
     }
 
     fn cluster(&self) -> ClusterId {
@@ -85,6 +95,7 @@ mod tests {
     fn stored_shapes_are_those_of_their_versions() {
         type Checkpoint = consensus::Checkpoint<Replicated>;
         shape::check(Checkpoint::FILE);
+        shape::check(Checkpoint::PART);
         shape::check(Checkpoint::PROPOSALS);
         shape::check_upgrade::<v22::Checkpoint, _>(v22::VERSION, Checkpoint::FILE);
         shape::check_upgrade::<Vec<v22::Proposal>, _>(v22::VERSION, Checkpoint::PROPOSALS);

@@ -17,6 +17,7 @@ pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sy
     type Receipt: Serialize + DeserializeOwned + Send;
     /// What a voter keeps of the latest changes, for peers that follow it. It is neither stored nor copied to other voters.
     type History: Send;
+    type Part: Serialize + DeserializeOwned + Send + 'static;
 
     /// Called for every entry, in order. Raft's own entries have no proposals. Returns a receipt for each proposal.
     fn apply(&mut self, at: Snapshot, proposals: Vec<Self::Proposal>) -> Vec<Self::Receipt>;
@@ -29,6 +30,12 @@ pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sy
 
     /// Moves the changes since the last call into `history`, or drops them.
     fn take_changes(&mut self, history: Option<&mut Self::History>);
+
+    /// A small core and the rest in parts, each of which is stored or sent before the next is made.
+    fn split(self) -> (Self, impl Iterator<Item = Self::Part> + Send);
+
+    /// Gives a core its next part. If another state is in memory, this one should share what it has `like` that.
+    fn join(&mut self, part: Self::Part, like: Option<&Self>);
 
     fn cluster(&self) -> ClusterId;
 
@@ -58,6 +65,7 @@ impl StateMachine for Tape {
     type Proposal = String;
     type Receipt = ();
     type History = ();
+    type Part = String;
 
     fn apply(&mut self, at: Snapshot, proposals: Vec<String>) -> Vec<()> {
         self.snapshot = at;
@@ -69,6 +77,16 @@ impl StateMachine for Tape {
     fn new_history(&self) {}
 
     fn take_changes(&mut self, _: Option<&mut ()>) {}
+
+    fn split(mut self) -> (Tape, impl Iterator<Item = String> + Send) {
+        let text = std::mem::take(&mut self.text);
+        let parts = text.as_bytes().chunks(1 << 20).map(|part| String::from_utf8_lossy(part).into_owned());
+        (self, Vec::from_iter(parts).into_iter())
+    }
+
+    fn join(&mut self, part: String, _: Option<&Tape>) {
+        self.text.push_str(&part);
+    }
 
     fn cluster(&self) -> ClusterId {
         ClusterId(0)

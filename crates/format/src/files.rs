@@ -18,8 +18,8 @@ use crate::{Kind, Undecodable, encode, encode_after, record, v22};
 const DIRECTORY: &str = "catalog";
 /// The one file that is kept beside the fragments, so that it outlasts the loss of the directory.
 pub const RECOVERY_NOTE: &str = "recovery/note";
-/// Far above the state of 9,000 peers and 300,000 stripes.
-pub const MOST_BYTES: u64 = 1 << 31;
+/// Of a file that is read in one piece.
+const MOST_BYTES: u64 = 1 << 31;
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
 pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
@@ -36,12 +36,34 @@ pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
 }
 
-/// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
+/// `None` if there is no such file.
+pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+    match disk.open(&path(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+/// Removes a file for good, if it is there.
+pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(&path(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| disk.sync_dir(directory_of(name))),
+    }
+}
+
 pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
-    let read = || match disk.open(&path(name)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
-    };
+    Ok(read_with(disk, name, |file| file.read(file.len()?.min(MOST_BYTES) as usize, 0))?.unwrap_or_default())
+}
+
+/// `None` if the file is missing or given up. It is given up only if it fails on a disk that works. Otherwise a passing fault
+/// could cost every voter its log.
+pub fn read_with<T>(
+    disk: &dyn Disk,
+    name: &str,
+    read: impl Fn(&dyn File) -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    let read = || open(disk, name)?.map(|file| read(&*file)).transpose();
     let try_disk = || {
         let (trial, block) = (path(name) + ".trial", [1; 512]);
         let file = disk.create(&trial)?;
@@ -58,7 +80,7 @@ pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
             }
             try_disk()?;
             tracing::warn!(%error, "{} cannot be read, and counts as lost", path(name));
-            Ok(Vec::new())
+            Ok(None)
         })
     })
 }
@@ -78,20 +100,39 @@ pub struct Parsed<T> {
     pub version: u32,
 }
 
-pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Parsed<T>> {
+/// A file's first record.
+pub fn header<T>(kind: Kind<T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    push_record(&mut bytes, &(kind.version, kind.name));
+    bytes
+}
+
+/// The version of the file that begins with `bytes`, and what follows its header. `None` if it has none for this name.
+pub fn split_header<'a>(
+    bytes: &'a [u8],
+    name: &str,
+    newest: u32,
+) -> Result<Option<(u32, &'a [u8])>, Undecodable> {
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
     let header = record::split(bytes).and_then(|(header, rest)| {
-        let (version, name) = postcard::take_from_bytes::<u32>(header).ok()?;
-        (name.is_empty() || name == encode(&kind.name)).then_some((version, rest))
+        let (version, named) = postcard::take_from_bytes::<u32>(header).ok()?;
+        (named.is_empty() || named == encode(&name)).then_some((version, rest))
     });
+    match header {
+        Some((version, _)) if !(v22::VERSION..=newest).contains(&version) => {
+            Err(Undecodable::Version(version))
+        }
+        header => Ok(header),
+    }
+}
+
+pub fn parse<T: DeserializeOwned>(bytes: &[u8], kind: Kind<T>) -> io::Result<Parsed<T>> {
+    let header = split_header(bytes, kind.name, kind.version).map_err(|why| refusal(kind.name, why))?;
     let mut records = Vec::new();
     let Some((version, mut rest)) = header else {
         return Ok(Parsed { records, end: 0, version: kind.version });
     };
-    if !(v22::VERSION..=kind.version).contains(&version) {
-        return Err(refusal(kind.name, Undecodable::Version(version)));
-    }
     while let Some((payload, after)) = record::split(rest) {
         records.push(kind.decode(version, payload).map_err(|why| refusal(kind.name, why))?);
         rest = after;
@@ -123,15 +164,18 @@ impl Written {
         self.checksum.update(bytes);
     }
 
-    /// Whether the file of this name no longer begins with just that. It reads all of it.
+    /// Whether the file begins with just that. It reads all of it.
+    pub fn begins(&self, file: &dyn File) -> io::Result<bool> {
+        let mut found = Written::default();
+        while found.len < self.len {
+            found.add(&file.read(CHUNK_BYTES.min((self.len - found.len) as usize), found.len)?);
+        }
+        Ok(found.checksum.digest() == self.checksum.digest())
+    }
+
+    /// Whether the file of this name no longer does.
     pub fn is_lost(&self, disk: &dyn Disk, name: &str) -> bool {
-        has_changed(disk, name, |file| {
-            let mut found = Written::default();
-            while found.len < self.len {
-                found.add(&file.read(CHUNK_BYTES.min((self.len - found.len) as usize), found.len)?);
-            }
-            Ok(found.checksum.digest() == self.checksum.digest())
-        })
+        has_changed(disk, name, |file| self.begins(file))
     }
 }
 
@@ -172,8 +216,7 @@ pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
 }
 
 fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    push_record(&mut bytes, &(kind.version, kind.name));
+    let mut bytes = header(kind);
     records.into_iter().for_each(|record| push_record(&mut bytes, record.borrow()));
     bytes
 }
@@ -184,27 +227,37 @@ pub fn replace<T: Serialize>(
     kind: Kind<T>,
     records: impl IntoIterator<Item: Borrow<T>>,
 ) -> io::Result<(Arc<dyn File>, Written)> {
-    replace_in_chunks(disk, kind, records, &|| {})
+    replace_in_chunks(disk, kind.name, [contents(kind, records)], &|| {})
 }
 
-pub fn replace_in_chunks<T: Serialize>(
+/// Like [`replace`], for contents that come in `pieces` of any size.
+pub fn replace_in_chunks(
     disk: &dyn Disk,
-    kind: Kind<T>,
-    records: impl IntoIterator<Item: Borrow<T>>,
+    name: &str,
+    pieces: impl IntoIterator<Item = Vec<u8>>,
     before_chunk: &dyn Fn(),
 ) -> io::Result<(Arc<dyn File>, Written)> {
-    let (name, bytes) = (kind.name, contents(kind, records));
     let draft = path(name) + ".new";
-    let file = disk.create(&draft)?;
-    let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());
+    let (file, mut written) = (disk.create(&draft)?, Written::default());
+    let write = || {
+        let (mut pieces, mut bytes) = (pieces.into_iter().peekable(), Vec::new());
+        while let Some(piece) = pieces.next() {
+            bytes.extend(piece);
+            if bytes.len() >= CHUNK_BYTES || pieces.peek().is_none() {
+                for chunk in std::mem::take(&mut bytes).chunks(CHUNK_BYTES) {
+                    before_chunk();
+                    file.write_at(chunk, written.len)?;
+                    written.add(chunk);
+                }
+            }
+        }
+        file.sync()
+    };
     // A draft that is left would keep the disk full for everybody.
-    chunks
-        .try_for_each(|(offset, chunk)| file.write_at(chunk, offset))
-        .and_then(|()| file.sync())
-        .inspect_err(|_| _ = disk.remove(&draft))?;
+    write().inspect_err(|_| _ = disk.remove(&draft))?;
     disk.rename(&draft, &path(name))?;
     disk.sync_dir(directory_of(name))?;
-    Ok((file, Written::of(&bytes)))
+    Ok((file, written))
 }
 
 #[cfg(test)]

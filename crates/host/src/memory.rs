@@ -23,6 +23,10 @@ const TRIFLE: usize = 1 << 20;
 const LEAST_SHED: usize = 4 << 20;
 /// A peer at rest has at most one part in so many of its budget in use, besides its caches.
 const PARTS_AT_REST: usize = 4;
+/// Work is left this much of the budget, or all of a smaller one, however much stands.
+const LEAST_FOR_WORK: usize = 48 << 20;
+/// The budget is so many times the slack above it, in which a peer still keeps to its limit.
+const BUDGET_PER_SLACK: usize = 6;
 /// The allocator tells nobody of what is freed.
 const POLL: Duration = Duration::from_millis(10);
 
@@ -49,7 +53,7 @@ struct Shared {
     reserved: AtomicUsize,
     /// Held from finding room to reserving it, so that two threads do not both get the same.
     reserving: Mutex<()>,
-    exempt: AtomicUsize,
+    standing: AtomicUsize,
     shed: AtomicU64,
     refusals: Mutex<Refusals>,
 }
@@ -90,14 +94,14 @@ pub struct MemoryUsage {
 
 impl Memory {
     pub fn new(budget: usize, in_use: impl Fn() -> usize + Send + Sync + 'static) -> Memory {
-        let (caches, reserved, reserving, exempt, shed, refusals) = Default::default();
+        let (caches, reserved, reserving, standing, shed, refusals) = Default::default();
         Memory(Arc::new(Shared {
             budget,
             in_use: Box::new(in_use),
             caches,
             reserved,
             reserving,
-            exempt,
+            standing,
             shed,
             refusals,
         }))
@@ -108,9 +112,25 @@ impl Memory {
         Memory::new(usize::MAX, || 0)
     }
 
-    /// From now on so much of what is in use is on top of the budget.
-    pub fn exempt(&self, bytes: usize) {
-        self.0.exempt.store(bytes, Relaxed);
+    /// From now on so much of what is in use *stands*: it can neither make way nor be refused, like a voter's catalog. It
+    /// counts in the budget, until that would leave too little for work.
+    pub fn set_standing(&self, bytes: usize) {
+        self.0.standing.store(bytes, Relaxed);
+    }
+
+    pub fn standing(&self) -> usize {
+        self.0.standing.load(Relaxed)
+    }
+
+    /// Whether so much stands that work may take the peer past its limit.
+    pub fn is_outgrown(&self) -> bool {
+        let budget = self.0.budget;
+        self.standing() > budget.saturating_sub(LEAST_FOR_WORK).max(budget / BUDGET_PER_SLACK)
+    }
+
+    /// How much may be in use besides what stands.
+    fn for_work(&self) -> usize {
+        self.0.budget.saturating_sub(self.standing()).max(LEAST_FOR_WORK.min(self.0.budget))
     }
 
     /// From now on, and for as long as it lives, the cache makes way for work.
@@ -175,10 +195,9 @@ impl Memory {
 
     /// Whether most of the budget is to be had.
     pub fn is_at_rest(&self) -> bool {
-        let MemoryUsage { budget, in_use, cached, .. } = self.usage();
-        let taken =
-            (in_use + self.0.reserved.load(Relaxed)).saturating_sub(cached + self.0.exempt.load(Relaxed));
-        taken <= budget / PARTS_AT_REST
+        let MemoryUsage { in_use, cached, .. } = self.usage();
+        let taken = (in_use + self.0.reserved.load(Relaxed)).saturating_sub(cached + self.standing());
+        taken <= self.for_work() / PARTS_AT_REST
     }
 
     fn refuse(&self) -> NoRoom {
@@ -190,13 +209,13 @@ impl Memory {
 
     /// A peer at rest must be able to grant any request, or that would be refused for ever.
     fn at_most(&self, bytes: usize) -> usize {
-        bytes.min(self.0.budget / 2)
+        bytes.min(self.for_work() / 2)
     }
 
     /// The largest cache gives first, so that a small one, which saves the most for each byte, is the last to suffer.
     fn make_room(&self, bytes: usize) -> bool {
-        let Shared { budget, in_use, reserved, exempt, .. } = &*self.0;
-        let budget = budget.saturating_add(exempt.load(Relaxed));
+        let Shared { in_use, reserved, .. } = &*self.0;
+        let budget = self.for_work().saturating_add(self.standing());
         let lacking = || (in_use() + reserved.load(Relaxed)).saturating_add(bytes).saturating_sub(budget);
         if bytes < TRIFLE || lacking() == 0 {
             return true;
@@ -263,6 +282,19 @@ mod tests {
     fn a_full_peer_gives_trifles_and_one_at_rest_gives_anything() {
         assert_eq!(memory([300, 0, 0]).0.try_room(100_000), Ok(()));
         assert_eq!(memory([30, 64, 16]).0.try_room(1 << 40), Ok(()));
+    }
+
+    #[test]
+    fn what_stands_counts_in_the_budget_until_too_little_is_left_for_work() {
+        // How much stands, how much is in use, how much work may still have, and whether that is past the budget.
+        for (standing, in_use, room, is_outgrown) in
+            [(100, 170, 22, false), (144, 170, 22, false), (200, 230, 18, true)]
+        {
+            let (memory, _) = memory([in_use, 0, 0]);
+            memory.set_standing(standing * MIB);
+            assert_eq!([room, room + 1].map(|mib| memory.try_room(mib * MIB)), [Ok(()), Err(NoRoom)]);
+            assert_eq!(memory.is_outgrown(), is_outgrown);
+        }
     }
 
     #[test]

@@ -46,7 +46,7 @@ pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
-pub use state::State;
+pub use state::{Part, State};
 pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};

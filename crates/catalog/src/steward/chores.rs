@@ -36,13 +36,11 @@ struct Term {
     waiting: Option<(usize, Instant, Instant)>,
 }
 
-/// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
-/// In one cell only the producers can be many. It cannot make way, and must not take the room of the peer's other work.
+/// What a vote costs in memory: the state, its history, and the log since the last checkpoint.
 fn bytes_of(voter: &Voter) -> usize {
-    voter.replica.read_with_history(|Checkpoint { state, .. }, history| match state.common.cells.len() {
-        0 | 1 => 3 * state.producer_bytes(),
-        _ => state.bytes() + history.bytes() + 2 * voter.replica.saved_bytes() as usize,
-    })
+    let applied =
+        voter.replica.read_with_history(|Checkpoint { state, .. }, history| state.bytes() + history.bytes());
+    applied + voter.log_bytes()
 }
 
 impl Steward {
@@ -51,7 +49,7 @@ impl Steward {
         loop {
             let tick = Instant::now();
             sleep(TICK).await;
-            self.link.host.memory().exempt(bytes_of(&voter));
+            self.link.host.memory().set_standing(bytes_of(&voter));
             voter.compact().await;
             // A leader that was frozen itself has no grounds to call others silent.
             if !voter.leads() || !voter.is_in_touch() || tick.elapsed() > TICK + PRESENT {

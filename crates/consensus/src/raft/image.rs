@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use format::files::{self, Written};
+use format::files::{self, CHUNK_BYTES};
 use host::Disk;
 use layout::Snapshot;
 use layout::log::{EntryId, Process, TermEnds};
@@ -12,10 +12,13 @@ use net::PeerId;
 use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::ids::{entry_id, id_after, leader_of, log_id};
 use super::ledger::Ledger;
-use super::{Entry, LogId, Membership, Vote, log, room};
+use super::saved::Saved;
+use super::stored::{CHECKPOINT, LOG, PATCH};
+use super::{Entry, LogId, Membership, Vote, log};
 use crate::{Roster, StateMachine};
 
 /// What a process knows of the voter's files, from one start of Raft to the next.
@@ -23,8 +26,21 @@ use crate::{Roster, StateMachine};
 pub(crate) struct Storage {
     /// Held by whoever writes the log, or reads it from disk.
     pub files: Arc<tokio::sync::Mutex<()>>,
-    /// The checkpoint's file as it was last written.
-    pub checkpoint: Arc<Mutex<Written>>,
+    pub checkpoint: Arc<Mutex<Saved>>,
+}
+
+/// Of all that an image is read from.
+pub(crate) fn checksum_of_files(disk: &dyn Disk) -> io::Result<u64> {
+    let mut checksum = Xxh3Default::new();
+    for name in [CHECKPOINT, PATCH.name, LOG.name] {
+        let Some(file) = files::open(disk, name)? else { continue };
+        let len = file.len()?;
+        checksum.update(&format::encode(&(name, len)));
+        for offset in (0..len).step_by(CHUNK_BYTES) {
+            checksum.update(&file.read(CHUNK_BYTES.min((len - offset) as usize), offset)?);
+        }
+    }
+    Ok(checksum.digest())
 }
 
 /// The state as of one entry. Raft calls this a snapshot, a word that has another meaning here.
@@ -62,7 +78,7 @@ impl<S: StateMachine> Checkpoint<S> {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
-                proposals = postcard::from_bytes(&batch.proposals).map_err(io::Error::other)?
+                proposals = postcard::from_bytes(&batch.plain()?).map_err(io::Error::other)?
             }
             EntryPayload::Membership(members) => {
                 self.state.set_members(members.nodes().map(|(&id, _)| PeerId(id)).collect());
@@ -103,15 +119,9 @@ impl<S: StateMachine> Checkpoint<S> {
             former: BTreeMap::new(),
         })
     }
-
-    pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
-        room::lend(disk, |make_room| {
-            Ok(files::replace_in_chunks(disk, Checkpoint::<S>::FILE, [self], make_room)?.1)
-        })
-    }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Image<S> {
     pub vote: Vote,
     pub checkpoint: Checkpoint<S>,
@@ -120,7 +130,6 @@ pub struct Image<S> {
     /// The last entry that is known to be committed.
     pub committed: LogId,
     /// Whether it was read from a log that is seen to have lost some of what it had.
-    #[serde(skip)]
     pub damaged: bool,
 }
 
@@ -145,8 +154,9 @@ impl<S: StateMachine> Image<S> {
         }
     }
 
-    pub fn load(disk: &dyn Disk) -> io::Result<Option<Image<S>>> {
-        let Some(checkpoint) = files::read(disk, Checkpoint::<S>::FILE)?.pop() else { return Ok(None) };
+    /// Its state shares what it can with one that is `like` it.
+    pub fn load(disk: &dyn Disk, like: Option<&S>) -> io::Result<Option<Image<S>>> {
+        let Some(checkpoint) = Checkpoint::load(disk, like)? else { return Ok(None) };
         let ((vote, entries), committed) = (log::load::<S>(disk)?, log::load_committed(disk)?);
         let image = Image::new(vote, checkpoint, entries);
         let committed = committed.into_iter().fold(image.committed, LogId::max);

@@ -23,10 +23,13 @@ use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 use super::ids::{id_after, log_id, signed_id};
 use super::image::{Checkpoint, Image, Storage};
 use super::replica::Machine;
+use super::saved::Saved;
 use super::stored::LOG;
 use super::{Batch, Entry, LogId, Types, Vote};
 use crate::StateMachine;
 
+/// About what an entry takes besides its proposals.
+pub(crate) const ENTRY_BYTES: usize = 64;
 const MOST_QUEUED: usize = 256;
 /// Raft keeps some hundred entries that a checkpoint covers, whatever their size. Past this, only half as much is kept.
 const MOST_BYTES: usize = 16 << 20;
@@ -64,8 +67,11 @@ pub(crate) fn load<S: StateMachine>(disk: &dyn Disk) -> io::Result<(Option<Vote>
     let Parsed { records, version, .. } = files::parse(&files::read_bytes(disk, LOG.name)?, LOG)?;
     for mut record in records {
         if let Record::Entry(Entry { payload: EntryPayload::Normal(batch), .. }) = &mut record {
-            let proposals = Checkpoint::<S>::PROPOSALS.decode(version, &batch.proposals);
-            *batch = Batch::of(batch.process, &proposals.map_err(|why| files::refusal(LOG.name, why))?);
+            let proposals = Checkpoint::<S>::PROPOSALS.decode(version, &batch.plain()?);
+            let proposals = proposals.map_err(|why| files::refusal(LOG.name, why))?;
+            if version != LOG.version {
+                *batch = Batch::of(batch.process, &proposals);
+            }
         }
         match record {
             Record::Vote(newer) => vote = Some(newer),
@@ -88,7 +94,7 @@ pub(crate) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
     Ok(files::read(disk, LOG)?.into_iter().filter_map(committed).max())
 }
 
-fn bytes_of(entry: &Entry) -> usize {
+pub(crate) fn bytes_of(entry: &Entry) -> usize {
     if let EntryPayload::Normal(batch) = &entry.payload { batch.proposals.len() } else { 0 }
 }
 
@@ -99,14 +105,15 @@ struct Contents {
     entries: VecDeque<Entry>,
     /// The indexes of the membership entries among them.
     memberships: Vec<u64>,
-    /// The size of all entries since the start.
+    /// The size of all entries since the start, before they were compressed.
     written: u64,
 }
 
 impl Contents {
     fn push(&mut self, entry: Entry) {
         assert_eq!(entry.log_id.index, self.last().index + 1, "the log has no gaps");
-        self.written += 64 + bytes_of(&entry) as u64;
+        let plain = if let EntryPayload::Normal(batch) = &entry.payload { batch.plain_len } else { None };
+        self.written += (ENTRY_BYTES + plain.unwrap_or(bytes_of(&entry))) as u64;
         if let EntryPayload::Membership(_) = &entry.payload {
             self.memberships.push(entry.log_id.index);
         }
@@ -167,7 +174,7 @@ impl Log {
         let (disk, checkpoint, records) = (host.disk().clone(), image.checkpoint.clone(), contents.records());
         let left = storage.checkpoint.clone();
         let create = move || {
-            *left.lock() = checkpoint.save(&*disk)?;
+            *left.lock() = Saved::default().replace(&*disk, &checkpoint)?;
             Tail::replacing(&*disk, records)
         };
         let tail = Arc::new(Mutex::new(host.blocking(create).await?));
@@ -237,6 +244,10 @@ impl Log {
 
     pub fn bytes_written(&self) -> u64 {
         self.contents.lock().written
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        self.contents.lock().entries.iter().map(|entry| size_of::<Entry>() + bytes_of(entry)).sum()
     }
 
     /// If the log takes too many bytes, the index up to which it should be purged.

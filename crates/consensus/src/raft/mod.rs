@@ -8,16 +8,19 @@ pub(crate) mod ledger;
 pub(crate) mod log;
 pub(crate) mod members;
 mod oust;
+pub(crate) mod parts;
 pub(crate) mod quorum;
 pub(crate) mod replica;
 pub(crate) mod room;
+mod saved;
 mod stored;
 pub(crate) mod transport;
 pub(crate) mod upkeep;
 mod voter;
 pub(crate) mod votes;
 
-use std::fmt;
+use std::borrow::Cow;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use layout::log::Process;
@@ -41,11 +44,30 @@ pub struct Batch {
     process: Process,
     /// Those of one entry, encoded once for the log and all followers.
     proposals: Bytes,
+    /// If they are compressed, their length before that.
+    #[serde(default)]
+    plain_len: Option<usize>,
 }
 
 impl Batch {
     pub(crate) fn of(process: Process, proposals: &[impl Serialize]) -> Batch {
-        Batch { process, proposals: format::encode(&proposals).into() }
+        /// The commits of one entry are much alike, and every voter writes them to its flash.
+        const WORTH_COMPRESSING: usize = 512;
+        let plain = format::encode(&proposals);
+        let packed = (plain.len() >= WORTH_COMPRESSING).then(|| zstd::bulk::compress(&plain, 1).ok());
+        match packed.flatten().filter(|packed| packed.len() < plain.len()) {
+            Some(packed) => {
+                Batch { process, proposals: Bytes::copy_from_slice(&packed), plain_len: Some(plain.len()) }
+            }
+            None => Batch { process, proposals: plain.into(), plain_len: None },
+        }
+    }
+
+    fn plain(&self) -> io::Result<Cow<'_, [u8]>> {
+        match self.plain_len {
+            Some(len) => zstd::bulk::decompress(&self.proposals, len).map(Cow::Owned),
+            None => Ok(Cow::Borrowed(&self.proposals)),
+        }
     }
 }
 

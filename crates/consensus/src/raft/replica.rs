@@ -2,10 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use format::files;
 use futures::{Stream, TryStreamExt};
+use host::Disk;
 use layout::Snapshot;
 use layout::log::EntryId;
 use openraft::RaftSnapshotBuilder;
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::ids::log_id;
 use super::image::{Checkpoint, Storage};
+use super::saved::Saved;
 use super::stored::CHECKPOINT;
 use super::{LogId, Membership, Types};
 use crate::{Link, StateMachine};
@@ -23,7 +24,6 @@ use crate::{Link, StateMachine};
 pub struct Replica<S: StateMachine> {
     applied: Mutex<(Checkpoint<S>, S::History)>,
     snapshot: watch::Sender<Snapshot>,
-    saved_bytes: AtomicU64,
 }
 
 impl<S: StateMachine> Replica<S> {
@@ -32,7 +32,6 @@ impl<S: StateMachine> Replica<S> {
         Arc::new(Replica {
             applied: Mutex::new((checkpoint, history)),
             snapshot: watch::Sender::new(snapshot),
-            saved_bytes: AtomicU64::new(0),
         })
     }
 
@@ -46,11 +45,6 @@ impl<S: StateMachine> Replica<S> {
         entry.writer() != checkpoint.id().writer()
             && checkpoint.state.given_up().last().is_none_or(|lost| lost.end.0 <= entry.index)
             && (checkpoint.contradicts(entry) || checkpoint.lacks(log_id(entry)) == Some(true))
-    }
-
-    /// The size of the last checkpoint saved.
-    pub fn saved_bytes(&self) -> u64 {
-        self.saved_bytes.load(Relaxed)
     }
 
     /// The state with the entries and the changes that led to it. Nothing is applied meanwhile.
@@ -96,16 +90,19 @@ impl<S: StateMachine> Machine<S> {
         Machine { link, storage, replica, saved: Arc::new(checkpoint.into()) }
     }
 
-    async fn save(&self, checkpoint: Checkpoint<S>) -> io::Result<()> {
+    async fn save(
+        &self,
+        checkpoint: Checkpoint<S>,
+        may_patch: fn(&Saved, &dyn Disk) -> bool,
+    ) -> io::Result<()> {
         let mut saved = self.saved.clone().lock_owned().await;
-        let (disk, replica) = (self.link.host.disk().clone(), self.replica.clone());
-        let left = self.storage.checkpoint.clone();
+        let (disk, left) = (self.link.host.disk().clone(), self.storage.checkpoint.clone());
         // The lock goes with the work, which runs to its end even if the voter is stopped meanwhile.
         let save = move || {
             if checkpoint.last >= saved.last {
-                let written = checkpoint.save(&*disk)?;
-                replica.saved_bytes.store(written.len, Relaxed);
-                *left.lock() = written;
+                let files = left.lock().clone();
+                let files = if may_patch(&files, &*disk) { files } else { Saved::default() };
+                *left.lock() = files.replace(&*disk, &checkpoint)?;
                 *saved = checkpoint;
             }
             Ok(())
@@ -113,17 +110,22 @@ impl<S: StateMachine> Machine<S> {
         self.link.host.blocking(save).await
     }
 
-    /// Writes the checkpoint's file anew from memory.
-    pub(crate) async fn rewrite(&self) -> io::Result<()> {
-        let saved = self.saved.lock().await.clone();
-        self.save(saved).await
+    /// How much the last checkpoint wrote.
+    pub(crate) fn saved_bytes(&self) -> u64 {
+        self.storage.checkpoint.lock().last_bytes()
     }
 
-    /// Does that if the file is not as it was left.
+    /// Writes the checkpoint anew from memory, but for a large base that is found to be sound.
+    pub(crate) async fn rewrite(&self) -> io::Result<()> {
+        let saved = self.saved.lock().await.clone();
+        self.save(saved, Saved::is_worth_keeping).await
+    }
+
+    /// Does that if a file is not as it was left.
     pub(crate) async fn mend(&self) -> io::Result<()> {
         let saved = self.saved.lock().await;
         let (disk, left) = (self.link.host.disk().clone(), self.storage.checkpoint.lock().clone());
-        if !self.link.host.blocking(move || left.is_lost(&*disk, CHECKPOINT)).await {
+        if !self.link.host.blocking(move || left.is_lost(&*disk)).await {
             return Ok(());
         }
         drop(saved);
@@ -150,7 +152,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Machine<S> {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Checkpoint<S>>> {
         let checkpoint = self.replica.checkpoint();
-        self.save(checkpoint.clone()).await?;
+        self.save(checkpoint.clone(), |_, _| true).await?;
         Ok(for_raft(checkpoint))
     }
 }
@@ -193,7 +195,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
         _: &SnapshotMetaOf<Types>,
         checkpoint: Checkpoint<S>,
     ) -> io::Result<()> {
-        self.save(checkpoint.clone()).await?;
+        self.save(checkpoint.clone(), |_, _| true).await?;
         self.link.hear(checkpoint.roster());
         let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
         *self.replica.applied.lock() = (checkpoint, history);

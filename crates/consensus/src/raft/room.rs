@@ -5,7 +5,7 @@
 
 use std::io;
 
-use format::files::{CHUNK_BYTES, Written};
+use format::files::CHUNK_BYTES;
 use host::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,25 +24,25 @@ pub(crate) fn give_up(disk: &dyn Disk) {
     _ = disk.remove(FILE);
 }
 
-/// `save` calls its argument before each chunk that it writes.
-pub(super) fn lend(
+/// `save` calls its argument before each chunk that it writes, and tells the size of a whole checkpoint.
+pub(super) fn lend<T>(
     disk: &dyn Disk,
-    save: impl FnOnce(&dyn Fn()) -> io::Result<Written>,
-) -> io::Result<Written> {
+    save: impl FnOnce(&dyn Fn()) -> io::Result<(u64, T)>,
+) -> io::Result<T> {
     let before = held(disk);
     let saved = save(&|| {
         if before > 0 && disk.free_bytes().is_ok_and(|free| free < LEAST_FREE) {
             give_up(disk);
         }
     });
-    let (now, size) = (held(disk), saved.as_ref().map_or(before / 3 * 2, |written| written.len));
+    let (now, size) = (held(disk), saved.as_ref().map_or(before / 3 * 2, |&(size, _)| size));
     if size <= SMALL_BYTES && now > 0 {
         give_up(disk);
     } else if size > SMALL_BYTES && !(size + size / 4..2 * size).contains(&now) {
         // The checkpoint is as good without it.
         _ = hold(disk, size + size / 2, before);
     }
-    saved
+    saved.map(|(_, saved)| saved)
 }
 
 /// Only what was held `before` may come out of the store's reserve, since another voter may just have given its own up.

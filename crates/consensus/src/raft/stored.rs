@@ -1,22 +1,27 @@
-//! The versions of a voter's two files, and how those of earlier versions are read.
+//! The versions of a voter's files, and how those of earlier versions are read.
 //!
 //! They are converted as they are read, each by the version in its own header, and written anew when Raft starts. So a
-//! crash between the two leaves one of each version, which reads just as well. Memory and the wire have only the present
+//! crash between the checkpoint and the log leaves one of each version, which reads just as well. Memory and the wire have only the present
 //! version. An entry keeps its id, so the logs of all voters still match, whoever has converted which.
 
 use format::{Kind, Undecodable, carry, recast, v22};
 
 use super::image::Checkpoint;
 use super::log::Record;
+use super::saved::Step;
 use crate::StateMachine;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
+pub(super) const PATCH: Kind<Step> = Kind::first("checkpoint-patch", 23);
 /// Its version is that of the proposals in its entries too.
 pub(super) const LOG: Kind<Record> =
     Kind { name: "log", version: 23, upgrade: v22::carried::<v22::LogRecord, _> };
 
 impl<S: StateMachine> Checkpoint<S> {
     pub const FILE: Kind<Self> = Kind { name: CHECKPOINT, version: 23, upgrade: Self::upgrade };
+
+    /// The file's further records. Version 22 has none.
+    pub const PART: Kind<Option<S::Part>> = Kind::first("checkpoint-part", Self::FILE.version);
 
     /// Those of one entry.
     pub const PROPOSALS: Kind<Vec<S::Proposal>> = Kind {
@@ -41,6 +46,7 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(LOG);
+        format::shape::check(PATCH);
         format::shape::check_upgrade::<v22::LogRecord, _>(v22::VERSION, LOG);
     }
 

@@ -27,7 +27,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::fetch::Parcels;
+use self::fetch::Copies;
 use self::rejoin::{Permit, Waiting};
 use crate::raft::image::Storage;
 use crate::raft::votes::abstention;
@@ -72,7 +72,7 @@ pub struct Seat<S: StateMachine> {
     /// How far the log on disk goes, while Raft is not running.
     stored: Mutex<Option<Ledger>>,
     storage: Storage,
-    parcels: Parcels,
+    copies: Copies<S>,
     /// The founder and the operator start Raft from an image of their own making.
     orders: mpsc::Sender<Image<S>>,
     /// The term that it has promised to a fence. Locked while Raft starts, so that no promise is missed.
@@ -87,8 +87,8 @@ pub struct Orders<S>(mpsc::Receiver<Image<S>>);
 impl<S: StateMachine> Seat<S> {
     pub fn new(link: Arc<Link>, config: SeatConfig) -> (Arc<Self>, Orders<S>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, storage, parcels, promised, alarm) = Default::default();
-        let seat = Seat { link, config, voter, ready, stored, storage, parcels, orders, promised, alarm };
+        let (voter, ready, stored, storage, copies, promised, alarm) = Default::default();
+        let seat = Seat { link, config, voter, ready, stored, storage, copies, orders, promised, alarm };
         (Arc::new(seat), Orders(received))
     }
 
@@ -183,7 +183,7 @@ impl<S: StateMachine> Seat<S> {
             voter.end().await;
             *self.stored.lock() = Some(voter.ledger());
             self.ready.send_replace(false);
-            self.link.host.memory().exempt(0);
+            self.link.host.memory().set_standing(0);
             self.voter.send_replace(None);
             self.check_commit(&voter.image(), voter.log.committed());
             if !self.is_member() {
@@ -199,6 +199,7 @@ impl<S: StateMachine> Seat<S> {
             image.vote = abstention(*promised, self.link.me());
         }
         let voter = Voter::start(&self.link, &self.storage, image).await?;
+        self.copies.drop_loaded();
         owner.seated(&voter);
         self.voter.send_replace(Some(voter.clone()));
         Ok(voter)

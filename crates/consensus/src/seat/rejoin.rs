@@ -222,8 +222,8 @@ impl<S: StateMachine> Seat<S> {
 
     /// Within one history the checkpoint on disk must never go back, or a crash could leave a gap before the log.
     async fn own_checkpoint_beyond(&self, image: &Image<S>) -> Result<Option<Checkpoint<S>>, RejoinError> {
-        let own = self.own_image().await.map_err(|_| RejoinError::CopyFailed(vec![self.link.me()]))?;
-        Ok(own.map(|own| own.checkpoint).filter(|own| own.last > image.checkpoint.last))
+        let own = self.own_checkpoint_after(&image.checkpoint).await;
+        own.map_err(|_| RejoinError::CopyFailed(vec![self.link.me()]))
     }
 
     /// If it was the leader, it is no longer.

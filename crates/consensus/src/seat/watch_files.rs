@@ -13,6 +13,7 @@ use crate::raft::upkeep::{OTHERS_LOOK, VOTERS_LOOK};
 pub(super) async fn run<S: StateMachine>(seat: Arc<Seat<S>>, owner: Arc<impl Owner<S>>) {
     loop {
         sleep(if seat.is_member() { VOTERS_LOOK } else { OTHERS_LOOK }).await;
+        seat.copies.drop_unused();
         let mended = [seat.link.mend_roster().await, owner.mend_files().await, seat.mend_promise().await];
         if let Some(error) = mended.into_iter().find_map(Result::err) {
             tracing::warn!(%error, "cannot mend the catalog's files");

@@ -140,6 +140,19 @@ impl Producers {
         self.0.get(&table).is_some_and(|of_table| born < of_table.forgot_at)
     }
 
+    /// Leaves only each table's totals.
+    pub fn take_names(&mut self) -> Vec<(TableId, OrdMap<Arc<str>, Producer>)> {
+        let tables = Vec::from_iter(self.0.keys().copied());
+        tables.into_iter().map(|table| (table, std::mem::take(&mut self.0[&table].by_name))).collect()
+    }
+
+    /// Puts back some that were taken, with the memory of their names in `like`.
+    pub fn put_names(&mut self, table: TableId, taken: Vec<(Arc<str>, Producer)>, like: Option<&Producers>) {
+        let known = |name: &str| Some(like?.0.get(&table)?.by_name.get_key_value(name)?.0.clone());
+        let shared = taken.into_iter().map(|(name, producer)| (known(&name).unwrap_or(name), producer));
+        self.0.entry(table).or_default().by_name.extend(shared);
+    }
+
     pub fn drop_table(&mut self, table: TableId) {
         self.0.remove(&table);
     }

@@ -1,0 +1,47 @@
+//! A state in parts of a few megabytes, so that a voter can store or send it one at a time.
+
+use std::sync::Arc;
+
+use layout::TableId;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::producers::Producer;
+use crate::CellId;
+use crate::view::Holdings;
+
+const PRODUCERS_IN_A_PART: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Part(Contents);
+
+#[derive(Serialize, Deserialize)]
+enum Contents {
+    Cell(CellId, Box<Holdings>),
+    Producers(TableId, Vec<(Arc<str>, Producer)>),
+}
+
+impl State {
+    /// The state without what grows with use, and that in parts. It is of no use until all have been put back.
+    pub fn split(mut self) -> (State, impl Iterator<Item = Part> + Send) {
+        let cells = std::mem::take(&mut self.holdings).into_iter();
+        let cells = cells.map(|(cell, holdings)| Contents::Cell(cell, Box::new(holdings)));
+        let producers = self.producers.take_names().into_iter().flat_map(|(table, producers)| {
+            let mut producers = producers.into_iter();
+            let next = move || Vec::from_iter(producers.by_ref().take(PRODUCERS_IN_A_PART));
+            let parts = std::iter::repeat_with(next).take_while(|part| !part.is_empty());
+            parts.map(move |part| Contents::Producers(table, part))
+        });
+        (self, cells.chain(producers).map(Part))
+    }
+
+    /// It shares memory with a state that is `like` this, as far as their records are the same.
+    pub fn put_back(&mut self, Part(contents): Part, like: Option<&State>) {
+        match contents {
+            Contents::Cell(cell, holdings) => _ = self.holdings.insert(cell, *holdings),
+            Contents::Producers(table, producers) => {
+                self.producers.put_names(table, producers, like.map(|like| &like.producers));
+            }
+        }
+    }
+}
