@@ -69,7 +69,7 @@ function statesIn({ peers, repairs }) {
 function health({ snapshot, cells, peers, stripes, catalog }) {
   const alarm = (name, count, kind) => fact(name, number(count), count > 0 && kind);
   const quorum = catalog.lost_snapshot ? [`lost snapshot ${catalog.lost_snapshot}`, "alarm"]
-    : catalog.robust ? ["sound"]
+    : catalog.robust ? (catalog.outgrown?.length ? ["short of memory", "warning"] : ["sound"])
     : catalog.complete ? ["under 14 machines", "warning"]
     : catalog.writable ? ["short of voters", "warning"]
     : ["no quorum", "alarm"];

@@ -102,6 +102,10 @@ impl Disk for CappedDisk {
         Ok(Arc::new(file))
     }
 
+    fn version(&self, name: &str) -> Option<crate::Version> {
+        self.disk.version(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.disk.rename(from, to)?;
         let mut files = self.files.lock();

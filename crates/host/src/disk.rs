@@ -5,12 +5,14 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread, retry_on_intr};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Names are relative to the peer's directory, with `/` between parts; `""` is the directory itself.
 pub trait Disk: Send + Sync + 'static {
@@ -26,7 +28,18 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Of a file, or of the names in a directory. `None` if the disk cannot tell.
+    fn version(&self, _name: &str) -> Option<Version> {
+        None
+    }
 }
+
+/// It is another after any write, replacement or change of rights, whoever made that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version(pub u64);
+
+/// A file system's clock moves in steps of up to this, so what has changed more lately may change again unseen.
+const COARSEST_CLOCK: Duration = Duration::from_secs(2);
 
 #[expect(clippy::len_without_is_empty)]
 pub trait File: Send + Sync + 'static {
@@ -120,6 +133,13 @@ impl Disk for LocalDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = nix::sys::statvfs::statvfs(&self.made("")?)?;
         Ok(u64::from(stats.blocks_available()) * u64::from(stats.fragment_size()))
+    }
+
+    fn version(&self, name: &str) -> Option<Version> {
+        let (now, inode) = (UNIX_EPOCH.elapsed().ok()?, fs::metadata(self.root.join(name)).ok()?);
+        let changed = Duration::new(inode.ctime().try_into().ok()?, inode.ctime_nsec().try_into().ok()?);
+        let facts = [inode.ino(), inode.len(), changed.as_nanos() as u64].map(u64::to_le_bytes);
+        (now.abs_diff(changed) > COARSEST_CLOCK).then(|| Version(xxh3_64(facts.as_flattened())))
     }
 }
 

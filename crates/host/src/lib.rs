@@ -31,7 +31,7 @@ use tokio::time::Instant;
 pub use account::Account;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, reserve};
-pub use disk::{Disk, File, LocalDisk, is_shortage};
+pub use disk::{Disk, File, LocalDisk, Version, is_shortage};
 pub use flow::{Priority, Tier, Timetable};
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};

@@ -98,6 +98,10 @@ impl Disk for Watched<dyn Disk> {
         Ok(Arc::new(Watched(self.0.create(name)?, self.1.clone())))
     }
 
+    fn version(&self, name: &str) -> Option<crate::Version> {
+        self.0.version(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename(from, to)
     }

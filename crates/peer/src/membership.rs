@@ -49,7 +49,8 @@ impl Peer {
         let cell = self.0.catalog.cell_view(info.cell, since).await?;
         let groups: Vec<_> =
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
-        let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
+        let stripes =
+            groups.iter().flat_map(|&group| cell.cohorts_in(group)).map(|it| it.tally.stripes).sum();
         let votes = self.0.catalog.is_seated(peer)
             || draining && groups.is_empty() && self.0.catalog.is_leaving_the_panel(peer, since).await?;
         let mut seats = Seats { groups: groups.len(), stripes, votes, needed: false };

@@ -22,6 +22,11 @@ impl CellId {
         CellId((stripe.0 >> SERIAL_BITS) as u32)
     }
 
+    /// No stripe of this cell has a lower id, and none of an earlier cell has so high a one.
+    pub fn first_stripe(self) -> StripeId {
+        StripeId(self.id(0))
+    }
+
     pub(crate) fn serial_of(stripe: StripeId) -> u64 {
         stripe.0 % (1 << SERIAL_BITS)
     }

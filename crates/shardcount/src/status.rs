@@ -68,6 +68,11 @@ fn describe(status: &Value) {
         catalog["voters"].as_array().map_or(0, Vec::len),
         catalog["leader"].as_str().unwrap_or("nobody")
     );
+    for voter in catalog["outgrown"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+        println!(
+            "          it takes so much of {voter}'s memory that {voter} may pass its limit: raise memory_mib"
+        );
+    }
     for entry in status["trash"].as_array().into_iter().flatten() {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
         let (cause, minutes) = (cause.replace('_', " "), entry["age_seconds"].as_u64().unwrap_or(0) / 60);

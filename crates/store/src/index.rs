@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use layout::{AppendId, Entry, Slot, SlotSet, StripeId};
+use host::Version;
+use layout::{AppendId, Entry, Slot, SlotSet, StripeId, WIDTH};
 use tokio::sync::watch;
 
 use crate::log::Record;
@@ -32,6 +33,10 @@ impl Held {
         }
     }
 
+    pub fn sealed(&self) -> Option<&Arc<Sealed>> {
+        if let Held::Sealed(sealed) = self { Some(sealed) } else { None }
+    }
+
     pub fn generation(&self) -> Option<Generation> {
         match self {
             Held::Open(open) => Some(open.generation),
@@ -46,7 +51,18 @@ pub struct Index {
     pub staged: BTreeMap<AppendId, Arc<Record>>,
     /// Pieces that can no longer commit, but whose commit `recover` may have given up.
     pub withheld: BTreeMap<AppendId, Arc<Record>>,
+    /// Changed only by [`Index::put`], which keeps the next five in step.
     pub stripes: BTreeMap<StripeId, Held>,
+    /// Those that are open or condemned, which are few however many are sealed.
+    unsealed: BTreeSet<StripeId>,
+    sealed_in_slot: [u64; WIDTH],
+    sealed_bytes: u64,
+    /// See [`crate::Store::sealed_losses`].
+    pub sealed_losses: u64,
+    /// Those whose files have come or gone since the register was written.
+    pub unregistered: BTreeSet<StripeId>,
+    /// That of the fragments' directory, when it was last seen to have every sealed one.
+    pub listed: Option<Version>,
     /// Those that have been entered in `stripes` since upkeep last asked.
     pub newcomers: BTreeSet<StripeId>,
     pub damaged: watch::Sender<u64>,
@@ -125,7 +141,7 @@ impl Index {
     fn pieces_for(&mut self, stripe: StripeId, append: AppendId) -> Option<Arc<Open>> {
         if !self.stripes.contains_key(&stripe) {
             let open = Open::new(stripe, self.loose(append)?.slot, self.next_generation());
-            self.stripes.insert(stripe, Held::Open(Arc::new(open)));
+            self.put(stripe, Some(Held::Open(Arc::new(open))));
             self.newcomers.insert(stripe);
         }
         self.stripes[&stripe].pieces().cloned()
@@ -137,14 +153,37 @@ impl Index {
         if let Some(Held::Sealed(sealed)) = &held {
             self.stage_surplus(stripe, sealed.name.appends as usize);
         }
-        let before = match held {
-            Some(held) => {
-                self.newcomers.insert(stripe);
-                self.stripes.insert(stripe, held)
+        self.newcomers.extend(held.is_some().then_some(stripe));
+        self.put(stripe, held)?.generation()
+    }
+
+    /// Returns what was held before.
+    fn put(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Held> {
+        self.unsealed.remove(&stripe);
+        match &held {
+            Some(Held::Sealed(sealed)) => {
+                self.sealed_in_slot[usize::from(sealed.slot.0)] += 1;
+                self.sealed_bytes += sealed.bytes;
+                self.unregistered.insert(stripe);
             }
+            Some(_) => _ = self.unsealed.insert(stripe),
+            None => {}
+        }
+        let before = match held {
+            Some(held) => self.stripes.insert(stripe, held),
             None => self.stripes.remove(&stripe),
         };
-        before?.generation()
+        if let Some(Held::Sealed(sealed)) = &before {
+            self.sealed_in_slot[usize::from(sealed.slot.0)] -= 1;
+            self.sealed_bytes -= sealed.bytes;
+            self.sealed_losses += 1;
+            self.unregistered.insert(stripe);
+        }
+        before
+    }
+
+    pub fn unsealed(&self) -> impl Iterator<Item = (StripeId, &Held)> {
+        self.unsealed.iter().map(|id| (*id, &self.stripes[id]))
     }
 
     pub fn note_deaths(&mut self) {
@@ -154,31 +193,30 @@ impl Index {
 
     /// A condemned file may be of any.
     pub fn slots(&self) -> SlotSet {
-        let slots = self.stripes.values().map(|held| match held {
-            Held::Open(open) | Held::Condemned(_, Some(open)) => SlotSet::from_iter([open.slot]),
-            Held::Sealed(sealed) => SlotSet::from_iter([sealed.slot]),
-            Held::Condemned(_, None) => Slot::all().collect(),
+        let sealed = Slot::all().filter(|slot| self.sealed_in_slot[usize::from(slot.0)] > 0).collect();
+        let slots = self.unsealed().map(|(_, held)| match held.pieces() {
+            Some(open) => SlotSet::from_iter([open.slot]),
+            None => Slot::all().collect(),
         });
-        slots.fold(self.logged, SlotSet::union)
+        slots.fold(self.logged.union(sealed), SlotSet::union)
     }
 
     pub fn condemn(&mut self, stripe: StripeId, generation: Generation, why: FragmentError) {
-        if let Some(held) = self.stripes.get_mut(&stripe).filter(|held| held.generation() == Some(generation))
-        {
+        if let Some(held) = self.stripes.get(&stripe).filter(|held| held.generation() == Some(generation)) {
             tracing::warn!(%stripe, "a fragment is damaged, and will be rebuilt: {why}");
-            *held = Held::Condemned(why, held.pieces().cloned());
+            self.put(stripe, Some(Held::Condemned(why, held.pieces().cloned())));
             self.damaged.send_modify(|count| *count += 1);
         }
     }
 
     pub fn open(&self) -> impl Iterator<Item = &Arc<Open>> {
-        self.stripes.values().filter_map(|held| if let Held::Open(open) = held { Some(open) } else { None })
+        self.unsealed().filter_map(|(_, held)| if let Held::Open(open) = held { Some(open) } else { None })
     }
 
     /// Every record that the log must keep.
     pub fn records(&self) -> Vec<Arc<Record>> {
         let mut records: Vec<_> = self.staged.values().chain(self.withheld.values()).cloned().collect();
-        for open in self.stripes.values().filter_map(Held::pieces) {
+        for open in self.unsealed().filter_map(|(_, held)| held.pieces()) {
             records.extend(open.records());
             records.extend(open.waiting.lock().values().cloned());
         }
@@ -186,18 +224,12 @@ impl Index {
     }
 
     pub fn usage(&self) -> Usage {
-        let (staged_pieces, damaged) = (self.staged.len() as u64, *self.damaged.borrow());
-        let mut usage = Usage { staged_pieces, damaged, ..Usage::default() };
-        for held in self.stripes.values() {
-            match held {
-                Held::Open(_) => usage.open_fragments += 1,
-                Held::Sealed(sealed) => {
-                    usage.sealed_fragments += 1;
-                    usage.sealed_bytes += sealed.bytes;
-                }
-                Held::Condemned(..) => {}
-            }
+        Usage {
+            staged_pieces: self.staged.len() as u64,
+            open_fragments: self.open().count() as u64,
+            sealed_fragments: self.sealed_in_slot.iter().sum(),
+            sealed_bytes: self.sealed_bytes,
+            damaged: *self.damaged.borrow(),
         }
-        usage
     }
 }

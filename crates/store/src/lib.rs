@@ -18,6 +18,7 @@ mod notes;
 mod open;
 mod owned;
 mod publish;
+mod register;
 mod room;
 mod sealed;
 mod segment;
@@ -269,6 +270,16 @@ impl Store {
     /// Every stripe of which something is here, damaged or not.
     pub fn stripes(&self) -> Vec<StripeId> {
         self.0.index.lock().stripes.keys().copied().collect()
+    }
+
+    /// The first of those from this id on.
+    pub fn first_stripe_from(&self, stripe: StripeId) -> Option<StripeId> {
+        self.0.index.lock().stripes.range(stripe..).next().map(|(&id, _)| id)
+    }
+
+    /// How often a sealed fragment has been removed, replaced or condemned.
+    pub fn sealed_losses(&self) -> u64 {
+        self.0.index.lock().sealed_losses
     }
 
     /// The stripes of which something has come since this was last asked, whoever brought it.

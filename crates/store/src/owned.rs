@@ -11,8 +11,10 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use host::{Disk, File};
+use host::{Disk, File, Version};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::register::Register;
 
 const SET_ASIDE: &str = "set-aside";
 const MAGIC: [u8; 4] = *b"shc1";
@@ -63,7 +65,8 @@ impl OwnedDisk {
     /// Moves others' files to `set-aside/OWNER/`. They are never deleted, since their owner may need them. It blocks.
     pub fn claim(disk: Arc<dyn Disk>, owner: Owner) -> io::Result<OwnedDisk> {
         let (owned, mut moved) = (OwnedDisk { disk, owner }, BTreeMap::<Owner, usize>::new());
-        for name in owned.names()? {
+        let register = Register::load(&owned);
+        for name in owned.names()?.into_iter().filter(|name| !register.knows(&owned, name)) {
             if let Ok(Some(other)) = owned.disk.open(&name).and_then(|file| owned.other_owner(&*file)) {
                 owned.disk.rename(&name, &format!("{SET_ASIDE}/{other}/{name}"))?;
                 *moved.entry(other).or_default() += 1;
@@ -127,6 +130,10 @@ impl Disk for OwnedDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
+    }
+
+    fn version(&self, name: &str) -> Option<Version> {
+        self.disk.version(name)
     }
 }
 

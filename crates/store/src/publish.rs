@@ -15,6 +15,7 @@ use pack::Packed;
 
 use crate::envelope::Unreadable;
 use crate::index::{Generation, Held, Index};
+use crate::register::Register;
 use crate::room::{Purpose, check_room};
 use crate::sealed::{self, Sealed, SealedFile};
 use crate::{FragmentError, Shared, Store, StoreError, Whole};
@@ -52,8 +53,16 @@ pub fn recover(disk: &dyn Disk, index: &mut Index) -> Result<(), StoreError> {
         disk.sync_dir(DIR)?;
     }
     let stripes = names.iter().filter_map(|name| name.trim_end_matches(SPARE_SUFFIX).parse().ok());
+    let register = Register::load(disk);
     for stripe in BTreeSet::from_iter(stripes.map(StripeId)) {
-        let held = match find(disk, stripe, index.next_generation()) {
+        let (generation, has_spare) =
+            (index.next_generation(), names.binary_search(&FileName::Spare.of(stripe)).is_ok());
+        if !has_spare && let Some(sealed) = register.find(disk, stripe, generation) {
+            index.set(stripe, Some(Held::Sealed(Arc::new(sealed))));
+            index.unregistered.remove(&stripe);
+            continue;
+        }
+        let held = match find(disk, stripe, generation) {
             Ok(sealed) => Held::Sealed(Arc::new(sealed)),
             Err(Unreadable::Undecodable(why)) => {
                 return Err(StoreError::Undecodable(why.in_file(&FileName::Usual.path(stripe))));

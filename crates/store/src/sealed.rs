@@ -149,7 +149,8 @@ impl SealedFile {
         let sealed = SealedFile { header, file, body: body as u64, len, guides };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
-        let sound = sealed.header.lines <= pack::MAX_LEN
+        let sound = usize::from(sealed.header.slot.0) < WIDTH
+            && sealed.header.lines <= pack::MAX_LEN
             && sealed.header.zones <= sealed.header.lines
             && sealed.sections().all(within);
         if sound { Ok(sealed) } else { Err(Unreadable::Damaged) }

@@ -156,6 +156,7 @@ impl Store {
 
     /// Frees the log of what is sealed or dropped, and tries a troubled disk again. Call it every second or so.
     pub async fn tidy(&self) -> Result<(), StoreError> {
+        self.keep_register().await;
         let troubled = self.trouble().is_some();
         if !std::mem::take(&mut self.0.index.lock().untidy) && !troubled {
             return Ok(());

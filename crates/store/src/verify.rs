@@ -21,7 +21,7 @@ type Result<T = ()> = std::result::Result<T, FragmentError>;
 
 impl Store {
     /// Condemns the fragments whose files have been deleted under the running peer, and all if the disk has died. It
-    /// lists directories, and reads a little: from the device if the disk has given cause for doubt.
+    /// lists their directory if that has changed, and reads a little: from the device if the disk has given cause for doubt.
     pub async fn notice_missing(&self) {
         let shared = self.0.clone();
         self.0.host.blocking(move || shared.notice_missing()).await;
@@ -179,42 +179,57 @@ impl Shared {
     }
 
     fn notice_missing(&self) {
-        // Before the listing: a file has its name before it is in the index, and leaves the index first.
-        let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
-        let files = self.host.disk().list(DIR).map_err(FragmentError::from);
-        let mut lengths = self.lengths();
+        let version = self.host.disk().version(DIR);
+        let has_trouble =
+            self.queue.lock().trouble.as_ref().is_some_and(|trouble| *trouble != StoreError::Full);
+        let (unsealed, oldest, is_listed) = {
+            let index = self.index.lock();
+            let unsealed = Vec::from_iter(index.unsealed().map(|(_, held)| held.clone()));
+            let oldest = index.stripes.values().find_map(Held::sealed).cloned();
+            (unsealed, oldest, version.is_some() && index.listed == version)
+        };
         // Otherwise every status would push a fragment out of the cache, and make the disk look slow to queries.
-        let is_doubted =
-            self.queue.lock().trouble.as_ref().is_some_and(|trouble| *trouble != StoreError::Full)
-                || held.iter().any(|(_, held)| matches!(held, Held::Condemned(FragmentError::Unreadable, _)));
+        let is_doubted = has_trouble
+            || unsealed.iter().any(|held| matches!(held, Held::Condemned(FragmentError::Unreadable, _)));
         // A dead disk is still listed from the kernel's cache. One read that works shows that it lives.
-        let mut lives = false;
-        for (stripe, held) in held {
+        let mut lives = is_listed && oldest.is_some_and(|sealed| self.open_file(&sealed, is_doubted).is_ok());
+        if !lives {
+            lives = self.notice_missing_files(is_doubted);
+            self.index.lock().listed = version.filter(|_| lives);
+        }
+        let mut lengths = self.lengths();
+        for held in unsealed {
+            let Held::Open(open) = held else { continue };
             let mut look = || {
-                match &held {
-                    Held::Sealed(sealed) => {
-                        let files = files.as_ref().map_err(|&why| why)?;
-                        files.binary_search(&sealed.file_name.of(stripe)).or(Err(FragmentError::Corrupt))?;
-                        lives = lives || self.open_file(sealed, is_doubted).map(|_| true)?;
-                    }
-                    Held::Open(open) => {
-                        lengths.check_all(open)?;
-                        if let Some(first) = open.records().first().filter(|_| !lives) {
-                            first
-                                .places()
-                                .iter()
-                                .filter(|_| is_doubted)
-                                .for_each(|place| place.forget_cached());
-                            lives = first.bytes().map(|_| true)?;
-                        }
-                    }
-                    Held::Condemned(..) => {}
+                lengths.check_all(&open)?;
+                if let Some(first) = open.records().first().filter(|_| !lives) {
+                    first.places().iter().filter(|_| is_doubted).for_each(|place| place.forget_cached());
+                    lives = first.bytes().map(|_| true)?;
                 }
                 Ok(())
             };
-            if let (Err(why), Some(generation)) = (look(), held.generation()) {
-                self.condemn(stripe, generation, why);
+            if let Err(why) = look() {
+                self.condemn(open.id, open.generation, why);
             }
         }
+    }
+
+    /// Returns whether one of them could be read.
+    fn notice_missing_files(&self, from_device: bool) -> bool {
+        // Before the listing: a file has its name before it is in the index, and leaves the index first.
+        let held = Vec::from_iter(self.index.lock().stripes.values().filter_map(Held::sealed).cloned());
+        let (files, mut lives) = (self.host.disk().list(DIR).map_err(FragmentError::from), false);
+        for sealed in held {
+            let mut look = || {
+                let files = files.as_ref().map_err(|&why| why)?;
+                files.binary_search(&sealed.file_name.of(sealed.name.id)).or(Err(FragmentError::Corrupt))?;
+                lives = lives || self.open_file(&sealed, from_device).map(|_| true)?;
+                Ok(())
+            };
+            if let Err(why) = look() {
+                self.condemn(sealed.name.id, sealed.generation, why);
+            }
+        }
+        lives
     }
 }

@@ -59,7 +59,7 @@ pub(super) struct Repairs {
 impl Repairs {
     pub fn of(view: &View, holders: &Holders) -> Repairs {
         let mut owed: BTreeMap<(PeerId, PeerId), usize> = BTreeMap::new();
-        for stripe in view.all_stripes() {
+        for stripe in view.moving_stripes() {
             let Some(target) = stripe.moving_to.and_then(|group| view.group(group)) else { continue };
             let Some(source) = view.group(stripe.group) else { continue };
             for ((from, slot), to) in seats(&source.members).zip(target.members) {

@@ -5,6 +5,7 @@
 //! "Unreadable" is an alarm, so slow peers get more time before that is said: see `holders`.
 
 mod holders;
+mod lacking;
 mod map;
 mod trash;
 
@@ -12,15 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Condition, Hold, View, seniority};
+use catalog::{CellId, Condition, Hold, Stripe, View, seniority};
 use futures::future::join_all;
-use layout::{PARITY, Snapshot, WIDTH};
+use layout::{PARITY, SlotSet, Snapshot, WIDTH};
 use net::{PeerId, Request};
 use rollup::Definition;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-pub(crate) use self::holders::Looks;
+pub(crate) use self::lacking::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
 use crate::{Error, Peer};
@@ -105,6 +106,8 @@ pub struct CatalogStatus {
     pub complete: bool,
     /// An alarm: commits up to this snapshot were acknowledged and then lost.
     pub lost_snapshot: Option<u64>,
+    /// A warning: the catalog takes so much of these voters' memory that they may pass their limit.
+    pub outgrown: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +119,7 @@ pub(crate) struct Survey {
     pub silent: Vec<PeerId>,
     /// Those that once had a slot which an unreadable stripe lacks, and for how many stripes.
     pub sought: BTreeMap<PeerId, usize>,
+    outgrown: Vec<PeerId>,
     groups: usize,
     pub stripes: StripeCounts,
     pending_rollups: usize,
@@ -152,30 +156,39 @@ impl Peer {
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let crowded: BTreeSet<_> =
             view.groups().filter(|group| view.shares_domain(group)).map(|group| group.id).collect();
+        let untold: BTreeMap<_, _> = view.groups().map(|group| (group.id, holders.untold(group))).collect();
         let (mut stripes, mut sought) = (StripeCounts::default(), BTreeMap::new());
-        for stripe in view.all_stripes() {
-            let lost = holders.unconfirmed(view, stripe).count();
-            stripes.total += 1;
-            stripes.degraded += usize::from(lost > 0);
-            stripes.unreadable += usize::from(lost > PARITY);
-            stripes.stranded += usize::from(view.is_stranded(stripe, &leaving));
-            stripes.crowded += usize::from(crowded.contains(&stripe.group));
-            stripes.unsealed += usize::from(!stripe.is_sealed());
-            stripes.moving += usize::from(stripe.moving_to.is_some());
-            if lost > PARITY
-                && let Some(group) = view.group(stripe.group)
+        // So many stripes like this one lack the slots `now`, and have been counted as lacking those `before`.
+        let mut count_losses = |stripe: &Stripe, count: usize, before: SlotSet, now: SlotSet| {
+            let passes = |most| usize::from(before.len() <= most && now.len() > most) * count;
+            stripes.degraded += passes(0);
+            stripes.unreadable += passes(PARITY);
+            let is_sought = |slots: SlotSet, slot| slots.len() > PARITY && slots.contains(slot);
+            for &(peer, _) in
+                stripe.past.iter().filter(|&&(_, slot)| is_sought(now, slot) && !is_sought(before, slot))
             {
-                let lacking: Vec<_> =
-                    holders.unconfirmed(view, stripe).filter_map(|it| group.slot_of(it)).collect();
-                for &(peer, _) in stripe.past.iter().filter(|(_, slot)| lacking.contains(slot)) {
-                    *sought.entry(peer).or_default() += 1;
-                }
+                *sought.entry(peer).or_default() += count;
             }
+        };
+        for cohort in view.cohorts() {
+            count_losses(cohort.sample, cohort.tally.stripes, SlotSet::EMPTY, untold[cohort.sample.group]);
         }
+        for (id, (group, slots)) in holders.lacked(view) {
+            let stripe = view.stripe(id).expect("it was found in this view");
+            count_losses(&stripe, 1, untold[&group], untold[&group].union(slots));
+        }
+        for cohort in view.cohorts() {
+            let count = cohort.tally.stripes;
+            stripes.total += count;
+            stripes.stranded += usize::from(view.is_stranded(cohort.sample, &leaving)) * count;
+            stripes.crowded += usize::from(crowded.contains(cohort.sample.group)) * count;
+        }
+        (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());
         let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
         Survey {
             silent,
             sought,
+            outgrown: holders.outgrown().collect(),
             groups,
             stripes,
             pending_rollups,
@@ -294,6 +307,7 @@ impl Peer {
                 robust: complete && has_enough_domains,
                 complete,
                 lost_snapshot: lost.map(|snapshot| snapshot.0),
+                outgrown: surveys.iter().flat_map(|it| &it.outgrown).map(PeerId::to_string).collect(),
             },
         };
         Ok((status, view, surveys))

@@ -26,14 +26,17 @@ pub(super) struct Tally(BTreeMap<TableId, (u64, u64)>);
 impl Tally {
     pub fn of(view: &View) -> Tally {
         let mut tally = Tally::default();
-        for stripe in view.all_stripes() {
-            let retention = view.retention(stripe.table);
-            let has_expired = retention.is_some_and(|it| stripe.lies_before(it.horizon()));
-            if has_expired || view.trashed(stripe.table).is_some() {
-                let (stripes, rows) = tally.0.entry(stripe.table).or_default();
-                (*stripes, *rows) = (*stripes + 1, *rows + stripe.summary.rows);
-            } else if retention.is_some_and(|it| stripe.has_rows_between(it.floor, it.horizon())) {
-                tally.0.entry(stripe.table).or_default();
+        let mut add = |table, more_stripes, more_rows| {
+            let (stripes, rows) = tally.0.entry(table).or_default();
+            (*stripes, *rows) = (*stripes + more_stripes, *rows + more_rows);
+        };
+        for cohort in view.cohorts().filter(|cohort| view.trashed(cohort.sample.table).is_some()) {
+            add(cohort.sample.table, cohort.tally.stripes as u64, cohort.tally.rows);
+        }
+        for (table, retention) in view.retentions() {
+            view.stripes_before(table, retention.horizon()).for_each(|it| add(table, 1, it.summary.rows));
+            if view.has_rows_between(table, retention.floor, retention.horizon()) {
+                add(table, 0, 0);
             }
         }
         tally

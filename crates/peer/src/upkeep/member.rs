@@ -22,6 +22,11 @@ use crate::Peer;
 
 /// Views change with every commit, and are looked at no more often than this.
 const PACE: Duration = Duration::from_millis(30);
+/// Past so many tasks, those that are due are lined up at this pace, and not anew after each that ends.
+const FEW_TASKS: usize = 128;
+const LINE_UP: Duration = Duration::from_millis(100);
+/// The pace slows by as much again for each so many.
+const MANY_TASKS: usize = 4096;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -56,11 +61,15 @@ pub(super) struct Member {
     view: Arc<View>,
     tasks: BTreeMap<StripeId, Task>,
     running: FuturesUnordered<BoxFuture<'static, Finished>>,
+    /// For each kind of chore, how many are running, and the stripes that were due, the most endangered last.
+    kinds: [(usize, Vec<StripeId>); 3],
+    lined_up: Instant,
 }
 
 impl Member {
     pub fn new(peer: Peer) -> Member {
-        Member { peer, view: Arc::default(), tasks: BTreeMap::new(), running: FuturesUnordered::new() }
+        let (view, tasks, running, kinds) = Default::default();
+        Member { peer, view, tasks, running, kinds, lined_up: Instant::now() }
     }
 
     pub async fn run(mut self) {
@@ -200,34 +209,48 @@ impl Member {
         Duration::from_millis(self.peer.0.config.settings.linger_ms)
     }
 
-    fn start_due(&mut self) {
-        let (now, mut busy, mut due) = (Instant::now(), [0; 3], Vec::new());
-        for (&id, task) in &self.tasks {
-            if task.running {
-                busy[allowance(task.chore).0] += 1;
-            } else if task.due <= now {
-                due.push((id, allowance(task.chore)));
-            }
+    fn line_up(&mut self, now: Instant) {
+        let is_few = self.tasks.len() <= FEW_TASKS;
+        let mut due = Vec::new();
+        for (&id, task) in self.tasks.iter().filter(|(_, task)| !task.running && task.due <= now) {
+            let (kind, most) = allowance(task.chore);
+            due.extend((!is_few || self.kinds[kind].0 < most).then_some((id, kind)));
         }
-        due.retain(|&(_, (kind, most))| busy[kind] < most);
-        due.sort_by_cached_key(|&(id, _)| Reverse(self.danger(id)));
-        let linger = self.linger();
-        for (id, (kind, most)) in due {
-            let task = self.tasks.get_mut(&id).expect("it was just listed");
-            if task.chore == Chore::Discard
-                && !task.to_hand_over
-                && self.view.stripe(id).is_some()
-                && self.peer.0.store.was_read(id)
-            {
-                task.due = now + linger;
-            } else if busy[kind] < most {
-                (busy[kind], task.running) = (busy[kind] + 1, true);
-                let (peer, view) = (self.peer.clone(), self.view.clone());
-                let work = match task.to_hand_over {
-                    true => async move { peer.hand_over(&view, id).await }.boxed(),
-                    false => peer.perform(view, id, task.chore).boxed(),
-                };
-                self.running.push(work.map(move |outcome| (id, outcome)).boxed());
+        due.sort_by_cached_key(|&(id, _)| (self.danger(id), Reverse(id)));
+        self.kinds.iter_mut().for_each(|(_, line)| line.clear());
+        due.into_iter().for_each(|(id, kind)| self.kinds[kind].1.push(id));
+        self.lined_up = now;
+    }
+
+    fn start_due(&mut self) {
+        let (now, linger) = (Instant::now(), self.linger());
+        let pace = LINE_UP * (self.tasks.len() / MANY_TASKS + 1) as u32;
+        if self.tasks.len() <= FEW_TASKS || self.running.is_empty() || now - self.lined_up >= pace {
+            self.line_up(now);
+        }
+        for (kind, (busy, line)) in self.kinds.iter_mut().enumerate() {
+            while let Some(id) = line.pop() {
+                let is_due =
+                    |task: &&mut Task| !task.running && task.due <= now && allowance(task.chore).0 == kind;
+                let Some(task) = self.tasks.get_mut(&id).filter(is_due) else { continue };
+                if *busy >= allowance(task.chore).1 {
+                    line.push(id);
+                    break;
+                } else if task.chore == Chore::Discard
+                    && !task.to_hand_over
+                    && self.view.stripe(id).is_some()
+                    && self.peer.0.store.was_read(id)
+                {
+                    task.due = now + linger;
+                } else {
+                    (*busy, task.running) = (*busy + 1, true);
+                    let (peer, view) = (self.peer.clone(), self.view.clone());
+                    let work = match task.to_hand_over {
+                        true => async move { peer.hand_over(&view, id).await }.boxed(),
+                        false => peer.perform(view, id, task.chore).boxed(),
+                    };
+                    self.running.push(work.map(move |outcome| (id, outcome)).boxed());
+                }
             }
         }
     }
@@ -246,6 +269,7 @@ impl Member {
         if let Err(error) = &outcome {
             tracing::debug!(stripe = %id, chore = ?task.chore, %error, "a chore failed, and will be tried again");
         }
+        self.kinds[allowance(task.chore).0].0 -= 1;
         (task.running, task.due) = (false, Instant::now() + task.retry);
         task.retry = LAST_RETRY.min(task.retry * 2);
         if task.to_hand_over && outcome.is_ok() {

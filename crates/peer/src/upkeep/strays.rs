@@ -5,6 +5,7 @@
 //! their cell's view, and treats them as any fragment that has moved away: it deletes them once they are handed over.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +37,10 @@ impl Peer {
         loop {
             sleep(PAUSE).await;
             let (store, view) = (&self.0.store, self.0.catalog.view());
-            let mut cells: BTreeSet<_> = store.stripes().into_iter().map(CellId::of_stripe).collect();
+            let from = |cell: CellId| store.first_stripe_from(cell.first_stripe()).map(CellId::of_stripe);
+            let mut cells = BTreeSet::from_iter(successors(from(CellId(0)), |cell| {
+                from(CellId(cell.0 + 1)).filter(|next| next > cell)
+            }));
             cells.extend(store.oldest_staged().into_keys().map(CellId::of_group));
             cells.retain(|&cell| self.is_stranger_in(&view, cell));
             drop(view);

@@ -15,7 +15,7 @@ use layout::{GroupId, Slot};
 use net::PeerId;
 
 pub use self::loads::Loads;
-use crate::{Command, Group, Members, Purpose, Settings, Stripe, Target, View};
+use crate::{Cohort, Command, Group, Members, Purpose, Settings, Stripe, Target, View};
 
 impl View {
     /// The next change to the cell's homes, if any is due. Propose it, and ask the view that follows.
@@ -52,13 +52,35 @@ impl View {
     /// Sends the stripe to a group with as few of `without` as may be, its home if it can, or ends its move. With
     /// nobody to leave out, this folds a detour. `None` if it is where it should be, or on its way there.
     pub fn relocate(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Command> {
-        let to = match self.best_target(stripe, without) {
+        self.redirect(stripe, self.destination(stripe, without))
+    }
+
+    /// The same for all of a cohort, which share one destination.
+    pub fn relocate_all<'a>(
+        &'a self,
+        cohort: Cohort<'a>,
+        without: &[PeerId],
+    ) -> impl Iterator<Item = Command> + use<'a> {
+        let to = self.destination(cohort.sample, without);
+        let stays = cohort.sample.moving_to.is_none() && to == Target::Existing(cohort.sample.group);
+        (!stays)
+            .then(|| cohort.stripes())
+            .into_iter()
+            .flatten()
+            .filter_map(move |stripe| self.redirect(&stripe, to))
+    }
+
+    fn destination(&self, stripe: &Stripe, without: &[PeerId]) -> Target {
+        match self.best_target(stripe, without) {
             (Target::New(members), left_out) => {
                 let better = self.side_group(stripe, &left_out);
                 Target::New(better.filter(|it| self.is_as_spread(it, &members)).unwrap_or(members))
             }
             (existing, _) => existing,
-        };
+        }
+    }
+
+    fn redirect(&self, stripe: &Stripe, to: Target) -> Option<Command> {
         let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
         (to != heading || self.has_arrived(stripe)).then(|| stripe.move_to(to))
     }

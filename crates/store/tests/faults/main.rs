@@ -5,6 +5,7 @@ mod fuzz;
 mod given_up;
 mod log;
 mod read_errors;
+mod register;
 mod sample;
 mod versions;
 
