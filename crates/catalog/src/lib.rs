@@ -39,6 +39,6 @@ pub use records::{
     Ticket, Undated, Verifier, View, seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
-pub use records::{Cohort, Tally};
+pub use records::{Cohort, Run, StripeRef, Tally};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};

@@ -54,6 +54,22 @@ pub struct StripeName {
 }
 
 impl StripeName {
+    /// Names all the appends of a sealed stripe by a byte of their digest. That is enough where every sealed fragment with
+    /// this id has the same appends, and the byte is there to notice if one does not after all.
+    #[must_use]
+    pub fn short(self) -> StripeName {
+        StripeName { appends: 0, digest: Digest(self.digest.0 % 256), ..self }
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.appends == 0
+    }
+
+    /// Whether it names all of the fragment that was sealed under this name.
+    pub fn is_all_of(&self, sealed: &StripeName) -> bool {
+        self == sealed || *self == sealed.short()
+    }
+
     /// With one more append.
     #[must_use]
     pub fn then(self, entry: Entry) -> StripeName {

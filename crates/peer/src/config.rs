@@ -39,6 +39,8 @@ pub struct Settings {
     pub slow_ms: u64,
     /// A stripe is closed at this age, however small.
     pub stripe_age_ms: u64,
+    /// A cell's older sealed stripes are folded, which saves the catalog all but four of their 400 bytes each.
+    pub loose_stripes: u32,
     /// Every fragment is read and checked once in this time.
     pub scrub_ms: u64,
     /// A fragment that has moved away is kept until no query has read it for this long.
@@ -62,6 +64,7 @@ impl Default for Settings {
             grace_ms: 15 * MINUTE,
             slow_ms: 5 * MINUTE,
             stripe_age_ms: 30 * MINUTE,
+            loose_stripes: 256,
             scrub_ms: 24 * 60 * MINUTE,
             linger_ms: 5 * MINUTE,
             trash_ms: 24 * 60 * MINUTE,

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
+use crate::stripes::Stripes;
 use crate::view::{Common, Holdings};
-use crate::{CellId, Group, Members, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
+use crate::{CellId, Group, Members, PeerInfo, Rechain, Rollup, RollupId, Stripe, StripeRef, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -79,8 +80,14 @@ pub enum CellChange {
         by: GroupId,
     },
     TableDropped(TableId),
-    /// All its rows have expired.
-    Deleted(StripeId),
+    /// All their rows have expired. They are of this table, and in order.
+    Deleted(TableId, Vec<StripeId>),
+    /// They are in order.
+    Folded {
+        table: TableId,
+        ids: Vec<StripeId>,
+        in_a_volume: usize,
+    },
     Salvaged(Arc<Stripe>, Option<Arc<crate::Tail>>),
     SalvageEnded,
 }
@@ -166,7 +173,7 @@ impl Holdings {
             CellChange::Moving(stripe, target) => self.start_move(stripe, target),
             CellChange::Arrived(stripe, slots) => self.stripes.update(stripe, |it| it.arrived = slots),
             CellChange::Moved(stripe) => self.stripes.update(stripe, Stripe::end_move),
-            CellChange::Held(stripe, peer, slot) => self.stripes.update(stripe, |it| {
+            CellChange::Held(stripe, peer, slot) => self.unfolded(stripe).update(stripe, |it| {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
@@ -178,12 +185,9 @@ impl Holdings {
             }
             CellChange::Rechained(Rechain { group, rollup, ref replace, ref build, .. }) => {
                 let mut builds = self.chains.remove(&rollup).map_or_else(Vec::new, |chain| chain.builds);
-                let replaced = Vec::from_iter(builds.splice(replace.clone(), build.clone()));
-                if builds.is_empty() {
-                    self.stripes.unchain(rollup);
-                } else {
-                    self.stripes.rechain(rollup, &replaced, build.as_slice());
-                    self.chains.insert(rollup, Chain { home: group, builds });
+                builds.splice(replace.clone(), build.clone());
+                if !builds.is_empty() {
+                    self.chains.insert(rollup, Chain::new(group, builds));
                 }
             }
             CellChange::Salvaged(ref stripe, ref tail) => {
@@ -191,13 +195,37 @@ impl Holdings {
                 self.tails.extend(tail.clone().map(|tail| (stripe.id, tail)));
                 self.stripes.insert(stripe.clone());
             }
-            CellChange::SalvageEnded => (self.floors_at_cut, self.salvaged, self.tails) = Default::default(),
-            CellChange::Deleted(stripe) => self.stripes.remove(stripe),
+            CellChange::SalvageEnded => {
+                (self.floors_at_cut, self.lost_serials, self.salvaged, self.tails) = Default::default();
+            }
+            CellChange::Deleted(table, ref ids) => {
+                let loose = |id: &StripeId| self.stripes.get(*id).is_some();
+                let (loose, folded): (Vec<_>, Vec<_>) = ids.iter().copied().partition(loose);
+                loose.into_iter().for_each(|id| self.stripes.remove(id));
+                self.folded.delete(table, &folded);
+            }
+            CellChange::Folded { table, ref ids, in_a_volume } => {
+                let stripes = Vec::from_iter(ids.iter().map(|&id| self.stripes[id].clone()));
+                ids.iter().for_each(|&id| self.stripes.remove(id));
+                self.folded.add(table, &stripes, in_a_volume);
+            }
             CellChange::TableDropped(table) => {
                 let doomed = Vec::from_iter(self.stripes.of(table).map(|stripe| stripe.id));
                 doomed.into_iter().for_each(|id| self.stripes.remove(id));
+                self.folded.drop_table(table);
             }
         }
+    }
+
+    /// The loose stripes, once this one is among them.
+    fn unfolded(&mut self, id: StripeId) -> &mut Stripes {
+        if let Some(StripeRef::Folded(Stripe { table, .. })) = self.stripe(id) {
+            self.folded
+                .take(table, &[id])
+                .into_iter()
+                .for_each(|stripe| self.stripes.insert(Arc::new(stripe)));
+        }
+        &mut self.stripes
     }
 
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
@@ -221,6 +249,7 @@ impl Holdings {
                 sealed: SlotSet::default(),
                 arrived: SlotSet::default(),
                 past: displaced.collect(),
+                keeps_name: false,
                 entries: Some(Box::default()),
             }));
         }
@@ -228,7 +257,8 @@ impl Holdings {
     }
 
     fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {
-        let from = self.groups[&self.stripes[id].group].members;
+        let group = self.unfolded(id)[id].group;
+        let from = self.groups[&group].members;
         let to = target.map_or(from, |target| self.groups[&target].members);
         self.stripes.update(id, |stripe| stripe.start_move(target, &from, &to));
     }

@@ -230,6 +230,12 @@ pub enum Command {
         change: Undated,
         sent_after: Snapshot,
     },
+    /// Folds those of one cell's `stripes` that can be, into volumes of about this size. See `volumes`.
+    Fold {
+        table: TableId,
+        stripes: Vec<StripeId>,
+        in_a_volume: u32,
+    },
 }
 
 /// A change whose request does not say when it was sent.

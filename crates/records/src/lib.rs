@@ -4,6 +4,7 @@
 //! - `state` checks and applies commands, and says what changed.
 //! - `view` is one cell's part of the state, and `history` holds the changes that keep a view current.
 //! - `stripes` indexes a cell's stripes, so that nothing has to pass over all of them.
+//! - `volumes` packs a cell's old stripes into a few bytes each.
 //! - `panel` says which peers decide between the voters and a `recover` that would give them up.
 //!
 //! Nothing here does I/O, reads a clock or knows Raft, so the same commands give the same records on every peer.
@@ -22,12 +23,14 @@ mod placement;
 mod records;
 mod retention;
 mod rollups;
+mod runs;
 mod salvage;
 mod settings;
 mod state;
 mod stripes;
 mod trash;
 mod view;
+mod volumes;
 
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
 pub use change::{Change, CommonChange};
@@ -44,12 +47,14 @@ pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
+pub use runs::Run;
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
 pub use state::State;
 pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};
+pub use volumes::StripeRef;
 
 /// The slots of a group.
 pub const WIDTH: usize = 14;

@@ -148,6 +148,7 @@ pub struct Stripe {
     pub summary: Summary,
     pub first: Snapshot,
     pub last: Snapshot,
+    /// 0 if it has been folded, and so has only a [short](StripeName::short) name.
     pub appends: u32,
     pub digest: Digest,
     /// The slots of `group` that have reported a sealed fragment.
@@ -157,6 +158,10 @@ pub struct Stripe {
     /// Who was given which slot in the groups that the stripe has left or set out for, and in the home that its
     /// detour went round.
     pub past: Vec<(PeerId, Slot)>,
+    /// It was open when `recover` cut the log, or has been salvaged. So some peer may have sealed other appends under its
+    /// id, and only its full name tells them apart.
+    #[serde(default)]
+    pub keeps_name: bool,
     /// Each append with the digest up to it, until all 14 have sealed.
     pub(crate) entries: Option<Box<imbl::Vector<(Entry, Digest)>>>,
 }

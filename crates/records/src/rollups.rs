@@ -6,13 +6,13 @@
 //! A build goes on listing a stripe that has expired, until it is *trimmed* of that stripe's cells.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use layout::{Digest, GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, PARITY, Snapshot, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Stripe, View, WIDTH};
+use crate::{Group, Run, Stripe, StripeRef, View, WIDTH, runs};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RollupId(pub u64);
@@ -36,7 +36,10 @@ pub struct Build {
     pub id: BuildId,
     /// The peer that made it, and so has the first turn at the next.
     pub builder: PeerId,
-    pub stripes: Vec<StripeId>,
+    /// Its stripes.
+    pub runs: Vec<Run>,
+    /// How many those were when it was made.
+    pub stripes: usize,
     /// Of all its stripes together.
     pub summary: Summary,
     /// The first snapshot that sees all its rows.
@@ -59,6 +62,20 @@ pub struct Chain {
     pub home: GroupId,
     /// Oldest first, and never empty.
     pub builds: Vec<Arc<Build>>,
+    /// The runs of all its builds, joined. Worked out when they are first asked for.
+    #[serde(skip)]
+    pub(crate) covered: Arc<OnceLock<Vec<Run>>>,
+}
+
+impl Chain {
+    pub(crate) fn new(home: GroupId, builds: Vec<Arc<Build>>) -> Chain {
+        Chain { home, builds, covered: Arc::default() }
+    }
+}
+
+/// In order.
+pub(crate) fn runs_of<'a>(builds: impl IntoIterator<Item = &'a Arc<Build>>) -> Vec<Run> {
+    runs::sorted(builds.into_iter().flat_map(|build| &build.runs))
 }
 
 /// Puts one build or none in the place of some of a chain's: a new build, a merge, a trim, or a fresh start.
@@ -93,14 +110,20 @@ impl View {
         self.chain(rollup).iter().fold(Digest::EMPTY, |digest, build| digest.mix(build.id.0))
     }
 
-    /// The change that puts `build`, which `group` has, in the place of some builds of the chain as it is in this view.
+    /// The change that puts `build`, which `group` has, in the place of some builds of the chain as it is in this view. It
+    /// joins the build's runs where it can.
     pub fn rechain(
         &self,
         group: GroupId,
         rollup: RollupId,
         replace: Range<usize>,
-        build: Option<Build>,
+        mut build: Option<Build>,
     ) -> Rechain {
+        if let Some((build, known)) = build.as_mut().zip(self.common.rollups.get(&rollup)) {
+            let kept = self.chain(rollup).iter().enumerate().filter(|(place, _)| !replace.contains(place));
+            let others = runs_of(kept.map(|(_, build)| build));
+            build.runs = self.join_runs(known.table, runs::sorted(build.runs.iter()), &others);
+        }
         let (seen, digest) = (self.snapshot, self.chain_digest(rollup));
         Rechain { group, rollup, seen, digest, replace, build: build.map(Arc::new) }
     }
@@ -118,12 +141,21 @@ impl View {
         group.members.iter().filter(|&&peer| self.is_up(peer)).count() >= WIDTH - PARITY
     }
 
-    /// This cell's stripes that are ready to be rolled up, and have not been. In no order.
-    pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = &'a Stripe> + use<'a> {
-        let wanted = rollup.abandoned.is_none();
-        let horizon = self.retention(rollup.table).map_or(i64::MIN, crate::Retention::horizon);
-        let backlog = wanted.then(|| self.holdings.stripes.backlog(rollup.id, rollup.table));
-        backlog.into_iter().flatten().filter(move |stripe| !stripe.lies_before(horizon))
+    /// This cell's stripes that are ready to be rolled up, and have not been. By id.
+    pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = StripeRef<'a>> + use<'a> {
+        let (table, wanted) = (rollup.table, rollup.abandoned.is_none());
+        let covered = self.holdings.chains.get(&rollup.id).map_or(&[][..], |chain| {
+            chain.covered.get_or_init(|| self.join_runs(table, runs_of(&chain.builds), &[]))
+        });
+        let horizon = self.retention(table).map_or(i64::MIN, crate::Retention::horizon);
+        let stripes =
+            runs::gaps(covered).filter(move |_| wanted).flat_map(move |ids| self.stripes_among(table, ids));
+        stripes.filter(move |stripe| stripe.closed && !stripe.lies_before(horizon))
+    }
+
+    /// How many of a build's stripes have not been deleted.
+    pub fn stripes_left(&self, table: TableId, build: &Build) -> usize {
+        build.runs.iter().map(|run| self.count_among(table, run.ids())).sum()
     }
 
     /// How many of this cell's stripes wait for a rollup, counted once for each.

@@ -92,6 +92,8 @@ pub struct Cuts {
     pub entries: BTreeSet<EntryId>,
     /// Stripes that were open then, as they were kept, with the snapshots of their last appends.
     pub stripes: BTreeSet<(StripeName, Snapshot)>,
+    /// For each entry and cell, the least id of a stripe that began after it. A folded stripe's record does not tell.
+    pub first_lost: BTreeSet<(EntryId, StripeId)>,
 }
 
 impl Cuts {
@@ -99,7 +101,22 @@ impl Cuts {
     pub fn union(mut self, mut other: Cuts) -> Cuts {
         self.entries.append(&mut other.entries);
         self.stripes.extend(other.stripes);
+        self.first_lost.extend(other.first_lost);
         self
+    }
+
+    /// Without what it says of ids in other histories, which may have an entry at the same place.
+    #[must_use]
+    pub fn at(&self, cut: EntryId) -> Cuts {
+        Cuts {
+            first_lost: self.first_lost.iter().copied().filter(|(at, _)| *at == cut).collect(),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn first_lost_in(&self, cell: CellId, cut: Snapshot) -> Option<StripeId> {
+        let ids = self.first_lost.iter().filter(|(at, _)| at.index == cut.0).map(|&(_, id)| id);
+        ids.filter(|&id| CellId::of_stripe(id) == cell).min()
     }
 }
 
@@ -122,7 +139,10 @@ impl View {
             Some(stripe) => {
                 self.holdings.cut.contains(&(stripe.name(), stripe.last)).then_some(stripe.appends)
             }
-            None => salvage.serials.iter().any(|lost| lost.contains(&CellId::serial_of(id))).then_some(0),
+            None => {
+                let mut lost = salvage.serials.iter().chain(&self.holdings.lost_serials);
+                lost.any(|lost| lost.contains(&CellId::serial_of(id))).then_some(0)
+            }
         };
         kept.filter(|_| !self.has_salvaged(id))
     }
@@ -149,7 +169,11 @@ impl View {
     }
 
     pub fn cuts(&self) -> Cuts {
+        let entry_at = |kept: Snapshot| self.common.cuts.iter().copied().find(|cut| cut.index == kept.0);
+        let first_lost =
+            self.holdings.first_lost.iter().filter_map(|&(kept, id)| Some((entry_at(kept)?, id)));
         Cuts {
+            first_lost: first_lost.collect(),
             entries: self.common.cuts.iter().copied().collect(),
             stripes: self.holdings.cut.iter().copied().collect(),
         }

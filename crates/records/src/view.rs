@@ -8,13 +8,14 @@ use imbl::{OrdMap, OrdSet};
 use layout::log::{Leader, Process, TermEnds};
 use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::dates::{Dates, Past};
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::stripes::Stripes;
-use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
+use crate::volumes::Folded;
+use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, StripeRef, seats};
 
 /// The part that every peer follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,10 +50,12 @@ pub struct Common {
 
 /// The part that only one cell follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
     pub stripes: Stripes,
+    /// The stripes that are not among those.
+    #[serde(default)]
+    pub(crate) folded: Folded,
     pub chains: OrdMap<RollupId, Chain>,
     /// See [`crate::Cuts::stripes`]. They are those of the last salvage.
     #[serde(default)]
@@ -60,6 +63,12 @@ pub struct Holdings {
     /// The groups that were open then, with their floors.
     #[serde(default)]
     pub floors_at_cut: OrdMap<GroupId, Snapshot>,
+    /// The serial numbers that lost entries may have given to its stripes, beside those of the open [`crate::Salvage`].
+    #[serde(default)]
+    pub lost_serials: Vec<Range<u64>>,
+    /// The snapshot that each `recover` kept, with the least id of a stripe that began after it.
+    #[serde(default)]
+    pub first_lost: Vec<(Snapshot, StripeId)>,
     /// See [`View::has_salvaged`].
     #[serde(default)]
     pub salvaged: OrdSet<StripeId>,
@@ -68,19 +77,9 @@ pub struct Holdings {
     pub tails: OrdMap<StripeId, Arc<crate::Tail>>,
 }
 
-impl Serialize for Holdings {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Holdings::serialize(self, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Holdings {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Holdings, D::Error> {
-        let mut holdings = Holdings::deserialize(deserializer)?;
-        for (&rollup, chain) in &holdings.chains {
-            holdings.stripes.rechain(rollup, &[], &chain.builds);
-        }
-        Ok(holdings)
+impl Holdings {
+    pub(crate) fn stripe(&self, id: StripeId) -> Option<StripeRef<'_>> {
+        self.stripes.get(id).map(StripeRef::Loose).or_else(|| self.folded.get(id).map(StripeRef::Folded))
     }
 }
 
@@ -187,13 +186,26 @@ impl View {
         self.holdings.groups.get(&id)
     }
 
-    /// This cell's stripes of all tables, by id. What runs often should ask an index instead: see `stripes`.
-    pub fn all_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
-        self.holdings.stripes.iter()
+    /// This cell's stripes of all tables: the folded ones, and then the others by id. What runs often should ask an index
+    /// instead: see `stripes`.
+    pub fn all_stripes(&self) -> impl ExactSizeIterator<Item = StripeRef<'_>> {
+        let Holdings { stripes, folded, .. } = &self.holdings;
+        let mut all = folded.iter().map(StripeRef::Folded).chain(stripes.iter().map(StripeRef::Loose));
+        (0..folded.len() + stripes.len()).map(move |_| all.next().expect("they have been counted"))
     }
 
-    pub fn stripe(&self, id: StripeId) -> Option<&Stripe> {
-        self.holdings.stripes.get(id)
+    pub fn folded_stripes(&self) -> usize {
+        self.holdings.folded.len()
+    }
+
+    /// How many more rows the table has in this cell than the records of its stripes say, since folding rounds them.
+    pub fn uncounted_rows(&self, table: TableId) -> i64 {
+        self.holdings.folded.uncounted_rows(table)
+    }
+
+    /// `None` only if it is gone, or too new for this view, or of another cell.
+    pub fn stripe(&self, id: StripeId) -> Option<StripeRef<'_>> {
+        self.holdings.stripe(id)
     }
 
     /// All who have been given a slot of the stripe.
@@ -203,9 +215,9 @@ impl View {
 
     /// The slots that `earlier` had given `peer`, of stripes that `recover` has kept, and that it has made this view forget.
     pub fn forgotten_since(&self, earlier: &View, peer: PeerId) -> Vec<(StripeId, Slot)> {
-        let forgotten = |stripe: &Stripe| {
-            let (_, slot) = earlier.holders(stripe).into_iter().find(|&(holder, _)| holder == peer)?;
-            self.has_forgotten(self.stripe(stripe.id)?, peer, slot).then_some((stripe.id, slot))
+        let forgotten = |stripe: StripeRef| {
+            let (_, slot) = earlier.holders(&stripe).into_iter().find(|&(holder, _)| holder == peer)?;
+            self.has_forgotten(&*self.stripe(stripe.id)?, peer, slot).then_some((stripe.id, slot))
         };
         earlier.all_stripes().filter_map(forgotten).collect()
     }
@@ -228,6 +240,15 @@ impl View {
 
     /// The stripes that are new, different or gone since an earlier view. The cost follows the changes.
     pub fn stripes_changed_since(&self, earlier: &View) -> Vec<StripeId> {
-        self.holdings.stripes.changed_since(&earlier.holdings.stripes)
+        let (before, now) = (&earlier.holdings, &self.holdings);
+        let mut changed = now.stripes.changed_since(&before.stripes);
+        if (earlier.cell, earlier.recovered_at()) == (self.cell, self.recovered_at()) {
+            changed.extend(now.folded.changed_since(&before.folded));
+        } else {
+            [before, now].iter().for_each(|it| changed.extend(it.folded.changed_since(&Folded::default())));
+        }
+        changed.sort_unstable();
+        changed.dedup();
+        changed
     }
 }

@@ -257,6 +257,9 @@ pub struct Tuning {
     /// The age at which a stripe is sealed, however small [default: 1800]
     #[arg(long, value_name = "SECONDS")]
     stripe_seconds: Option<NonZero<u32>>,
+    /// How many of a cell's sealed stripes the catalog records in full; older ones are folded [default: 256]
+    #[arg(long, value_name = "N")]
+    loose_stripes: Option<u32>,
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
@@ -304,6 +307,7 @@ impl Tuning {
             grace_ms,
             slow_ms,
             stripe_age_ms,
+            loose_stripes,
             scrub_ms,
             trash_ms,
             expiry_delay_ms,
@@ -324,6 +328,7 @@ impl Tuning {
         ] {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
+        *loose_stripes = self.loose_stripes.unwrap_or(*loose_stripes);
         *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);

@@ -91,6 +91,8 @@ impl World {
         // Only a cluster of several cells has feeders.
         let peers = if large { 30 } else { peers };
         let mut settings = settings(&dice, peers);
+        // Most seeds fold each stripe at once. The others keep a few loose, or all.
+        settings.loose_stripes = [0, 0, 4, 0, 0, u32::MAX][seed as usize % 6];
         let clocks = (alter || trash).then(|| {
             settings.expiry_delay_ms = dice.pick(&[0, 0, 3000]);
             settings.trash_ms = if trash { dice.pick(&[4000, 12_000]) } else { settings.expiry_delay_ms };

@@ -167,10 +167,10 @@ impl Fragment {
         let name = self.name;
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| open.manifest(joined, name)),
-            Source::Sealed(sealed) if sealed.name != name => Err(FragmentError::Stale),
+            Source::Sealed(sealed) if !name.is_all_of(&sealed.name) => Err(FragmentError::Stale),
             Source::Sealed(sealed) => self.shared.read(sealed, |file| {
                 Ok(Manifest {
-                    name,
+                    name: sealed.name,
                     digests: file.digests(),
                     checks: file.checks()?,
                     edition: file.edition(),
@@ -289,7 +289,7 @@ impl Shared {
     }
 
     pub(crate) fn prefix(&self, sealed: &Sealed, name: &StripeName) -> Result<Extent> {
-        if *name == sealed.name {
+        if name.is_all_of(&sealed.name) {
             return Ok(sealed.extent);
         }
         if !(1..sealed.name.appends).contains(&name.appends) {

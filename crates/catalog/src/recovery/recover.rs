@@ -200,7 +200,7 @@ impl Recovery {
         let replayed = self.link.host.blocking(move || image.committed_state(&marks));
         let (Replicated(mut state), mut last) = replayed.await.map_err(|_| RecoverError::NoLog)?;
         if let Some(cut) = cut.filter(|cut| cut.index < last.index) {
-            state.cut_back(Snapshot(cut.index), cuts);
+            state.cut_back(Snapshot(cut.index), &cuts.at(cut));
             last = cut;
         }
         if let Some(newer) = self.tokens.latest().filter(|tokens| tokens.snapshot > state.snapshot) {

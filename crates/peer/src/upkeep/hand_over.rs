@@ -69,7 +69,7 @@ impl Peer {
 
     async fn answer_offer(self, from: PeerId, offer: Offer) -> Option<bool> {
         let view = self.0.catalog.view_at(offer.snapshot, Some(from)).await.ok()?;
-        let stripe = view.stripe(offer.stripe)?;
+        let stripe = &view.stripe(offer.stripe)?;
         members_in(&view, stripe, offer.slot).find(|&member| member == self.0.config.id)?;
         if self.forgotten_slot(&view, stripe).is_some() {
             return None;
@@ -89,7 +89,7 @@ impl Peer {
 
     /// Succeeds once nothing that this peer has of the stripe is needed.
     pub(super) async fn hand_over(&self, view: &View, id: StripeId) -> Result<(), ChoreError> {
-        let Some(stripe) = view.stripe(id) else { return Ok(()) };
+        let Some(stripe) = &view.stripe(id) else { return Ok(()) };
         self.0.store.read_again(id).await;
         let fragment = match self.0.store.fragment(&stripe.name()) {
             // For want of a descriptor.
@@ -103,6 +103,12 @@ impl Peer {
             // It may be sound, so it too stays until its slot is known to be held.
             None if self.0.store.is_unreadable(id) => {
                 stripe.past.iter().find(|(peer, _)| *peer == self.id()).ok_or(ChoreError::NotHandedOver)?.1
+            }
+            // So do pieces, which a short name cannot tell from a part of the stripe.
+            None if stripe.name().is_short()
+                && let Some(&(_, slot)) = stripe.past.iter().find(|(peer, _)| *peer == self.id()) =>
+            {
+                slot
             }
             None => return Ok(()),
         };

@@ -69,7 +69,7 @@ impl Peer {
             return None;
         }
         let store = &self.0.store;
-        let Some(stripe) = view.stripe(id) else {
+        let Some(stripe) = &view.stripe(id) else {
             if view.salvages_after(id).is_some() {
                 store.take_apart(id);
                 return None;
@@ -115,7 +115,7 @@ impl Peer {
         let report = |group| propose(Command::Holds { stripe: id, group, peer, moves: stripe().moves });
         match chore {
             Chore::Close => propose(Command::CloseStripe { stripe: id }).await?,
-            Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, stripe())).await??,
+            Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, &stripe())).await??,
             Chore::Seal => store.seal(&stripe().name()).await?,
             Chore::ReportSealed => report(stripe().group).await?,
             Chore::ReportArrived => report(stripe().moving_to.expect("the stripe is moving")).await?,

@@ -126,7 +126,7 @@ impl Relay<'_> {
         let mut shares: BTreeMap<(GroupId, Option<SlotSet>), Vec<Wanted>> = BTreeMap::new();
         let mut unread = Gathered::default();
         for mut stripe in wanted {
-            let &Stripe { group: now_in, moves, .. } = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?;
+            let Stripe { group: now_in, moves, .. } = *view.stripe(stripe.name.id).ok_or(Failure::Dropped)?;
             // It may have left and come back while silent members were waited for. What the others said is then stale.
             let has_stayed = std::mem::replace(&mut stripe.moves, moves) == moves || tries >= RETRIES;
             let shortfall = shortfall.as_ref().filter(|_| now_in == group && has_stayed);

@@ -127,12 +127,9 @@ impl Round {
         let (began, mut is_counted) = (Instant::now(), !self.is_repeated);
         for part in self.retained(view, table)? {
             let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
-            let in_window = match relay.bounds.time {
-                Some(window) => view.stripes_within(table.id, window),
-                None => view.stripes(table.id),
-            };
+            let in_window = view.stripes_within(table.id, relay.bounds.time);
             for stripe in in_window.filter(|stripe| stripe.summary.untimed || !part.untimed) {
-                if let Some(wanted) = Wanted::at(stripe, self.snapshot) {
+                if let Some(wanted) = Wanted::at(&stripe, self.snapshot) {
                     stripes.push(wanted);
                     groups.insert(stripe.group);
                 }

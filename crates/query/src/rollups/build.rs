@@ -1,11 +1,12 @@
 //! Extending, merging, trimming and mending a cell's chain of one rollup.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::{Ask, Job, Reply};
-use catalog::{Build, BuildId, Command, Group, Rollup, SheetSize, Stripe, View};
+use catalog::{Build, BuildId, Command, Group, Rechain, Rollup, Run, SheetSize, StripeRef, View};
 use code::{DATA, PARITY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -37,6 +38,8 @@ const BUILD_BUCKETS: u64 = 250_000;
 const MERGED_LINES: u64 = 250_000;
 /// The most lines that go into a merge. Late rows make builds overlap, so these can be many more than come out.
 const MERGING_LINES: u64 = 4 * MERGED_LINES;
+/// The most stripes in a new build, however small they are.
+const BUILD_STRIPES: usize = 4096;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
 /// A member that has stalled for this long, or is this far behind the tenth, is left to mend its sheets later.
@@ -67,28 +70,35 @@ impl Chain<'_> {
             let merged = self.merge(&self.builds()[keep..], None).await?;
             return self.rechain(parts, Some(merged)).await;
         }
-        let is_in_reach =
-            |stripe: &&Stripe| self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group));
-        let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).filter(is_in_reach).collect();
-        waiting.sort_unstable_by_key(|stripe| stripe.id);
-        let mut most = next_rows(self.builds());
-        while !waiting.is_empty() {
+        if let Some(change) = self.shorter_list() {
+            return self.propose(Command::Rechain(change)).await;
+        }
+        let is_in_reach = |stripe: &StripeRef| {
+            self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group))
+        };
+        let (mut most, mut passed_over) = (next_rows(self.builds()), BTreeSet::new());
+        loop {
             let (mut rows, mut together) = (0, Summary::default());
-            let fits = |stripe: &&&Stripe| {
+            let fits = |stripe: &StripeRef| {
                 together.merge(&stripe.summary);
                 let buckets = most_buckets(&together, definition.width).min(together.rows);
                 let fits = rows == 0 || together.rows <= most && buckets <= BUILD_BUCKETS;
                 rows += if fits { stripe.summary.rows } else { 0 };
                 fits
             };
-            let stripes: Vec<&Stripe> = waiting.iter().take_while(fits).copied().collect();
+            let waiting = self.view.unrolled(self.rollup).filter(is_in_reach);
+            let waiting = waiting.filter(|stripe| !passed_over.contains(&stripe.id));
+            let stripes = Vec::from_iter(waiting.take(BUILD_STRIPES).take_while(fits));
+            if stripes.is_empty() {
+                return if passed_over.is_empty() { Ok(()) } else { Err(Failure::Unable) };
+            }
             match self.extend(definition.clone(), &stripes).await {
                 Ok(lost) if lost.is_empty() => return Ok(()),
                 // One group's loss must not hold up the whole cell's chain.
                 Ok(lost) => {
-                    let before = waiting.len();
-                    waiting.retain(|stripe| !lost.contains(&stripe.id));
-                    if waiting.is_empty() || waiting.len() == before {
+                    let before = passed_over.len();
+                    passed_over.extend(lost);
+                    if passed_over.len() == before {
                         return Err(Failure::Unable);
                     }
                 }
@@ -111,11 +121,34 @@ impl Chain<'_> {
                 Err(failure) => return Err(failure),
             }
         }
-        Ok(())
+    }
+
+    /// A build of catalog 22 lists each of its stripes. This puts the same build in its place, with its runs joined.
+    fn shorter_list(&self) -> Option<Rechain> {
+        let builds = self.builds().iter().enumerate();
+        builds.filter(|(_, build)| build.stripes > 1 && build.runs.len() == build.stripes).find_map(
+            |(place, build)| {
+                let change = self.view.rechain(
+                    self.group.id,
+                    self.rollup.id,
+                    place..place + 1,
+                    Some(Build::clone(build)),
+                );
+                change
+                    .build
+                    .as_ref()
+                    .is_some_and(|joined| joined.runs.len() < build.runs.len())
+                    .then_some(change)
+            },
+        )
     }
 
     /// Adds a build of `stripes`, unless it returns some of them that are lost.
-    async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<StripeId>, Failure> {
+    async fn extend(
+        &self,
+        definition: Definition,
+        stripes: &[StripeRef<'_>],
+    ) -> Result<Vec<StripeId>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
         let (summary, are_several) = (total(stripes.iter().map(|stripe| stripe.summary)), stripes.len() > 1);
         let unfit = move |error| match error {
@@ -176,7 +209,8 @@ impl Chain<'_> {
         let build = Build {
             id,
             builder: self.node.net.me(),
-            stripes: stripes.iter().map(|stripe| stripe.id).collect(),
+            runs: stripes.iter().map(|stripe| Run::from(stripe.id)).collect(),
+            stripes: stripes.len(),
             summary,
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
             sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
@@ -191,7 +225,7 @@ impl Chain<'_> {
         &self,
         table: &Arc<Table>,
         job: &Arc<Job>,
-        stripes: &[&Stripe],
+        stripes: &[StripeRef<'_>],
     ) -> Result<Result<Reply, Vec<StripeId>>, Failure> {
         let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
         let options = Options { no_rollups: true, background: true, ..Options::default() };
@@ -216,13 +250,13 @@ impl Chain<'_> {
         gathered.replies.pop().map(Ok).ok_or(Failure::Unable)
     }
 
-    async fn trim(&self, Trim { parts, span, stripes, summary }: Trim) -> Result<(), Failure> {
+    async fn trim(&self, Trim { parts, span, runs, stripes, summary }: Trim) -> Result<(), Failure> {
         // A merge needs ten members that have the sheets. Dropping a chain that covers nothing needs none.
-        if self.builds().iter().flat_map(|build| &build.stripes).all(|&id| self.view.stripe(id).is_none()) {
+        if self.builds().iter().all(|build| self.view.stripes_left(self.rollup.table, build) == 0) {
             return self.start_afresh().await;
         }
         let merged = self.merge(&self.builds()[parts.clone()], Some(span)).await?;
-        self.rechain(parts, Some(Build { stripes, summary, trimmed: true, ..merged })).await
+        self.rechain(parts, Some(Build { runs, stripes, summary, trimmed: true, ..merged })).await
     }
 
     /// Has the members add up `parts`, or just their buckets that start within `span`.
@@ -236,7 +270,8 @@ impl Chain<'_> {
         Ok(Build {
             id: merge.into,
             builder: self.node.net.me(),
-            stripes: parts.iter().flat_map(|part| part.stripes.iter().copied()).collect(),
+            runs: parts.iter().flat_map(|part| part.runs.iter().copied()).collect(),
+            stripes: parts.iter().map(|part| part.stripes).sum(),
             summary: total(parts.iter().map(|part| part.summary)),
             last: parts.iter().map(|part| part.last).max().unwrap_or_default(),
             sheets: (0..).zip(lines).map(|(sheet, lines)| SheetSize { names: names(sheet), lines }).collect(),

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use aggregate::Partial;
-use catalog::{Build, BuildId, Group, RollupId, View};
+use catalog::{Build, BuildId, Group, RollupId, Run, View};
 use host::Priority;
-use layout::{Position, Slot, StripeId, Table};
+use layout::{Position, Slot, Table};
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
@@ -56,8 +56,9 @@ pub(crate) struct Cover<'a> {
     candidate: &'a Candidate,
     keeper: &'a Group,
     builds: Vec<(BuildId, Option<Span>)>,
-    /// By id, each with the span that is read of its build.
-    stripes: Vec<(StripeId, Option<Span>)>,
+    /// In order, each with the span that is read of its build.
+    runs: Vec<(Run, Option<Span>)>,
+    stripes: usize,
     cells: u64,
     window: Option<Span>,
 }
@@ -84,7 +85,7 @@ impl<'a> Cover<'a> {
         let (window, keeper, chain) =
             (relay.bounds.time, view.keeper(candidate.id)?, view.chain(candidate.id));
         let mut cover =
-            Cover { candidate, keeper, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
+            Cover { candidate, keeper, builds: Vec::new(), runs: Vec::new(), stripes: 0, cells: 0, window };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         let seen = chain.iter().take_while(|build| build.last <= relay.round.snapshot);
         let first_wanted = |rows: Span| window.map_or(rows.0, |window| window.0.max(rows.0));
@@ -102,7 +103,8 @@ impl<'a> Cover<'a> {
             cover.builds.push((build.id, span));
             // The others are read only for their keys, and cover no stripe that is wanted.
             if window.is_none_or(|window| build.summary.time.is_some_and(|time| overlaps(window, time))) {
-                cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
+                cover.runs.extend(build.runs.iter().map(|&run| (run, span)));
+                cover.stripes += build.stripes;
             }
             for reading in candidate.fit.readings() {
                 let size = build.sheets[reading.sheet];
@@ -113,7 +115,7 @@ impl<'a> Cover<'a> {
                 cover.cells += u64::from(size.names) + share_of(apart, build.summary.time, span);
             }
         }
-        cover.stripes.sort_unstable();
+        cover.runs.sort_unstable();
         Some(cover)
     }
 
@@ -122,8 +124,8 @@ impl<'a> Cover<'a> {
     }
 
     fn span_of(&self, stripe: &Wanted) -> Option<Span> {
-        let found = self.stripes.binary_search_by_key(&stripe.name.id, |(id, _)| *id);
-        found.map_or(Some(NO_TIME), |place| self.stripes[place].1)
+        Run::find(&self.runs, |&(run, _)| run, stripe.name.id)
+            .map_or(Some(NO_TIME), |place| self.runs[place].1)
     }
 
     /// What is left for the stripe itself to answer, if anything.
@@ -166,7 +168,7 @@ impl<'a> Cover<'a> {
         report.note(Decoding {
             group: self.keeper.id,
             rollup: Some(self.candidate.name.clone()),
-            stripes: self.stripes.len(),
+            stripes: self.stripes,
             decoded: quorum.decoded(),
             parity: quorum.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
             checked: quorum.checked(),

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use catalog::{Build, Rollup, Stripe, View};
-use layout::{StripeId, Summary};
+use catalog::{Build, Rollup, Run, View};
+use layout::Summary;
 
 use super::cover::NO_TIME;
 use crate::plan::Span;
@@ -21,7 +21,8 @@ pub(super) struct Trim {
     pub parts: Range<usize>,
     /// It keeps the buckets that start within this.
     pub span: Span,
-    pub stripes: Vec<StripeId>,
+    pub runs: Vec<Run>,
+    pub stripes: usize,
     pub summary: Summary,
 }
 
@@ -30,18 +31,24 @@ impl Trim {
     pub fn due(view: &View, rollup: &Rollup, width: i64) -> Option<Trim> {
         let floor = view.retention(rollup.table).map(|it| it.floor).filter(|&floor| floor > i64::MIN)?;
         let chain = view.chain(rollup.id);
-        let left = |build: &Build| Vec::from_iter(build.stripes.iter().filter_map(|&id| view.stripe(id)));
         // Only what lies under the floor is ever deleted.
         let is_whole = |build: &Build| build.summary.time.is_some_and(|(first, _)| first >= floor);
-        let count_left =
-            |build: &Build| if is_whole(build) { build.stripes.len() } else { left(build).len() };
-        let counts: Vec<_> = chain.iter().map(|build| (build.stripes.len(), count_left(build))).collect();
+        let left = |build: &Build| {
+            if is_whole(build) { build.stripes } else { view.stripes_left(rollup.table, build) }
+        };
+        let counts: Vec<_> = chain.iter().map(|build| (build.stripes, left(build))).collect();
         let parts = choose(&counts)?;
-        let last = &chain[parts.end - 1];
-        let stripes: Vec<&Stripe> = left(last);
-        let mut summary = Summary::default();
-        stripes.iter().for_each(|stripe| summary.merge(&stripe.summary));
-        let span = match stripes.is_empty() {
+        let (mut runs, mut stripes, mut summary) = (Vec::new(), 0, Summary::default());
+        for run in &chain[parts.end - 1].runs {
+            let mut kept = None;
+            for stripe in view.stripes_among(rollup.table, run.ids()) {
+                kept.get_or_insert(Run::from(stripe.id)).last = stripe.id;
+                stripes += 1;
+                summary.merge(&stripe.summary);
+            }
+            runs.extend(kept);
+        }
+        let span = match stripes == 0 {
             true => NO_TIME,
             false => (floor.saturating_sub(floor.rem_euclid(width)), i64::MAX),
         };
@@ -49,7 +56,7 @@ impl Trim {
         let times = chain[parts.clone()].iter().filter_map(|build| build.summary.time);
         let hull = times.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         summary.time = hull.map(|(lo, hi)| (lo.max(span.0), hi.min(span.1))).filter(|(lo, hi)| lo <= hi);
-        Some(Trim { parts, span, stripes: stripes.iter().map(|stripe| stripe.id).collect(), summary })
+        Some(Trim { parts, span, runs, stripes, summary })
     }
 }
 

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Loads;
 use super::lineage::{Fit, Lineage};
-use crate::{Command, Group, PeerInfo, Purpose, Settings, Stripe, Target, View, seats};
+use crate::{Command, Group, PeerInfo, Purpose, Settings, Stripe, StripeRef, Target, View, seats};
 
 /// At a time.
 const MOST_MOVES: usize = 128;
@@ -124,13 +124,13 @@ impl View {
             let (from, to) = pairs[pair];
             let stripes: &mut Vec<_> = unmoved.entry(from.id).or_insert_with(|| self.shuffled(from));
             let mut verdicts = BTreeMap::new();
-            let fits = |&(stripe, cohort): &(&Stripe, usize)| {
+            let fits = |(stripe, cohort): &(StripeRef, usize)| {
                 2 * self.size(stripe) <= gap
-                    && *verdicts.entry(cohort).or_insert_with(|| self.may_shift(stripe, to))
+                    && *verdicts.entry(*cohort).or_insert_with(|| self.may_shift(stripe, to))
             };
             match stripes.iter().position(fits).map(|place| stripes.remove(place).0) {
                 Some(stripe) => {
-                    loads.shift(self.size(stripe), from, to);
+                    loads.shift(self.size(&stripe), from, to);
                     moves.push(stripe.move_to(Target::Existing(to.id)));
                 }
                 None => _ = pairs.swap_remove(pair),
@@ -140,10 +140,12 @@ impl View {
     }
 
     /// The group's sealed stripes, each with the number of its cohort. They are in no order of time, so that each day's rows
-    /// end up as even as the whole.
-    fn shuffled(&self, group: &Group) -> Vec<(&Stripe, usize)> {
-        let numbered =
-            self.cohorts_in(group.id).zip(0..).flat_map(|(it, number)| it.stripes().zip(repeat(number)));
+    /// end up as even as the whole. Of a year of folded ones it draws some hundreds.
+    fn shuffled(&self, group: &Group) -> Vec<(StripeRef<'_>, usize)> {
+        let folded = self.holdings.folded.some_in(group.id, self.snapshot.0);
+        let folded = folded.map(|(stripe, pile)| (StripeRef::Folded(stripe), usize::MAX - pile.0 as usize));
+        let loose = self.holdings.stripes.cohorts_in(group.id).zip(0..);
+        let numbered = loose.flat_map(|(it, number)| it.stripes().zip(repeat(number))).chain(folded);
         let mut stripes = Vec::from_iter(numbered.filter(|(stripe, _)| stripe.is_sealed()));
         stripes.sort_by_cached_key(|(stripe, _)| xxh3_64(&stripe.id.0.to_le_bytes()));
         stripes

@@ -8,7 +8,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_BYTES, lookup_width};
-use crate::{Author, Behind, CellId, Commit, Outcome, Refusal, Role, Stripe};
+use crate::{Author, Behind, CellId, Commit, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
@@ -41,16 +41,16 @@ impl State {
             || appends >= MOST_APPENDS
     }
 
-    pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
+    pub(super) fn stripe(&self, id: StripeId) -> Result<StripeRef<'_>, Refusal> {
         let holdings = self.holdings.get(&CellId::of_stripe(id));
-        holdings.and_then(|holdings| holdings.stripes.get(id)).ok_or(Refusal::Outdated)
+        holdings.and_then(|holdings| holdings.stripe(id)).ok_or(Refusal::Outdated)
     }
 
     /// What became of the earlier deliveries of a commit whose producer has gone on since it was born, and so has a
     /// record that no longer tells. `None` if they certainly added nothing.
     ///
     /// A writer's view lags, so a sequence that was stale all along can look like this too. The stripes know which it
-    /// is, until they are sealed or deleted.
+    /// is, until they are sealed, folded or deleted.
     pub(super) fn recall_overtaken(&self, commit: &Commit) -> Option<Verdict> {
         let (name, sequence) = commit.producer.as_ref()?;
         let latest = self.producers.get(commit.table, name)?;
@@ -137,7 +137,7 @@ impl State {
             }
             let cell = CellId::of_group(group);
             let stripe = self.filling.get(&(group, table, outlasts)).copied().unwrap_or_else(|| {
-                let stripe = StripeId(cell.id(self.next_serial()));
+                let stripe = self.next_stripe(cell);
                 self.filling.insert((group, table, outlasts), stripe);
                 stripe
             });
@@ -204,7 +204,7 @@ impl State {
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {
-        let &Stripe { group, table, closed, .. } = self.stripe(id)?;
+        let Stripe { group, table, closed, .. } = *self.stripe(id)?;
         if !closed {
             let outlasts = self.filling.get(&(group, table, true)) == Some(&id);
             self.filling.remove(&(group, table, outlasts));

@@ -8,6 +8,7 @@ use layout::{GroupId, Snapshot, StripeId, TableId};
 use super::{Decision, State};
 use crate::change::CellChange;
 use crate::records::clashes;
+use crate::view::Holdings;
 use crate::{CellId, Group, Members, Outcome, Purpose, Refusal, Stripe, Target, seats};
 
 impl State {
@@ -129,7 +130,7 @@ impl State {
     /// Switches the stripe to the group that it is moving to, if it waits for nobody.
     pub(super) fn end_move(&mut self, id: StripeId) -> Decision {
         let (cell, stripe) = (CellId::of_stripe(id), self.stripe(id)?);
-        if self.view(cell).has_arrived(stripe) {
+        if self.view(cell).has_arrived(&stripe) {
             let source = stripe.group;
             self.change_cell(cell, CellChange::Moved(id));
             self.drop_if_spent(source);
@@ -139,7 +140,11 @@ impl State {
 
     pub(super) fn drop_if_spent(&mut self, id: GroupId) {
         let cell = CellId::of_group(id);
-        if self.group(id).is_ok_and(|group| !group.open) && !self.holdings[&cell].stripes.uses(id) {
+        let Holdings { stripes, folded, .. } = &self.holdings[&cell];
+        if self.group(id).is_ok_and(|group| !group.open)
+            && !stripes.uses(id)
+            && folded.piles().all(|(_, pile)| pile.like.group != id)
+        {
             self.change_cell(cell, CellChange::GroupDropped(id));
         }
     }

@@ -133,9 +133,9 @@ impl State {
     ) -> Option<Snapshot> {
         let mut changes = changes.into_iter().flatten().peekable();
         changes.peek()?;
-        let cohorts_of = |&table| self.holdings.values().flat_map(move |it| it.stripes.cohorts_of(table));
-        let latest = tables.iter().flat_map(cohorts_of).filter_map(|cohort| cohort.stripes().next());
-        let last_rows = latest.map(|stripe| stripe.last).max()?;
+        let cohorts = self.holdings.values().flat_map(|it| it.stripes.cohorts().chain(it.folded.cohorts()));
+        let last_rows =
+            cohorts.filter(|it| tables.contains(&it.sample.table)).map(crate::Cohort::last).max()?;
         changes.filter(|&at| at <= last_rows).max()
     }
 

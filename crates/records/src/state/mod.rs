@@ -22,6 +22,7 @@ mod sql_views;
 mod tests;
 mod trash;
 mod upgrade;
+mod volumes;
 
 use std::sync::Arc;
 
@@ -67,10 +68,13 @@ pub struct State {
     recent: Recent,
     touched: Touched,
     freed_names: FreedNames,
-    /// The snapshot of the newest append that has expired and been forgotten.
+    /// The snapshot of the newest append whose stripe has been folded, or has expired and been forgotten.
     newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
     serial: u64,
+    /// The last that each cell has given to a stripe, if it counts its own.
+    #[serde(default)]
+    stripe_serials: OrdMap<CellId, u64>,
     /// When each table that has been in the trash came back.
     #[serde(default)]
     restored: OrdMap<TableId, Snapshot>,
@@ -104,7 +108,8 @@ impl State {
         let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
         let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
         let records = self.common.peers.len() + self.recent.len();
-        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
+        let folded: usize = self.holdings.values().map(|holdings| holdings.folded.bytes()).sum();
+        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
     }
 
     pub fn producer_bytes(&self) -> usize {
@@ -231,6 +236,7 @@ impl State {
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+            Command::Fold { table, stripes, in_a_volume } => self.fold(table, stripes, in_a_volume),
         }
     }
 

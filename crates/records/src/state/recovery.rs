@@ -3,8 +3,11 @@
 //! It is safe because nothing that the lost entries may have named gets a second meaning. Snapshots and ids leap
 //! ahead, no stripe that they may have extended is extended again, and no work that was begun under them can commit.
 //! What a member has of a stripe is then the kept appends, perhaps with lost ones after them that no query names.
+//! Such a stripe keeps its full name, and is never folded.
 //! Columns are numbered in order and do not leap, but a stripe has no column that was added after it began.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use layout::log::EntryId;
@@ -13,6 +16,7 @@ use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
+use crate::view::Holdings;
 use crate::{CellId, Cuts, Outcome, Panels, Refusal, Salvage, Stripe, Target};
 
 /// More moves than one stripe can have had in the lost entries.
@@ -40,6 +44,30 @@ impl Stripe {
     }
 }
 
+impl Holdings {
+    /// Notes that stripes with these `serials`, and no earlier ones, may have begun after the snapshot `kept`.
+    fn give_up_from(&mut self, kept: Snapshot, cell: CellId, serials: Range<u64>) {
+        self.first_lost.push((kept, StripeId(cell.id(serials.start))));
+        self.lost_serials.push(serials);
+    }
+
+    /// Unfolds the stripes that may have grown after the snapshot `cut`, each on the side of it where it began.
+    fn unfold_after(&mut self, cut: Snapshot, first_lost: Option<StripeId>) {
+        let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        self.folded
+            .grown_since(cut)
+            .for_each(|stripe| by_table.entry(stripe.table).or_default().push(stripe.id));
+        for (table, ids) in by_table {
+            for mut stripe in self.folded.take(table, &ids) {
+                if first_lost.is_some_and(|first_lost| stripe.id >= first_lost) {
+                    stripe.first = stripe.last;
+                }
+                self.stripes.insert(Arc::new(stripe));
+            }
+        }
+    }
+}
+
 impl State {
     /// Goes on after the entry `kept`, which is this state's last. Nothing expires, and nothing that was given up is deleted,
     /// until an administrator says so.
@@ -49,6 +77,8 @@ impl State {
             let floors =
                 before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
             self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
+            let first_lost = self.last_stripe_serial(cell) + 1;
+            self.holdings[&cell].give_up_from(self.snapshot, cell, first_lost..self.serial + 1);
             let open = before.stripes.open().map(|it| (it.name(), it.last));
             self.holdings[&cell].cut =
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
@@ -70,23 +100,30 @@ impl State {
     /// Gives up the appends after `cut`, where an earlier recovery cut this history, in a checkpoint that is past it.
     /// Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
     pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
-        let mut first_lost = self.serial + 1;
-        for (cell, before) in self.holdings.clone() {
+        for cell in Vec::from_iter(self.holdings.keys().copied()) {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();
-            before.chains.keys().for_each(|&rollup| holdings.stripes.unchain(rollup));
-            holdings.floors_at_cut = before.groups.keys().map(|&group| (group, Snapshot(0))).collect();
-            for stripe in before.stripes.iter().filter(|stripe| stripe.last > cut) {
+            holdings.floors_at_cut = holdings.groups.keys().map(|&group| (group, Snapshot(0))).collect();
+            holdings.unfold_after(cut, cuts.first_lost_in(cell, cut));
+            let mut first_lost = None;
+            for stripe in holdings.stripes.clone().iter().filter(|stripe| stripe.last > cut) {
                 if stripe.first > cut {
                     holdings.stripes.remove(stripe.id);
                     holdings.salvaged.remove(&stripe.id);
-                    first_lost = first_lost.min(CellId::serial_of(stripe.id));
+                    first_lost.get_or_insert(CellId::serial_of(stripe.id));
                 } else if let Some(kept) = stripe.cut_back(cut, cuts) {
                     holdings.stripes.insert(Arc::new(kept));
+                } else if stripe.name().is_short() {
+                    holdings.stripes.update(stripe.id, |stripe| stripe.last = cut);
+                } else {
+                    holdings.stripes.update(stripe.id, |stripe| stripe.keeps_name = true);
                 }
             }
+            if let Some(first_lost) = first_lost {
+                holdings.give_up_from(cut, cell, first_lost..self.serial + 1);
+            }
         }
-        self.common.salvage.get_or_insert_default().serials.push(first_lost..self.serial + 1);
+        self.common.salvage.get_or_insert_default();
         self.producers.forget_after(cut);
         for (id, table) in self.common.tables.clone().into_iter().filter(|(_, it)| it.schema.altered() > cut)
         {
@@ -109,14 +146,17 @@ impl State {
         // A view that a lost entry made may have been read at the kept snapshots.
         self.freed_names.forget_up_to(resumed);
         self.filling.clear();
+        self.stripe_serials = self.stripe_serials.keys().map(|&cell| (cell, self.serial)).collect();
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
+            holdings.folded.add_moves(MOVES_GAP);
             for id in before.groups.keys() {
                 // Members may have dropped an older piece, on the word of a lost entry.
                 holdings.groups[id].floor = resumed;
             }
             for id in before.stripes.iter().map(|stripe| stripe.id) {
                 holdings.stripes.update(id, |stripe| {
+                    stripe.keeps_name |= !stripe.closed;
                     stripe.closed = true;
                     // A lost entry may have abandoned its move, so no report from before counts. And like any stripe
                     // that has moved, it is then read only by members who have caught up with the query's snapshot.

@@ -131,7 +131,7 @@ impl State {
         let floor = retention.floor;
         self.put_retention(table, retention)?;
 
-        let mut groups = BTreeSet::new();
+        let (mut groups, mut doomed) = (BTreeSet::new(), BTreeSet::new());
         for id in stripes {
             // An open stripe may have been given newer rows since the proposer looked.
             let Some(stripe) = self.stripe(id).ok().filter(|it| it.table == table && it.lies_before(floor))
@@ -139,9 +139,12 @@ impl State {
                 continue;
             };
             groups.extend(stripe.moving_to.into_iter().chain([stripe.group]));
-            self.newest_deleted = self.newest_deleted.max(stripe.last);
+            self.newest_deleted = stripe.last.max(self.newest_deleted);
             self.close_stripe(id)?;
-            self.change_cell(CellId::of_stripe(id), CellChange::Deleted(id));
+            doomed.insert(id);
+        }
+        for ids in Vec::from_iter(doomed).chunk_by(|&a, &b| CellId::of_stripe(a) == CellId::of_stripe(b)) {
+            self.change_cell(CellId::of_stripe(ids[0]), CellChange::Deleted(table, ids.to_vec()));
         }
         groups.into_iter().for_each(|group| self.drop_if_spent(group));
         Ok(Outcome::Done)

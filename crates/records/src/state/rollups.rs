@@ -1,13 +1,13 @@
 //! Declaring rollups, and recording their builds.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use layout::TableId;
 
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
-use crate::{CellId, Outcome, Rechain, Refusal, Rollup, RollupId};
+use crate::rollups::runs_of;
+use crate::{CellId, Outcome, Rechain, Refusal, Rollup, RollupId, Run, runs};
 
 /// Every peer holds all the definitions. A usual one has under 1 KiB.
 const MOST_BYTES: usize = 16 << 20;
@@ -52,12 +52,17 @@ impl State {
         let view = self.view(cell);
         let chain = view.chain(change.rollup);
         let replaced = chain.get(change.replace.clone()).ok_or(Refusal::Outdated)?;
-        // These may have expired since they were rolled up.
-        let inherited: BTreeSet<_> = replaced.iter().flat_map(|build| &build.stripes).collect();
-        let waits = |id| view.holdings.stripes.is_in_backlog(change.rollup, table, id);
-        let (mut added, mut covered) =
-            (change.build.iter().flat_map(|build| &build.stripes), BTreeSet::new());
-        let sound = added.all(|id| (inherited.contains(id) || waits(*id)) && covered.insert(id));
+        let kept = chain[..change.replace.start].iter().chain(&chain[change.replace.end..]);
+        let (inherited, added) = (runs_of(replaced), runs_of(&change.build));
+        // Those that it inherits may have expired since they were rolled up.
+        let may_end = |id| {
+            Run::find(&inherited, |&run| run, id).is_some()
+                || view.stripe(id).is_some_and(|it| it.table == table)
+        };
+        let is_listed = |id| Run::find(&added, |&run| run, id).is_some();
+        let sound = runs::are_apart(&runs_of(kept.chain(&change.build)))
+            && added.iter().all(|run| may_end(run.first) && may_end(run.last))
+            && !view.open_stripes().any(|stripe| stripe.table == table && is_listed(stripe.id));
         let is_elsewhere = view.keeper(change.rollup).is_none_or(|keeper| keeper.id != change.group);
         if !sound
             || replaced.len() < chain.len() && is_elsewhere

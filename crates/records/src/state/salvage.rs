@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use layout::{
-    AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, StripeName, Summary, Table, TableId,
-};
+use layout::{AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeName, Summary, Table, TableId};
 
 use super::recovery::MOVES_GAP;
 use super::{Decision, State};
@@ -58,6 +56,7 @@ impl State {
                     sealed: Slot::all().filter(|_| entries.is_empty()).collect(),
                     arrived: SlotSet::EMPTY,
                     past: past.clone(),
+                    keeps_name: true,
                     entries: (!entries.is_empty()).then(|| Box::new(digests.collect())),
                 };
                 self.change_cell(cell, CellChange::Salvaged(Arc::new(stripe), tail.map(Arc::new)));
@@ -98,7 +97,7 @@ impl State {
             Found::Stripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
             Found::Tail { name, summary, entries } => {
                 let tail = view.stripe(name.id).map(|kept| Tail { kept: kept.name(), entries });
-                let name = StripeName { id: StripeId(view.cell.id(self.next_serial())), ..name };
+                let name = StripeName { id: self.next_stripe(view.cell), ..name };
                 vec![Rows { name, summary, entries: Vec::new(), tail }]
             }
             Found::Appends(appends) => {
@@ -115,11 +114,7 @@ impl State {
                     && !super::appends::would_overflow(&last.summary, &summary, columns)
             };
             let mut rows = stripes.pop_if(takes_it).unwrap_or_else(|| {
-                let name = StripeName {
-                    id: StripeId(cell.id(self.next_serial())),
-                    appends: 0,
-                    digest: Digest::EMPTY,
-                };
+                let name = StripeName { id: self.next_stripe(cell), appends: 0, digest: Digest::EMPTY };
                 Rows { name, summary: Summary::default(), entries: Vec::new(), tail: None }
             });
             let entry = Entry { append, snapshot: self.snapshot };

@@ -17,6 +17,7 @@ mod producers;
 mod retention;
 mod salvage;
 mod trash;
+mod volumes;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {
@@ -92,12 +93,12 @@ impl Script {
     /// end up.
     fn relocate(&mut self, id: StripeId, without: &[PeerId]) -> GroupId {
         let view = &self.followed;
-        let home = view.group(view.home_of(view.stripe(id).unwrap())).unwrap();
+        let home = view.group(view.home_of(&view.stripe(id).unwrap())).unwrap();
         if let Some(command) = view.succeed(home, without).filter(|_| !home.fits(without, &[])) {
             self.run_for_group(command);
         }
-        let stripe = self.followed.stripe(id).unwrap();
-        match self.followed.relocate(stripe, without) {
+        let stripe = self.followed.stripe(id).unwrap().clone();
+        match self.followed.relocate(&stripe, without) {
             Some(command) => self.run_for_group(command),
             None => stripe.moving_to.unwrap_or(stripe.group),
         }
@@ -424,7 +425,7 @@ proptest! {
         for (kind, peer, pick) in steps {
             let (view, without) = (script.followed.clone(), vec![PeerId(peer % peers)]);
             let group = view.groups().nth(pick % view.groups().len()).unwrap().id;
-            match (kind, view.all_stripes().nth(pick % view.all_stripes().len().max(1))) {
+            match (kind, view.all_stripes().nth(pick % view.all_stripes().len().max(1)).as_deref()) {
                 (0, _) => if let Some(group) = script.detour(group, &without, &[]) {
                     script.append(group, 60, None);
                     // A new stripe's rows may have been sent to the home first.
@@ -449,7 +450,7 @@ proptest! {
                     }
                 }
             }
-            if let Some(stripe) = view.all_stripes().nth(pick % view.all_stripes().len().max(1)) {
+            if let Some(stripe) = &view.all_stripes().nth(pick % view.all_stripes().len().max(1)) {
                 for (lost, slot) in seats(&view.group(stripe.group).unwrap().members) {
                     let may_take = |peer| peer != lost && slots.get(&(stripe.id, peer)).is_none_or(|&held| held == slot);
                     prop_assert_eq!(view.is_stranded(stripe, &[lost]), !(0..peers).map(PeerId).any(may_take));

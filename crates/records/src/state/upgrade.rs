@@ -13,20 +13,50 @@
 //! [`carry`] converts by name, so a new field needs only `#[serde(default)]`. For any other change, take the old value
 //! apart here, build the changed parts, and carry the rest.
 
+use std::sync::Arc;
+
 use format::{Undecodable, carry, v22};
+use layout::{GroupId, StripeId};
 
 use super::State;
-use crate::Proposal;
+use crate::rollups::Chain;
+use crate::{Build, CellId, Command, Proposal, RollupId, Run};
 
 impl State {
-    pub fn from_22(old: v22::State) -> Result<State, Undecodable> {
-        carry(old)
+    pub fn from_22(mut old: v22::State) -> Result<State, Undecodable> {
+        let chains =
+            old.holdings.iter_mut().map(|(&cell, it)| (CellId(cell), std::mem::take(&mut it.chains)));
+        let chains = Vec::from_iter(chains);
+        let mut state: State = carry(old)?;
+        for (cell, chains) in chains {
+            for (rollup, v22::Chain { home, builds }) in chains {
+                let builds = builds.into_iter().map(Build::from_22).collect::<Result<_, _>>()?;
+                state.holdings[&cell].chains.insert(RollupId(rollup), Chain::new(GroupId(home), builds));
+            }
+        }
+        Ok(state)
     }
 }
 
 impl Proposal {
-    pub fn from_22(old: v22::Proposal) -> Result<Proposal, Undecodable> {
-        carry(old)
+    pub fn from_22(mut old: v22::Proposal) -> Result<Proposal, Undecodable> {
+        let build =
+            if let v22::Command::Rechain(change) = &mut old.command { change.build.take() } else { None };
+        let mut proposal: Proposal = carry(old)?;
+        if let Command::Rechain(change) = &mut proposal.command {
+            change.build = build.map(Build::from_22).transpose()?;
+        }
+        Ok(proposal)
+    }
+}
+
+impl Build {
+    /// Each stripe is a run by itself. Only a view can tell which may be joined, so the builder does that later.
+    fn from_22(old: v22::Build) -> Result<Arc<Build>, Undecodable> {
+        let v22::Build { id, builder, stripes, summary, last, sheets, trimmed } = old;
+        let (id, builder, summary, last, sheets) = carry((id, builder, summary, last, sheets))?;
+        let runs = Vec::from_iter(stripes.into_iter().map(|id| Run::from(StripeId(id))));
+        Ok(Arc::new(Build { id, builder, stripes: runs.len(), runs, summary, last, sheets, trimmed }))
     }
 }
 

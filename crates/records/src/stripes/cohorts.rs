@@ -1,11 +1,14 @@
 //! Stripes that are placed alike, so that what placement and status say of one holds for all of them.
 
 use imbl::{OrdMap, OrdSet};
+use itertools::Either;
 use layout::{GroupId, Slot, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
+use serde::{Deserialize, Serialize};
 
 use super::{Closed, Stripes};
-use crate::Stripe;
+use crate::volumes::{Folded, PileId};
+use crate::{Stripe, StripeRef};
 
 /// Weights are counted to so many bits.
 const WEIGHT_BITS: u32 = 6;
@@ -13,15 +16,22 @@ const WEIGHT_BITS: u32 = 6;
 /// Stripes of one table with the same group, target and past. An open stripe is a cohort by itself.
 #[derive(Clone, Copy)]
 pub struct Cohort<'a> {
-    /// Any one of them.
+    /// It has their table, group, target and past. If they are folded, its id and its summary are none of theirs.
     pub sample: &'a Stripe,
     pub tally: Tally,
-    /// About the greatest weight of any: at most a 32nd less.
+    /// About the greatest weight of any: at most a 32nd less. If they are folded, the greatest that any has had.
     pub heaviest: u64,
-    closed: Option<(&'a Stripes, &'a Roll)>,
+    source: Source<'a>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Open,
+    Closed(&'a Stripes, &'a Roll),
+    Folded(&'a Folded, PileId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub stripes: usize,
     pub rows: u64,
@@ -87,20 +97,47 @@ impl Cohorts {
 impl<'a> Cohort<'a> {
     fn open(sample: &'a Stripe) -> Cohort<'a> {
         let Summary { rows, weight, .. } = sample.summary;
-        Cohort { sample, tally: Tally { stripes: 1, rows, weight }, heaviest: weight, closed: None }
+        Cohort { sample, tally: Tally { stripes: 1, rows, weight }, heaviest: weight, source: Source::Open }
     }
 
     fn closed(stripes: &'a Stripes, roll: &'a Roll) -> Cohort<'a> {
         let (&(_, id), &(heaviest, _)) =
             roll.ids.get_min().zip(roll.weights.get_max()).expect("no cohort is empty");
         let tally = Tally { stripes: roll.ids.len(), rows: roll.rows, weight: roll.weight };
-        Cohort { sample: &stripes[id], tally, heaviest, closed: Some((stripes, roll)) }
+        Cohort { sample: &stripes[id], tally, heaviest, source: Source::Closed(stripes, roll) }
     }
 
-    /// The one with the latest append first.
-    pub fn stripes(self) -> impl Iterator<Item = &'a Stripe> {
-        let closed = self.closed.map(|(stripes, roll)| roll.ids.iter().rev().map(|&(_, id)| &stripes[id]));
-        closed.into_iter().flatten().chain(self.closed.is_none().then_some(self.sample))
+    /// Unless they are folded, the one with the latest append comes first. If they are, it reads all their volumes.
+    pub fn stripes(self) -> impl Iterator<Item = StripeRef<'a>> {
+        match self.source {
+            Source::Folded(folded, pile) => {
+                Either::Left(folded.in_piles(self.sample.table, vec![pile]).map(StripeRef::Folded))
+            }
+            _ => Either::Right(self.loose().map(StripeRef::Loose)),
+        }
+    }
+
+    fn loose(self) -> impl Iterator<Item = &'a Stripe> {
+        match self.source {
+            Source::Closed(stripes, roll) => Either::Left(roll.ids.iter().rev().map(|&(_, id)| &stripes[id])),
+            source => Either::Right(matches!(source, Source::Open).then_some(self.sample).into_iter()),
+        }
+    }
+
+    /// None of them has a later append.
+    pub fn last(self) -> Snapshot {
+        self.loose().next().unwrap_or(self.sample).last
+    }
+}
+
+impl Folded {
+    pub(crate) fn cohorts(&self) -> impl Iterator<Item = Cohort<'_>> {
+        self.piles().map(|(id, pile)| Cohort {
+            sample: &pile.like,
+            tally: pile.tally,
+            heaviest: pile.heaviest,
+            source: Source::Folded(self, id),
+        })
     }
 }
 
@@ -114,7 +151,7 @@ impl Stripes {
         closed.map(|(_, roll)| Cohort::closed(self, roll)).chain(self.open_in(table).map(Cohort::open))
     }
 
-    pub(super) fn cohorts_in(&self, group: GroupId) -> impl Iterator<Item = Cohort<'_>> {
+    pub fn cohorts_in(&self, group: GroupId) -> impl Iterator<Item = Cohort<'_>> {
         let first = Kind { group, table: TableId(0), moving_to: None, past: Vec::new() };
         let closed = self.cohorts.0.range(first..).take_while(move |(kind, _)| kind.group == group);
         let open = self.open().filter(move |stripe| stripe.group == group);
@@ -123,6 +160,6 @@ impl Stripes {
 
     /// Those of the table that have an append after `snapshot`.
     pub fn grown_since(&self, table: TableId, snapshot: Snapshot) -> impl Iterator<Item = &Stripe> {
-        self.cohorts_of(table).flat_map(move |it| it.stripes().take_while(move |it| it.last > snapshot))
+        self.cohorts_of(table).flat_map(move |it| it.loose().take_while(move |it| it.last > snapshot))
     }
 }

@@ -3,37 +3,39 @@
 //! The indexes are derived. They are neither stored nor sent, but rebuilt when the stripes are read, and every change of a
 //! stripe goes through [`Stripes::update`], so none can be missed. An open stripe is listed only as open, since every peer
 //! of its cell applies every append: each question looks at the few open stripes one by one.
+//!
+//! They are of the *loose* stripes. A [`View`] adds the folded ones to each answer: see `volumes`.
 
-mod backlogs;
 mod cohorts;
 #[cfg(test)]
 pub(crate) mod tests;
 mod times;
 
-use std::ops::Index;
+use std::ops::{Index, RangeInclusive};
 use std::sync::Arc;
-use std::vec::IntoIter;
 
 use imbl::{OrdMap, OrdSet};
+use itertools::{Either, Itertools};
 use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::backlogs::Backlogs;
 pub use self::cohorts::{Cohort, Tally};
 use self::cohorts::{Cohorts, Kind};
 use self::times::Times;
-use crate::{Stripe, View};
+use crate::view::Holdings;
+use crate::volumes::ALL_IDS;
+use crate::{Stripe, StripeRef, View};
 
 #[derive(Clone, Default)]
 pub struct Stripes {
     by_id: OrdMap<StripeId, Arc<Stripe>>,
+    by_table: OrdSet<(TableId, StripeId)>,
     open: OrdSet<(TableId, StripeId)>,
     unsealed: OrdSet<StripeId>,
     /// By the group that they are moving to.
     moving: OrdSet<(GroupId, StripeId)>,
     cohorts: Cohorts,
     times: Times,
-    backlogs: Backlogs,
 }
 
 /// All that the indexes know of a stripe.
@@ -104,8 +106,11 @@ impl Stripes {
         if old == new {
             return;
         }
-        let closed_in = |listing: &Option<Listing>| Some(listing.as_ref()?.closed.as_ref()?.kind.table);
-        self.backlogs.relist(id, closed_in(&old), closed_in(&new));
+        match (&old, &new) {
+            (None, Some(new)) => _ = self.by_table.insert((new.table, id)),
+            (Some(old), None) => _ = self.by_table.remove(&(old.table, id)),
+            _ => {}
+        }
         if let Some(Listing { table, moving_to, closed, .. }) = old {
             self.unsealed.remove(&id);
             moving_to.into_iter().for_each(|target| _ = self.moving.remove(&(target, id)));
@@ -130,6 +135,16 @@ impl Stripes {
         }
     }
 
+    /// By id.
+    pub fn of(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
+        self.among(table, ALL_IDS)
+    }
+
+    fn among(&self, table: TableId, ids: RangeInclusive<StripeId>) -> impl Iterator<Item = &Stripe> {
+        let ids = (!ids.is_empty()).then(|| self.by_table.range((table, *ids.start())..=(table, *ids.end())));
+        ids.into_iter().flatten().map(|&(_, id)| &self[id])
+    }
+
     pub fn open(&self) -> impl Iterator<Item = &Stripe> {
         self.open.iter().map(|&(_, id)| &self[id])
     }
@@ -142,7 +157,7 @@ impl Stripes {
         self.unsealed.iter().map(|&id| &self[id])
     }
 
-    /// Whether any stripe is in the group, or is moving to it.
+    /// Whether any is in the group, or is moving to it.
     pub fn uses(&self, group: GroupId) -> bool {
         let mut coming = self.moving.range((group, StripeId(0))..=(group, StripeId(u64::MAX)));
         coming.next().is_some() || self.cohorts_in(group).next().is_some()
@@ -178,40 +193,69 @@ impl<'de> Deserialize<'de> for Stripes {
     }
 }
 
-fn by_id<'a>(stripes: impl Iterator<Item = &'a Stripe>) -> IntoIter<&'a Stripe> {
-    let mut stripes = Vec::from_iter(stripes);
-    stripes.sort_unstable_by_key(|stripe| stripe.id);
-    stripes.into_iter()
+/// `folded` are in order of id, and so is the result.
+fn by_id<'a>(
+    loose: impl Iterator<Item = &'a Stripe>,
+    folded: impl Iterator<Item = Stripe>,
+) -> impl Iterator<Item = StripeRef<'a>> {
+    let loose = loose.sorted_unstable_by_key(|stripe| stripe.id);
+    folded.map(StripeRef::Folded).merge_by(loose.map(StripeRef::Loose), |a, b| a.id < b.id)
 }
 
 impl View {
     /// This cell's stripes of one table, by id.
-    pub fn stripes(&self, table: TableId) -> IntoIter<&Stripe> {
-        by_id(self.holdings.stripes.of(table))
+    pub fn stripes(&self, table: TableId) -> impl Iterator<Item = StripeRef<'_>> {
+        self.stripes_among(table, ALL_IDS)
+    }
+
+    /// By id.
+    pub fn stripes_among(
+        &self,
+        table: TableId,
+        ids: RangeInclusive<StripeId>,
+    ) -> impl Iterator<Item = StripeRef<'_>> {
+        by_id(self.holdings.stripes.among(table, ids.clone()), self.holdings.folded.among(table, ids))
+    }
+
+    pub fn count_among(&self, table: TableId, ids: RangeInclusive<StripeId>) -> usize {
+        self.holdings.folded.count_among(table, &ids) + self.holdings.stripes.among(table, ids).count()
     }
 
     pub fn has_stripes(&self, table: TableId) -> bool {
         self.holdings.stripes.of(table).next().is_some()
+            || self.holdings.folded.among(table, ALL_IDS).next().is_some()
     }
 
-    /// Those whose times overlap the `window`, whose ends are included. By id.
-    pub fn stripes_within(&self, table: TableId, window: (i64, i64)) -> IntoIter<&Stripe> {
-        by_id(self.holdings.stripes.within(table, window))
+    /// Those whose times overlap the `window`, whose ends are included. With none, all. By id.
+    pub fn stripes_within(
+        &self,
+        table: TableId,
+        window: Option<(i64, i64)>,
+    ) -> impl Iterator<Item = StripeRef<'_>> {
+        let Holdings { stripes, folded, .. } = &self.holdings;
+        match window {
+            Some(window) => Either::Left(by_id(stripes.within(table, window), folded.within(table, window))),
+            None => Either::Right(self.stripes(table)),
+        }
     }
 
     /// Whether some stripe may have rows in `from..until`.
     pub fn has_rows_between(&self, table: TableId, from: i64, until: i64) -> bool {
-        from < until && self.holdings.stripes.within(table, (from, until - 1)).next().is_some()
+        let (Holdings { stripes, folded, .. }, window) = (&self.holdings, (from, until.saturating_sub(1)));
+        from < until
+            && (stripes.within(table, window).next().is_some()
+                || folded.within(table, window).next().is_some())
     }
 
-    /// Those that have some rows without a time, in no order.
-    pub fn untimed_stripes(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
-        self.holdings.stripes.untimed(table)
+    /// Those that have some rows without a time, by id.
+    pub fn untimed_stripes(&self, table: TableId) -> impl Iterator<Item = StripeRef<'_>> {
+        by_id(self.holdings.stripes.untimed(table), self.holdings.folded.untimed(table))
     }
 
     /// Those whose rows all have times before this one, in no order.
-    pub fn stripes_before(&self, table: TableId, time: i64) -> impl Iterator<Item = &Stripe> {
-        self.holdings.stripes.before(table, time)
+    pub fn stripes_before(&self, table: TableId, time: i64) -> impl Iterator<Item = StripeRef<'_>> {
+        let folded = self.holdings.folded.before(table, time).map(StripeRef::Folded);
+        folded.chain(self.holdings.stripes.before(table, time).map(StripeRef::Loose))
     }
 
     /// By table and id.
@@ -231,10 +275,11 @@ impl View {
 
     /// Each stripe is in one of them.
     pub fn cohorts(&self) -> impl Iterator<Item = Cohort<'_>> {
-        self.holdings.stripes.cohorts()
+        self.holdings.stripes.cohorts().chain(self.holdings.folded.cohorts())
     }
 
     pub fn cohorts_in(&self, group: GroupId) -> impl Iterator<Item = Cohort<'_>> {
-        self.holdings.stripes.cohorts_in(group)
+        let folded = self.holdings.folded.cohorts().filter(move |cohort| cohort.sample.group == group);
+        self.holdings.stripes.cohorts_in(group).chain(folded)
     }
 }

@@ -1,22 +1,22 @@
 //! The indexes against a plain pass over all stripes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use layout::{AppendId, Entry, HOUR, Slot, SlotSet};
 use net::PeerId;
 use proptest::prelude::*;
 
 use super::*;
+use crate::Group;
 use crate::change::CellChange;
-use crate::view::Holdings;
-use crate::{Build, BuildId, Group, RollupId};
 
 const TABLES: u64 = 3;
 const GROUPS: u64 = 4;
 
 /// Sorted, and with any that comes twice.
-fn ids<'a>(stripes: impl Iterator<Item = &'a Stripe>) -> Vec<StripeId> {
-    by_id(stripes).map(|stripe| stripe.id).collect()
+fn ids(stripes: impl Iterator<Item = impl Deref<Target = Stripe>>) -> Vec<StripeId> {
+    stripes.map(|stripe| stripe.id).sorted().collect()
 }
 
 fn plainly(view: &View, wanted: impl Fn(&Stripe) -> bool) -> Vec<StripeId> {
@@ -31,14 +31,15 @@ fn check_cohorts(view: &View) {
         let (rows, weight) = (summaries().map(|it| it.rows).sum(), summaries().map(|it| it.weight).sum());
         assert_eq!(cohort.tally, Tally { stripes: summaries().count(), rows, weight });
         let heaviest = summaries().map(|it| it.weight).max().unwrap();
-        assert!((heaviest - heaviest / 32..=heaviest).contains(&cohort.heaviest));
-        assert!(cohort.stripes().all(|stripe| Kind::of(stripe) == Kind::of(cohort.sample)));
-        assert!(!cohort.sample.closed || kinds.insert(Kind::of(cohort.sample)));
+        let is_folded = matches!(cohort.stripes().next(), Some(StripeRef::Folded(_)));
+        assert!(heaviest - heaviest / 32 <= cohort.heaviest && (is_folded || cohort.heaviest <= heaviest));
+        assert!(cohort.stripes().all(|stripe| Kind::of(&stripe) == Kind::of(cohort.sample)));
+        assert!(!cohort.sample.closed || is_folded || kinds.insert(Kind::of(cohort.sample)));
     }
     for id in view.groups().map(|group| group.id) {
         assert_eq!(ids(view.cohorts_in(id).flat_map(Cohort::stripes)), plainly(view, |it| it.group == id));
-        let users = plainly(view, |it| it.group == id || it.moving_to == Some(id));
-        assert_eq!(view.holdings.stripes.uses(id), !users.is_empty());
+        let is_used = view.holdings.stripes.iter().any(|it| it.group == id || it.moving_to == Some(id));
+        assert_eq!(view.holdings.stripes.uses(id), is_used);
     }
 }
 
@@ -48,39 +49,26 @@ pub(crate) fn check(view: &View, table: TableId, (from, to): (i64, i64), since: 
     assert_eq!(Vec::from_iter(view.stripes(table).map(|it| it.id)), of(&|_| true));
     assert_eq!(view.has_stripes(table), !of(&|_| true).is_empty());
     let overlaps = |(first, last)| from <= to && first <= to && from <= last;
-    assert_eq!(ids(view.stripes_within(table, (from, to))), of(&|it| it.summary.time.is_some_and(overlaps)));
+    assert_eq!(
+        ids(view.stripes_within(table, Some((from, to)))),
+        of(&|it| it.summary.time.is_some_and(overlaps))
+    );
     assert_eq!(view.has_rows_between(table, from, to), !of(&|it| it.has_rows_between(from, to)).is_empty());
     assert_eq!(ids(view.stripes_before(table, to)), of(&|it| it.lies_before(to)));
     assert_eq!(ids(view.untimed_stripes(table)), of(&|it| it.summary.untimed));
-    assert_eq!(ids(view.holdings.stripes.grown_since(table, since)), of(&|it| it.last > since));
+    let is_loose = |stripe: &Stripe| view.holdings.stripes.get(stripe.id).is_some();
+    assert_eq!(
+        ids(view.holdings.stripes.grown_since(table, since)),
+        of(&|it| it.last > since && is_loose(it))
+    );
+    assert!(view.all_stripes().all(|stripe| view.stripe(stripe.id) == Some(stripe)));
+    let some = StripeId(since.0 / 3)..=StripeId(since.0);
+    assert_eq!(ids(view.stripes_among(table, some.clone())), of(&|it| some.contains(&it.id)));
+    assert_eq!(view.count_among(table, some.clone()), of(&|it| some.contains(&it.id)).len());
     assert_eq!(ids(view.open_stripes()), plainly(view, |it| !it.closed));
     assert_eq!(ids(view.unsealed_stripes()), plainly(view, |it| !it.is_sealed()));
     assert_eq!(ids(view.moving_stripes()), plainly(view, |it| it.moving_to.is_some()));
     check_cohorts(view);
-}
-
-fn unlisted(view: &View, rollup: RollupId, table: TableId) -> Vec<StripeId> {
-    let is_listed = |id| view.chain(rollup).iter().any(|build| build.stripes.contains(&id));
-    plainly(view, |it| it.table == table && it.closed && !is_listed(it.id))
-}
-
-/// Each table has one rollup, with the same number.
-fn rechain(view: &View, table: TableId, [a, b]: [usize; 2]) -> CellChange {
-    let (rollup, chain) = (RollupId(table.0), view.chain(RollupId(table.0)));
-    let start = a % (chain.len() + 1);
-    let replace = start..start + b % (chain.len() - start + 1);
-    let inherited = chain[replace.clone()].iter().flat_map(|build| build.stripes.clone());
-    let stripes = inherited.chain(unlisted(view, rollup, table)).filter(|id| (a as u64 ^ id.0) & 3 != 0);
-    let build = (b % 5 != 0).then(|| Build {
-        id: BuildId(0),
-        builder: PeerId(0),
-        stripes: stripes.collect(),
-        summary: Summary::default(),
-        last: Snapshot(0),
-        sheets: Vec::new(),
-        trimmed: false,
-    });
-    CellChange::Rechained(view.rechain(GroupId(0), rollup, replace, build))
 }
 
 fn times() -> impl Strategy<Value = i64> {
@@ -104,15 +92,20 @@ proptest! {
         let mut open = BTreeMap::new();
         for (now, (kind, [a, b], (from, to))) in (1..).zip(steps) {
             let (table, group) = (TableId(a as u64 % TABLES), GroupId(b as u64 % GROUPS));
-            let picked = view.all_stripes().nth(a % view.all_stripes().len().max(1)).cloned();
+            let picked = view.all_stripes().nth(a % view.all_stripes().len().max(1)).map(|it| it.clone());
             let change = match (kind, picked) {
                 (0..6, Some(stripe)) if !stripe.closed => CellChange::Closed(stripe.id),
-                (0..2, Some(stripe)) => CellChange::Sealed(stripe.id, Slot::all().skip(b % 2).collect::<SlotSet>()),
+                (0..2, Some(stripe)) if !stripe.is_sealed() => CellChange::Sealed(stripe.id, Slot::all().skip(b % 2).collect::<SlotSet>()),
                 (2..4, Some(stripe)) => CellChange::Moving(stripe.id, Some(group).filter(|&it| it != stripe.group)),
                 (4..8, Some(stripe)) if stripe.moving_to.is_some() => CellChange::Moved(stripe.id),
                 (8, Some(stripe)) => CellChange::Held(stripe.id, PeerId(b as u32 % 20), Slot(3)),
-                (9, Some(stripe)) => CellChange::Deleted(stripe.id),
-                (10..14, _) => rechain(&view, table, [a, b]),
+                (9, Some(stripe)) => CellChange::Deleted(stripe.table, vec![stripe.id]),
+                (10..14, _) => {
+                    let closed = view.holdings.stripes.of(table).filter(|it| it.closed && it.moving_to.is_none());
+                    let ids = ids(closed.filter(|it| (it.id.0 ^ b as u64) & 3 != 0));
+                    ids.iter().for_each(|&id| view.holdings.apply(&CellChange::Sealed(id, Slot::all().collect())));
+                    CellChange::Folded { table, ids, in_a_volume: 1 + b % 5 }
+                }
                 (14, _) if b % 8 == 0 => CellChange::TableDropped(table),
                 _ => {
                     open.retain(|_, id| view.stripe(*id).is_some_and(|it| !it.closed) && b % 3 != 0);
@@ -131,10 +124,6 @@ proptest! {
             let holdings: Holdings = format::decode(&format::encode(&view.holdings)).unwrap();
             for view in [&view, &View { holdings, ..View::default() }] {
                 check(view, table, (from, to), Snapshot(b as u64 % now));
-                let (stripes, rollup) = (&view.holdings.stripes, RollupId(table.0));
-                let waiting = unlisted(view, rollup, table);
-                prop_assert_eq!(&ids(stripes.backlog(rollup, table)), &waiting);
-                prop_assert_eq!(plainly(view, |it| stripes.is_in_backlog(rollup, table, it.id)), waiting);
             }
         }
     }

@@ -65,10 +65,6 @@ impl Stripes {
         self.open_in(table).chain(closed.flatten().map(|&(_, id)| &self[id]))
     }
 
-    pub fn of(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
-        self.shelved(table, |_| Some(i64::MIN..=i64::MAX))
-    }
-
     pub(super) fn within(&self, table: TableId, (from, to): (i64, i64)) -> impl Iterator<Item = &Stripe> {
         let overlaps = move |(first, last): (i64, i64)| from.max(first) <= to.min(last);
         self.shelved(table, move |shelf| Some(from..=to.saturating_add_unsigned(shelf.length?)))

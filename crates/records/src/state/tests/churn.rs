@@ -72,7 +72,7 @@ impl Churn {
         let view = self.script.followed.clone();
         for stripe in view.all_stripes() {
             let moved =
-                self.script.followed.relocate(stripe, &without).map(|ask| self.script.run_for_group(ask));
+                self.script.followed.relocate(&stripe, &without).map(|ask| self.script.run_for_group(ask));
             let Some(target) = moved.or(stripe.moving_to).filter(|&it| it != stripe.group) else { continue };
             let from = view.group(stripe.group).unwrap().members;
             let to = self.script.followed.group(target).unwrap().members;

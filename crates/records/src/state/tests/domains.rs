@@ -87,7 +87,7 @@ fn stripes_crowded_by_an_outage_spread_out_when_the_machine_returns() {
         (0..3).for_each(|_| churn.settle());
         let view = &churn.script.followed;
         assert_eq!(crowded_stripes(view), 0, "seed {seed}");
-        assert!(!view.all_stripes().any(|stripe| view.wants_move(stripe, &[])));
+        assert!(!view.all_stripes().any(|stripe| view.wants_move(&stripe, &[])));
     }
 }
 

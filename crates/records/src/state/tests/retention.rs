@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::{Build, BuildId, Floor, Retention};
+use crate::{Build, BuildId, Floor, Retention, Run};
 
 const PERIOD: Duration = Duration::from_secs(60);
 const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);
@@ -130,9 +130,10 @@ fn a_build_is_replaced_only_in_the_chain_and_under_the_floor_that_its_builder_sa
     });
     let (home, rollup) = (script.home(), script.followed.rollups().next().unwrap().id);
     let rechain = |view: &View, replace, id, stripes: &[StripeId]| {
-        let (summary, last, stripes) = (Summary::default(), Snapshot(1), stripes.to_vec());
+        let runs = stripes.iter().copied().map(Run::from).collect();
+        let (summary, last, stripes) = (Summary::default(), Snapshot(1), stripes.len());
         let (id, builder) = (BuildId(id), home.members[0]);
-        let build = Build { id, builder, stripes, summary, last, sheets: Vec::new(), trimmed: false };
+        let build = Build { id, builder, runs, stripes, summary, last, sheets: Vec::new(), trimmed: false };
         Command::Rechain(view.rechain(home.id, rollup, replace, Some(build)))
     };
     let [a, b, c] = [(0, 9), (10, 19), (0, 9)].map(|time| script.append_times(100, time));

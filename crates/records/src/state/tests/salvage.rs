@@ -87,7 +87,7 @@ fn a_checkpoint_from_a_lost_end_is_cut_back_to_the_stripes_that_were_kept() {
         script.state = lost_end;
         script.state.cut_back(kept.snapshot, &cuts);
         script.recover();
-        assert!(script.followed.all_stripes().map(Stripe::name).eq([prefix]));
+        assert!(script.followed.all_stripes().map(|stripe| stripe.name()).eq([prefix]));
         assert_eq!([prefix.id, later].map(|id| script.followed.salvages_after(id)), [Some(1), Some(0)]);
         let retry = script.append(home, 5, Some(3));
         assert_eq!(retry, Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None });

@@ -1,0 +1,357 @@
+//! Old stripes, *folded* so that a year of them fits into a voter's memory. See `journal/volumes.md`.
+//!
+//! A fold changes how a stripe is recorded, and nothing on any member's disk. A folded stripe is found by its id, its time
+//! and its group like any other, as a [`StripeRef`], so no caller can take it for one that is gone. A command that changes
+//! it first *unfolds* it, which needs nothing but the catalog.
+//!
+//! What safety rests on is kept exactly: its id, table, group, count of moves and past. The rest may only grow, or is a guess:
+//!
+//! | | when it is folded |
+//! | --- | --- |
+//! | the end of its times | the same minute, so it expires when it would have |
+//! | the start of its times | earlier, by up to a quarter of their length |
+//! | its first and last snapshots | those of its whole volume. Members cut a sealed stripe by its directory anyway |
+//! | its weight | up to a quarter more |
+//! | its rows | within a 32nd |
+//! | its name | [short](layout::StripeName::short), which is why one that [keeps its name](Stripe::keeps_name) is never folded |
+
+mod bits;
+mod policy;
+mod volume;
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, Deref, RangeInclusive};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use layout::{Digest, GroupId, Snapshot, StripeId, Summary, TableId};
+use serde::{Deserialize, Serialize};
+
+use self::volume::{Row, Span, Volume};
+use crate::{Stripe, Tally};
+
+/// A change of one folded stripe writes its volume anew, and no volume has over twice as many.
+pub(crate) const MOST_IN_A_VOLUME: usize = 1024;
+
+pub(crate) const ALL_IDS: RangeInclusive<StripeId> = StripeId(0)..=StripeId(u64::MAX);
+
+/// A stripe that a view has. It is not `Clone`, so that `clone` gives a [`Stripe`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum StripeRef<'a> {
+    Loose(&'a Stripe),
+    Folded(Stripe),
+}
+
+impl Deref for StripeRef<'_> {
+    type Target = Stripe;
+
+    fn deref(&self) -> &Stripe {
+        match self {
+            StripeRef::Loose(stripe) => stripe,
+            StripeRef::Folded(stripe) => stripe,
+        }
+    }
+}
+
+/// Never used twice in one history of a cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PileId(pub u32);
+
+/// The folded stripes of one table that have had the same holders and moves. There are a few for each group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pile {
+    /// What they share. Its id, name and sizes are none of theirs, and its `last` is at least that of any.
+    pub like: Stripe,
+    pub tally: Tally,
+    /// At least the weight of any.
+    pub heaviest: u64,
+}
+
+/// One cell's folded stripes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Folded {
+    /// A volume has the table's folded stripes from its key up to the next one's.
+    volumes: OrdMap<(TableId, StripeId), Arc<Volume>>,
+    piles: OrdMap<PileId, Arc<Pile>>,
+    next_pile: PileId,
+    /// The tables that have had any, each with how many more rows it has than its records say.
+    uncounted_rows: OrdMap<TableId, i64>,
+    len: usize,
+    bytes: usize,
+}
+
+impl Pile {
+    fn takes(&self, stripe: &Stripe) -> bool {
+        let kind = |it: &Stripe| (it.group, it.table, it.moves, it.summary.untimed, it.summary.hourly);
+        kind(&self.like) == kind(stripe) && self.like.past == stripe.past
+    }
+
+    fn stripe(&self, Row { id, check, time, rows, weight, first, last, .. }: Row) -> Stripe {
+        let summary = Summary { rows, weight, time, ..self.like.summary };
+        Stripe { id, summary, first, last, digest: Digest(check.into()), ..self.like.clone() }
+    }
+
+    fn bytes(&self) -> usize {
+        const ALLOCATIONS: usize = 80;
+        size_of::<Pile>() + ALLOCATIONS + size_of_val(&*self.like.past)
+    }
+}
+
+impl Folded {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn piles(&self) -> impl Iterator<Item = (PileId, &Pile)> {
+        self.piles.iter().map(|(&id, pile)| (id, &**pile))
+    }
+
+    pub fn uncounted_rows(&self, table: TableId) -> i64 {
+        self.uncounted_rows.get(&table).copied().unwrap_or(0)
+    }
+
+    /// The volume that the stripe is in, or would be put into.
+    fn volume_for(&self, table: TableId, id: StripeId) -> Option<(StripeId, &Arc<Volume>)> {
+        let (&(of, key), volume) = self.volumes.get_prev(&(table, id))?;
+        (of == table).then_some((key, volume))
+    }
+
+    /// Those that may have some of these stripes.
+    fn volumes(
+        &self,
+        table: TableId,
+        ids: &RangeInclusive<StripeId>,
+    ) -> impl Iterator<Item = &Volume> + use<'_> {
+        let first = self.volume_for(table, *ids.start()).map_or(*ids.start(), |(key, _)| key);
+        let volumes = (!ids.is_empty()).then(|| self.volumes.range((table, first)..=(table, *ids.end())));
+        volumes.into_iter().flatten().map(|(_, volume)| &**volume)
+    }
+
+    fn stripe(&self, row: Row) -> Stripe {
+        self.piles[&row.pile].stripe(row)
+    }
+
+    pub fn get(&self, id: StripeId) -> Option<Stripe> {
+        let in_table = |&table| self.volume_for(table, id)?.1.rows_from(id).next().filter(|row| row.id == id);
+        self.uncounted_rows.keys().find_map(in_table).map(|row| self.stripe(row))
+    }
+
+    /// By table and id.
+    pub fn iter(&self) -> impl Iterator<Item = Stripe> {
+        self.volumes.values().flat_map(|volume| volume.rows()).map(|row| self.stripe(row))
+    }
+
+    /// By id, as are the next four.
+    pub fn among(&self, table: TableId, ids: RangeInclusive<StripeId>) -> impl Iterator<Item = Stripe> {
+        let (volumes, (first, last)) = (self.volumes(table, &ids), ids.into_inner());
+        let rows = volumes.flat_map(move |volume| volume.rows_from(first));
+        rows.take_while(move |row| row.id <= last).map(|row| self.stripe(row))
+    }
+
+    pub fn within(&self, table: TableId, (from, to): Span) -> impl Iterator<Item = Stripe> {
+        let overlaps = move |row: &Row| row.time.is_some_and(|(first, last)| from.max(first) <= to.min(last));
+        self.select(table, move |volume| volume.may_overlap((from, to)), overlaps)
+    }
+
+    pub fn before(&self, table: TableId, time: i64) -> impl Iterator<Item = Stripe> {
+        let is_before = move |row: &Row| row.time.is_some_and(|(_, last)| last < time);
+        self.select(table, move |volume| volume.earliest_end < time, is_before)
+            .filter(move |stripe| stripe.lies_before(time))
+    }
+
+    pub fn untimed(&self, table: TableId) -> impl Iterator<Item = Stripe> {
+        let piles = self.piles().filter(|(_, pile)| pile.like.table == table && pile.like.summary.untimed);
+        self.in_piles(table, piles.map(|(id, _)| id).collect())
+    }
+
+    /// `piles` are in order.
+    pub fn in_piles(&self, table: TableId, piles: Vec<PileId>) -> impl Iterator<Item = Stripe> {
+        let (wanted, same) = (piles.clone(), piles);
+        let has_any =
+            move |volume: &Volume| wanted.iter().any(|pile| volume.piles.binary_search(pile).is_ok());
+        self.select(table, has_any, move |row| same.binary_search(&row.pile).is_ok())
+    }
+
+    fn select(
+        &self,
+        table: TableId,
+        may_have: impl Fn(&Volume) -> bool,
+        is_wanted: impl Fn(&Row) -> bool,
+    ) -> impl Iterator<Item = Stripe> {
+        let volumes = self.volumes(table, &ALL_IDS).filter(move |volume| may_have(volume));
+        volumes.flat_map(Volume::rows).filter(is_wanted).map(|row| self.stripe(row))
+    }
+
+    /// The group's stripes in a few volumes that `lot` draws, each with its pile.
+    pub fn some_in(&self, group: GroupId, lot: u64) -> impl Iterator<Item = (Stripe, PileId)> {
+        const VOLUMES: usize = 32;
+        let piles =
+            BTreeSet::from_iter(self.piles().filter(|(_, it)| it.like.group == group).map(|(id, _)| id));
+        let mut volumes = Vec::from_iter(self.volumes.values());
+        volumes.sort_by_cached_key(|volume| Digest(lot).mix(volume.ids.0.0));
+        let has_any = |volume: &&Arc<Volume>| volume.piles.iter().any(|pile| piles.contains(pile));
+        let drawn = Vec::from_iter(volumes.into_iter().filter(has_any).take(VOLUMES));
+        let rows = drawn.into_iter().flat_map(|volume| volume.rows());
+        rows.filter(move |row| piles.contains(&row.pile)).map(|row| (self.stripe(row), row.pile))
+    }
+
+    pub fn count_among(&self, table: TableId, ids: &RangeInclusive<StripeId>) -> usize {
+        self.volumes(table, ids).map(|volume| volume.count_within(ids)).sum()
+    }
+
+    /// Those that may have an append after `snapshot`.
+    pub fn grown_since(&self, snapshot: Snapshot) -> impl Iterator<Item = Stripe> {
+        let volumes = self.volumes.values().filter(move |volume| volume.last > snapshot);
+        volumes.flat_map(|volume| volume.rows()).map(|row| self.stripe(row))
+    }
+
+    /// Those that are new, gone or placed differently, if both are of one history. The cost follows the changes.
+    pub fn changed_since(&self, earlier: &Folded) -> Vec<StripeId> {
+        let placed = |volume: &Volume| BTreeSet::from_iter(volume.rows().map(|row| (row.id, row.pile)));
+        let mut changed = Vec::new();
+        for item in earlier.volumes.diff(&self.volumes) {
+            match item {
+                DiffItem::Add(_, only) | DiffItem::Remove(_, only) => {
+                    changed.extend(only.rows().map(|row| row.id))
+                }
+                DiffItem::Update { old: (_, old), new: (_, new) } => {
+                    changed.extend(placed(old).symmetric_difference(&placed(new)).map(|&(id, _)| id));
+                }
+            }
+        }
+        changed
+    }
+
+    /// Takes in stripes of one table, in order of id. A volume that has `most` takes no later ones.
+    pub fn add(&mut self, table: TableId, stripes: &[Stripe], most: usize) {
+        let rows = Vec::from_iter(stripes.iter().map(|stripe| self.count_in(stripe)));
+        let mut rest = &rows[..];
+        while let Some(first) = rest.first() {
+            let later = (Bound::Excluded((table, first.id)), Bound::Included((table, *ALL_IDS.end())));
+            let next = self.volumes.range(later).next().map_or(*ALL_IDS.end(), |(&(_, key), _)| key);
+            let new;
+            (new, rest) = rest.split_at(rest.partition_point(|row| row.id < next));
+            let (key, mut rows) = match self.volume_for(table, first.id) {
+                Some((key, volume)) if volume.len < most || first.id < volume.ids.1 => {
+                    (key, volume.rows().collect())
+                }
+                _ => (first.id, Vec::new()),
+            };
+            let last_old = rows.last().map(|row: &Row| row.id);
+            rows.extend(new);
+            rows.sort_by_key(|row| row.id);
+            // The old rows stay together, since they would carry this volume's first snapshot on into the next.
+            let together = rows.partition_point(|row| Some(row.id) <= last_old);
+            let (head, tail) = rows.split_at(together.clamp(most, 2 * most).min(rows.len()));
+            self.put((table, key), head);
+            tail.chunks(most).for_each(|rows| self.put((table, rows[0].id), rows));
+        }
+    }
+
+    /// Takes out those of the table's stripes that are here. `ids` are in order.
+    pub fn take(&mut self, table: TableId, mut ids: &[StripeId]) -> Vec<Stripe> {
+        let mut taken = Vec::new();
+        while let Some(&first) = ids.first() {
+            let Some((key, volume)) = self.volume_for(table, first).filter(|(_, it)| first <= it.ids.1)
+            else {
+                ids = &ids[1..];
+                continue;
+            };
+            let here;
+            (here, ids) = ids.split_at(ids.partition_point(|&id| id <= volume.ids.1));
+            let (out, kept): (Vec<_>, Vec<_>) =
+                volume.rows().partition(|row| here.binary_search(&row.id).is_ok());
+            self.put((table, key), &kept);
+            taken.extend(out.into_iter().map(|row| self.count_out(row)));
+        }
+        taken
+    }
+
+    /// Nobody knows any more how many rows these had, so they are taken to have had their share of the uncounted.
+    pub fn delete(&mut self, table: TableId, ids: &[StripeId]) {
+        let before = self.count_among(table, &ALL_IDS) as i64;
+        let deleted = self.take(table, ids).len() as i64;
+        if let Some(rows) = self.uncounted_rows.get_mut(&table) {
+            *rows -= *rows * deleted / before.max(1);
+        }
+    }
+
+    pub fn drop_table(&mut self, table: TableId) {
+        let keys =
+            self.volumes.range((table, *ALL_IDS.start())..=(table, *ALL_IDS.end())).map(|(&key, _)| key);
+        Vec::from_iter(keys).into_iter().for_each(|key| self.put(key, &[]));
+        for (id, pile) in self.piles.clone().iter().filter(|(_, pile)| pile.like.table == table) {
+            self.piles.remove(id);
+            self.bytes -= pile.bytes();
+        }
+        self.uncounted_rows.remove(&table);
+    }
+
+    /// For every stripe.
+    pub fn add_moves(&mut self, moves: u32) {
+        self.piles.clone().keys().for_each(|id| Arc::make_mut(&mut self.piles[id]).like.moves += moves);
+    }
+
+    fn put(&mut self, key: (TableId, StripeId), rows: &[Row]) {
+        let old = match rows {
+            [] => self.volumes.remove(&key),
+            rows => {
+                let volume = Volume::of(rows);
+                (self.len, self.bytes) = (self.len + volume.len, self.bytes + volume.bytes());
+                self.volumes.insert(key, Arc::new(volume))
+            }
+        };
+        if let Some(old) = old {
+            (self.len, self.bytes) = (self.len - old.len, self.bytes - old.bytes());
+        }
+    }
+
+    fn count_in(&mut self, stripe: &Stripe) -> Row {
+        let &Stripe { id, table, first, last, summary: Summary { rows, weight, time, .. }, .. } = stripe;
+        let known = self.piles().find(|(_, pile)| pile.takes(stripe)).map(|(id, _)| id);
+        let (pile, check) =
+            (known.unwrap_or_else(|| self.new_pile(stripe)), stripe.name().short().digest.0 as u8);
+        let row = Row { id, pile, check, time, rows, weight, first, last }.rounded();
+        *self.uncounted_rows.entry(table).or_default() += rows as i64 - row.rows as i64;
+
+        let Pile { like, tally, heaviest } = Arc::make_mut(&mut self.piles[&pile]);
+        *tally = Tally {
+            stripes: tally.stripes + 1,
+            rows: tally.rows + row.rows,
+            weight: tally.weight + row.weight,
+        };
+        (like.last, *heaviest) = (last.max(like.last), row.weight.max(*heaviest));
+        row
+    }
+
+    fn count_out(&mut self, row: Row) -> Stripe {
+        let stripe = self.stripe(row);
+        let pile = Arc::make_mut(&mut self.piles[&row.pile]);
+        let tally = pile.tally;
+        pile.tally = Tally {
+            stripes: tally.stripes - 1,
+            rows: tally.rows - row.rows,
+            weight: tally.weight - row.weight,
+        };
+        if pile.tally.stripes == 0 {
+            self.bytes -= pile.bytes();
+            self.piles.remove(&row.pile);
+        }
+        stripe
+    }
+
+    fn new_pile(&mut self, stripe: &Stripe) -> PileId {
+        let summary = Summary { rows: 0, weight: 0, time: None, ..stripe.summary };
+        let like = Stripe { id: StripeId(0), appends: 0, digest: Digest::EMPTY, summary, ..stripe.clone() };
+        let (id, pile) = (self.next_pile, Pile { like, tally: Tally::default(), heaviest: 0 });
+        (self.next_pile, self.bytes) = (PileId(id.0 + 1), self.bytes + pile.bytes());
+        self.piles.insert(id, Arc::new(pile));
+        id
+    }
+}
