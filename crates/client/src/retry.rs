@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use flow::Backoff;
 use parking_lot::Mutex;
 
 use crate::Failure;
@@ -84,7 +85,8 @@ impl Budget {
 pub(crate) struct Retries<'a> {
     policy: Policy,
     budget: &'a Budget,
-    backoff: Duration,
+    /// The first retry is at once.
+    backoff: Option<Backoff>,
     /// How many more peers that take no connection may be passed over at once.
     free_passes: usize,
     met_silence: bool,
@@ -94,7 +96,7 @@ pub(crate) struct Retries<'a> {
 impl Retries<'_> {
     pub fn new(policy: Policy, budget: &Budget, peers: usize) -> Retries<'_> {
         budget.earn();
-        let (backoff, free_passes) = (Duration::ZERO, MOST_DEAD_PEERS.min(peers - 1));
+        let (backoff, free_passes) = (None, MOST_DEAD_PEERS.min(peers - 1));
         Retries { policy, budget, backoff, free_passes, met_silence: false, met_overload: false }
     }
 
@@ -107,8 +109,8 @@ impl Retries<'_> {
         if age >= self.policy.retry_for {
             return None;
         }
-        let pause = self.backoff;
-        self.backoff = (pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let pause = self.backoff.as_mut().map_or(Duration::ZERO, Backoff::next_pause);
+        self.backoff.get_or_insert(Backoff::doubling(SHORTEST_PAUSE, LONGEST_PAUSE));
         if failure.is_overload() && self.policy.overload == Overload::GiveUp {
             let is_first = !std::mem::replace(&mut self.met_overload, true);
             return (is_first && self.budget.pay()).then_some(pause);

@@ -82,11 +82,8 @@ pub async fn run(
 }
 
 fn pauses() -> impl FnMut() -> tokio::time::Sleep {
-    let mut next = SHORTEST_PAUSE;
-    move || {
-        let longer = (next * 2).min(LONGEST_PAUSE);
-        sleep(std::mem::replace(&mut next, longer))
-    }
+    let mut backoff = flow::Backoff::doubling(SHORTEST_PAUSE, LONGEST_PAUSE);
+    move || sleep(backoff.next_pause())
 }
 
 /// How many rows of a batch are stored, or `None` if the sequence was taken before the batch was sent. An `attempt` gives

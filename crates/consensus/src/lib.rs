@@ -16,8 +16,9 @@ pub mod marks;
 mod raft;
 mod seat;
 
-pub use link::{Backoff, GAP, Link, RETRY, Roster, TimedOut};
+pub use link::{GAP, Link, RETRY, Roster, TimedOut};
 pub use machine::StateMachine;
+pub use net::Backoff;
 pub use raft::image::{Checkpoint, Image};
 pub use raft::ledger::Ledger;
 pub use raft::members::{MemberChange, Progress, Seating};

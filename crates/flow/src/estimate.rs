@@ -3,6 +3,10 @@
 //! A ping is answered by a peer's I/O thread, so long work does not look like a stall: busy is not broken. A peer is
 //! slow only among the others. When many are slow the cause is load, or this peer's own link, and there is nobody
 //! better to ask. Pings that are still unanswered count toward what is usual, so that is known at once.
+//!
+//! Most peers ping too few others to know what is usual, and those only once they have waited. So the timeout also allows
+//! for the [`Lag`](crate::Lag) of this peer, of those that have answered it, and of its whole cell. Only peers that answer
+//! report a lag, so silent ones add none, however many they are.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -13,6 +17,10 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
 const MOST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A timeout is this many usual round trips.
 const MARGIN: u32 = 3;
+/// It is also this many usual lags. A call waits at both ends, and the unlucky wait longer.
+const LAGS: u32 = 4;
+/// For how long the cell's lag counts, if its detector falls silent.
+const CELL_MEMORY: Duration = Duration::from_secs(10);
 /// A round trip or a disk is unusual only if no more than one peer in so many has as slow a one.
 const UNUSUAL: usize = 5;
 /// Long queues mean overload only at more than one peer in so many. The stand-ins of a few stragglers are fewer.
@@ -35,6 +43,8 @@ const REFRESH: Duration = Duration::from_millis(1);
 /// What one peer has seen of all the others lately.
 pub struct Estimates<P> {
     peers: BTreeMap<P, Record>,
+    own_lag: Duration,
+    cell_lag: Option<(Duration, Instant)>,
     usual: Option<(Usual, Instant)>,
 }
 
@@ -69,11 +79,13 @@ pub struct Estimate {
 }
 
 /// What peers are measured against.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Usual {
     /// How long a ping may go unanswered.
     pub timeout: Duration,
-    /// The load that more than a few peers have reached.
+    /// How long a healthy peer may wait for a core, here or in much of the cell. It is zero while peers are prompt.
+    pub lag: Duration,
+    /// The queues and the disk that more than a few peers have reached.
     pub load: Load,
     /// Like `load.short`, but of all that have answered lately. A round soon pings only the few that it waits for.
     pub short_wait: Duration,
@@ -92,13 +104,15 @@ impl Estimate {
     /// Whether its disk, or its queue of short work, keeps it waiting far longer than the others' do.
     pub fn has_slow_machine(&self, usual: &Usual) -> bool {
         let is_slow = |wait, usual: Duration| wait > (usual * MARGIN).max(LEAST_SLOW_WAIT);
-        is_slow(self.load.disk, usual.load.disk) || is_slow(self.load.short, usual.short_wait)
+        // Short work waits for a core longer than the I/O thread does.
+        is_slow(self.load.disk, usual.load.disk)
+            || is_slow(self.load.short, usual.short_wait.max(usual.lag * 2))
     }
 }
 
 impl<P> Default for Estimates<P> {
     fn default() -> Self {
-        Self { peers: BTreeMap::new(), usual: None }
+        Self { peers: BTreeMap::new(), own_lag: Duration::ZERO, cell_lag: None, usual: None }
     }
 }
 
@@ -134,6 +148,15 @@ impl<P: Ord + Copy> Estimates<P> {
         }
         let before = record.latest.replace(answer).map_or(Duration::ZERO, |before| before.round_trip);
         answer.round_trip > LEAST_SLOW.max(before * MARGIN)
+    }
+
+    pub fn note_own_lag(&mut self, lag: Duration) {
+        self.own_lag = lag;
+    }
+
+    /// Takes [`usual_of`] the lags of the cell's peers.
+    pub fn hear_of_cell(&mut self, lag: Duration, now: Instant) {
+        self.cell_lag = Some((lag, now));
     }
 
     /// Its connection has ended, so no answer will come.
@@ -183,17 +206,27 @@ impl<P: Ord + Copy> Estimates<P> {
             answers.filter(move |it| is_within(it.when, span)).map(move |it| part(it.load))
         };
         let round_trip = reached(self.peers.values().filter_map(round_trip), UNUSUAL);
+        let cell_lag = self.cell_lag.filter(|&(_, when)| is_within(when, CELL_MEMORY));
+        let lag = usual_of(reported(RECENT, |load| load.lag)).max(self.own_lag);
+        let lag = cell_lag.map_or(lag, |(cell, _)| cell.max(lag)).min(MOST_TIMEOUT);
         let usual = Usual {
-            timeout: (round_trip * MARGIN).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
+            timeout: (round_trip * MARGIN).max(lag * LAGS).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
+            lag,
             load: Load {
                 short: reached(reported(FRESH, |load| load.short), CROWD),
                 long: reached(reported(FRESH, |load| load.long), CROWD),
                 disk: reached(reported(MEMORY, |load| load.disk), UNUSUAL),
+                ..Load::default()
             },
             short_wait: reached(reported(MEMORY, |load| load.short), UNUSUAL),
         };
         self.usual.insert((usual, now)).0
     }
+}
+
+/// The longest of some peers' `times` that is not unusual.
+pub fn usual_of(times: impl Iterator<Item = Duration>) -> Duration {
+    reached(times, UNUSUAL)
 }
 
 /// The longest of `times`, once one in so many are set aside, and at least the stragglers. Zero if none is left.
@@ -246,6 +279,26 @@ mod tests {
         assert_eq!(silent(&mut estimates, start + ms(1_700)), []);
         assert_eq!(silent(&mut estimates, start + ms(1_900)), [0]);
         assert_eq!(estimates.usual(start + ms(600) + MEMORY).timeout, LEAST_TIMEOUT);
+    }
+
+    #[test]
+    fn a_lone_ping_is_given_the_time_that_the_cell_needs_until_that_is_prompt_again() {
+        let (mut estimates, start) = (Estimates::default(), epoch());
+        estimates.hear_of_cell(ms(100), start);
+        assert!(estimates.ping(0, Duration::ZERO, start));
+        assert_eq!(silent(&mut estimates, start + ms(390)), []);
+        estimates.hear_of_cell(Duration::ZERO, start + ms(391));
+        assert_eq!(silent(&mut estimates, start + ms(392)), [0]);
+    }
+
+    #[test]
+    fn the_lag_of_a_few_lengthens_no_timeout_and_that_of_more_does() {
+        for (lagging, timeout) in [(4, LEAST_TIMEOUT), (5, ms(400))] {
+            let (mut estimates, now) = pinged();
+            answer(&mut estimates, 0..lagging, Load { lag: ms(100), ..Load::default() }, now);
+            answer(&mut estimates, lagging..14, Load::default(), now);
+            assert_eq!(estimates.usual(now).timeout, timeout);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
 //!   timed out, or its disk or its short work is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
-//!   but only once: each change of mind throws away the work that is under way.
+//!   but only once: each change of mind throws away the work that is under way. Every such wait grows with the cell's lag.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
 //!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
 
@@ -30,6 +30,8 @@ const TRIFLE: Duration = Duration::from_millis(1);
 const GRACE: u32 = 10;
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
+/// On crowded cores some peers are last in every round, by up to so many usual lags.
+const LAGS: u32 = 3;
 /// The last few of many are one in so many.
 const FEW: usize = 16;
 /// A relay sends no more than one ping in this time, after its first to each peer.
@@ -118,7 +120,7 @@ impl<P: Ord + Copy> Hedge<P> {
         let peers: BTreeMap<P, Estimate> = everyone.map(|&peer| (peer, estimate(peer))).collect();
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
-        let grace = (self.most.saturating_sub(TRIFLE) * GRACE).min(MOST_GRACE);
+        let grace = (self.most.saturating_sub(TRIFLE) * GRACE).min(MOST_GRACE) + usual.lag * LAGS;
         let is_absent = |peer: &Estimate| {
             let is_unheard = !peer.silence.is_zero() && peer.heard.is_none_or(|heard| heard < self.began);
             is_unheard && round_trip.is_some_and(|round_trip| peer.silence >= round_trip + grace)
@@ -126,7 +128,7 @@ impl<P: Ord + Copy> Hedge<P> {
         let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
             let borne = match self.broken.contains(peer) {
                 // It must do better to come back, or a slow link would go in and out.
-                true => round_trip.unwrap_or_default().max(LEAST_SLOW).min(usual.timeout),
+                true => round_trip.unwrap_or_default().max(LEAST_SLOW + usual.lag).min(usual.timeout),
                 false => usual.timeout + (self.most / 2).min(MOST_GRACE),
             };
             is_absent(estimate) || estimate.lag > borne || estimate.has_slow_machine(usual)
@@ -135,7 +137,7 @@ impl<P: Ord + Copy> Hedge<P> {
         self.note_broken(broken);
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
-        if let Some(peer) = self.busiest(now, progress.open, &peers) {
+        if let Some(peer) = self.busiest(now, usual, progress.open, &peers) {
             self.afford(peer);
         }
         &self.broken | &self.hedged
@@ -154,9 +156,15 @@ impl<P: Ord + Copy> Hedge<P> {
 
     /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
     /// The likeliest has a long queue, or else is one that the other calls wait for too.
-    fn busiest(&self, now: Instant, open: &[&[P]], peers: &BTreeMap<P, Estimate>) -> Option<P> {
+    fn busiest(
+        &self,
+        now: Instant,
+        usual: &Usual,
+        open: &[&[P]],
+        peers: &BTreeMap<P, Estimate>,
+    ) -> Option<P> {
         let tail = self.tail?;
-        let borne = (tail - self.began).max(self.most * REBUILDING).max(SMALL) * OVERDUE;
+        let borne = (tail - self.began).max(self.most * REBUILDING).max(SMALL + usual.lag * LAGS) * OVERDUE;
         if now - tail <= borne {
             return None;
         }
@@ -204,18 +212,20 @@ mod tests {
     struct Round {
         hedge: Hedge<u32>,
         began: Instant,
+        lag: Duration,
     }
 
     impl Round {
         fn of(peers: u32, work: u64) -> Round {
             let began = epoch();
-            Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), began), began }
+            let hedge = Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), began);
+            Round { hedge, began, lag: Duration::ZERO }
         }
 
         /// Who is out after so many ms, while these calls have not ended.
         fn judge(&mut self, after: u64, open: &[&[u32]], estimate: impl Fn(u32) -> Estimate) -> Vec<u32> {
             let progress = Progress { made: self.hedge.work.len(), open, is_awaited: true };
-            let usual = Usual { timeout: ms(300), load: Load::default(), short_wait: Duration::ZERO };
+            let usual = Usual { timeout: ms(300), lag: self.lag, ..Usual::default() };
             self.hedge.judge(self.began + ms(after), &usual, &progress, estimate).into_iter().collect()
         }
 
@@ -249,6 +259,13 @@ mod tests {
         let mut round = Round::of(140, 4);
         assert_eq!(round.out(39, 140, 8, silent(39)), NONE);
         assert_eq!(round.out(40, 140, 2, silent(40)), [0, 1]);
+    }
+
+    #[test]
+    fn on_crowded_cores_even_a_trifle_waits_for_the_last() {
+        let mut round = Round { lag: ms(50), ..Round::of(14, 1) };
+        assert_eq!(round.out(150, 14, 4, silent(150)), NONE);
+        assert_eq!(round.out(160, 14, 4, silent(160)), [0, 1, 2, 3]);
     }
 
     #[test]

@@ -3,24 +3,33 @@
 //! | | decides |
 //! | --- | --- |
 //! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
+//! | [`Lag`] | how long this peer's I/O thread waits for a core |
+//! | [`Usual`], [`Backoff`] | how long to wait for a peer, before asking another, and before asking again |
 //! | [`Batcher`] | when the items that wait for one destination leave together, by a [`Timetable`] |
 //! | [`Hedge`] | which peers a query does without |
-//! | [`Queue`] | what a peer works on next, and with [`Load`], whether a new query is admitted |
+//! | [`Queue`] | what a peer works on next |
+//! | [`Load::admits`], [`has_room_beside`] | whether a new query is admitted |
 //!
 //! They do no I/O and read no clock: the time is an argument. None knows how large the cluster is. They steer only
 //! speed, so a wrong decision costs time and never an answer.
 
+mod admission;
 mod batch;
 mod estimate;
 mod hedge;
+mod lag;
 mod queue;
 mod timetable;
+mod timing;
 
+pub use admission::{CROWDED, has_room_beside};
 pub use batch::{Batcher, Batching};
-pub use estimate::{Estimate, Estimates, Usual};
+pub use estimate::{Estimate, Estimates, Usual, usual_of};
 pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
+pub use lag::Lag;
 pub use queue::{Claim, Load, Priority, Queue, Tier};
 pub use timetable::Timetable;
+pub use timing::Backoff;
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
 const STRAGGLERS: usize = 4;

@@ -18,9 +18,6 @@ const SLACK: u32 = 12;
 const RAISE: u32 = 4;
 /// For how long what a query has spent is remembered between its jobs.
 const MEMORY: Duration = Duration::from_secs(2);
-/// No query is admitted to a queue whose oldest job has waited longer.
-const MOST_SHORT_WAIT: Duration = Duration::from_millis(500);
-const MOST_LONG_WAIT: Duration = Duration::from_secs(2);
 
 /// Who goes first when there is more work than cores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,13 +56,10 @@ pub struct Load {
     pub long: Duration,
     /// How long slow reads have lately kept it waiting.
     pub disk: Duration,
-}
-
-impl Load {
-    /// Whether a new query should begin. A small one does not queue behind scans.
-    pub fn admits(&self, is_small: bool) -> bool {
-        self.short <= MOST_SHORT_WAIT && (is_small || self.long <= MOST_LONG_WAIT)
-    }
+    /// See [`Lag`](crate::Lag).
+    pub lag: Duration,
+    /// For how many queries it is serving calls.
+    pub queries: u32,
 }
 
 impl Priority {

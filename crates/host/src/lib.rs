@@ -91,10 +91,11 @@ impl Host {
         self.read_waits.lately()
     }
 
+    /// But for what only the network knows.
     pub fn load(&self) -> flow::Load {
         let wait = |tier| self.machine.queue_wait(tier);
         let long = wait(Tier::Long).max(self.permits.wait());
-        flow::Load { short: wait(Tier::Short), long, disk: self.read_waits() }
+        flow::Load { short: wait(Tier::Short), long, disk: self.read_waits(), ..<_>::default() }
     }
 
     /// Waits until a scan may begin to take memory.

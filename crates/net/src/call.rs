@@ -198,6 +198,7 @@ impl Net {
             });
         };
         let serve = async {
+            let _serving = self.0.gauges.serving(account);
             count(message.len());
             let handler = self.handler(method).ok_or(Refusal::NotServed)?;
             if !self.may_exchange(from, handler.name()).await {

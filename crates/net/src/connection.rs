@@ -123,7 +123,8 @@ impl Connection {
                 }
             }
             Kind::Ping => {
-                state.outbox.signal_with(Kind::Pong, call, &write_load(net.0.host.load()));
+                state.outbox.signal_with(Kind::Pong, call, write_load(net.load()).as_flattened());
+                net.0.gauges.sample_soon();
                 state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,

@@ -13,11 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::link::Link;
 use crate::{Net, PeerId};
 
-/// The longest time between the pings of a peer that is awaited.
-const MOST_GAP: Duration = Duration::from_secs(1);
-/// Fixed time limits grow in step with the timeout, from this one on.
-const STRETCHED_FROM: Duration = Duration::from_millis(250);
-/// A limit is counted in so many steps.
+/// A peer that is awaited is looked at so many times in a timeout.
 const STEPS: u32 = 4;
 
 /// Ordered from best to worst.
@@ -54,7 +50,7 @@ impl Net {
             () => return Health::Up,
         };
         // Nobody may call it now, so only this shows when it is better.
-        self.ping(peer, usual.timeout * STEPS);
+        self.ping(peer, usual.sure_after(Duration::ZERO));
         health
     }
 
@@ -64,7 +60,7 @@ impl Net {
 
     pub fn estimate(&self, peer: PeerId) -> Estimate {
         if peer == self.me() {
-            return Estimate { load: self.0.host.load(), heard: Some(now()), ..Estimate::default() };
+            return Estimate { load: self.load(), heard: Some(now()), ..Estimate::default() };
         }
         self.0.estimates.lock().of(peer, now())
     }
@@ -110,17 +106,12 @@ impl Net {
         }
     }
 
-    /// How often to ping a peer that has been awaited for so long. The longer that is, the less a moment matters.
-    pub fn ping_gap(&self, waited: Duration) -> Duration {
-        (waited / 2).min(MOST_GAP).max(self.timeout() / 2)
-    }
-
     /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its machine is slow.
     pub async fn stalled(&self, peer: PeerId) {
         let (began, link) = (Instant::now(), self.link(peer));
         while self.health(peer) == Health::Up {
             // Most calls end within the first gap, and cost no ping.
-            let gap = self.ping_gap(began.elapsed());
+            let gap = self.usual().ping_gap(began.elapsed());
             let pause = if link.awaits_answer(self) { self.timeout() / STEPS } else { gap };
             if timeout(pause, link.changed.notified()).await.is_err() {
                 // If this process was held up, the answer may lie unread.
@@ -141,30 +132,6 @@ impl Net {
             }
         }
     }
-
-    /// A time limit that grows while all peers are slow to answer, or no work would end before it was thrown away.
-    pub fn stretched(&self, limit: Duration) -> Duration {
-        limit.mul_f32(self.timeout().div_duration_f32(STRETCHED_FROM).max(1.0)).max(limit)
-    }
-
-    /// Like [`sleep`], for a [`Net::stretched`] time. It is counted in steps, so that a slowdown which begins meanwhile
-    /// is noticed, and a pause of this process uses up only one.
-    pub async fn outlast(&self, limit: Duration) {
-        let (step, mut slept) = (limit / STEPS, Duration::ZERO);
-        while slept + step <= self.stretched(limit) && !step.is_zero() {
-            sleep(step).await;
-            slept += step;
-        }
-    }
-
-    /// `None` if `work` has not ended within [`Net::outlast`].
-    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            done = work => Some(done),
-            () = self.outlast(limit) => None,
-        }
-    }
 }
 
 impl Link {
@@ -175,6 +142,7 @@ impl Link {
         {
             net.count_call("ping");
             connection.ping();
+            net.0.gauges.sample_soon();
         }
     }
 

@@ -5,6 +5,7 @@
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
 //! whose certificate is valid, and who has been revoked.
 
+mod ask;
 mod backlog;
 mod batches;
 mod call;
@@ -16,6 +17,7 @@ mod health;
 pub mod identity;
 mod ledger;
 mod link;
+mod load;
 mod outbox;
 mod payload;
 mod read_ahead;
@@ -33,7 +35,9 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
+pub use ask::first_of;
 pub use call::{Meter, NetError, Received, Request};
+pub use flow::Backoff;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
@@ -85,6 +89,7 @@ struct Shared {
     observer: RwLock<Option<call::Observer>>,
     /// Locked last, if a link is too.
     estimates: Mutex<flow::Estimates<PeerId>>,
+    gauges: load::Gauges,
     backlog: Mutex<backlog::Backlog>,
     stopped: watch::Sender<bool>,
     /// The address of another process that has taken this one's place.
@@ -116,6 +121,7 @@ impl Net {
             handlers: RwLock::default(),
             observer: RwLock::default(),
             estimates: Mutex::default(),
+            gauges: Default::default(),
             backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
             twin: watch::Sender::default(),
@@ -127,6 +133,7 @@ impl Net {
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));
+        net.spawn(host::vital(net.clone().keep_sampling_lag()));
         Ok(net)
     }
 

@@ -147,7 +147,7 @@ impl Net {
                 tokio::select! {
                     biased;
                     referrals = self.within(ASK_LIMIT.max(grace), referrals) => referrals?.ok()?,
-                    () = self.stays_silent(peer, grace.max(self.timeout() * 4)) => None,
+                    () = self.stays_silent(peer, self.usual().sure_after(grace)) => None,
                 }
             }
         };

@@ -5,6 +5,7 @@ mod access;
 mod alter;
 mod append;
 mod config;
+mod crowding;
 mod define;
 mod detector;
 mod error;

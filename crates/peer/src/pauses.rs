@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use layout::{Snapshot, TableId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Peer;
 
-const TICK: Duration = Duration::from_secs(1);
 /// So long without a tick is a pause.
 const PAUSE: Duration = Duration::from_secs(2);
 /// What waited through one has begun to be read this long after it. New requests are suspected until then too.
@@ -113,7 +112,7 @@ impl Peer {
         loop {
             self.arrival();
             self.0.heard.note(self.heard_of());
-            sleep(TICK).await;
+            sleep_until(self.0.host.next_tick()).await;
         }
     }
 }

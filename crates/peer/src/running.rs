@@ -78,7 +78,7 @@ impl Request for Kill {
 }
 
 impl Peer {
-    /// Lists a statement for as long as `work` runs.
+    /// Lists a statement for as long as `work` runs. A query is stopped in its first moments if there are too many.
     pub(crate) async fn killable<T>(
         &self,
         permit: Permit,
@@ -86,6 +86,7 @@ impl Peer {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
+        let is_query = script::is_query(&text);
         self.0
             .running
             .0
@@ -96,6 +97,7 @@ impl Peer {
             biased;
             outcome = work => outcome,
             _ = killed => Err(Error::Killed),
+            true = self.is_too_crowded(), if is_query => Err(Error::Overloaded),
         }
     }
 

@@ -1,15 +1,10 @@
-//! Asking one of several peers that can each do the same work.
-//!
-//! Exactly one reply is returned and the others are dropped unread, so nothing is counted twice.
+//! Which failures of a query's part are worth asking another peer.
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use net::PeerId;
 
 use crate::error::Failure;
 
-/// Asks `candidates` in order. The next is asked when the last fails or is `given_up` on, and earlier ones may still
-/// win. `ask` is told who has been asked before.
+/// See [`net::first_of`].
 pub(crate) async fn first_of<T, F, G>(
     candidates: &[PeerId],
     ask: impl Fn(PeerId, &[PeerId]) -> F,
@@ -19,33 +14,12 @@ where
     F: Future<Output = Result<T, Failure>>,
     G: Future,
 {
-    let (mut running, mut shortages) = (FuturesUnordered::new(), Shortages::default());
-    let mut verdict = |reply: Result<T, Failure>| match reply {
+    let mut shortages = Shortages::default();
+    let judge = |reply: Result<T, Failure>| match reply {
         Ok(value) => Some(Ok(value)),
         Err(failure) => Some(shortages.judge(failure)).filter(Failure::is_final).map(Err),
     };
-    for (turn, &peer) in candidates.iter().enumerate() {
-        let reply = ask(peer, &candidates[..turn]);
-        running.push(async move { (peer, reply.await) });
-        let mut given_up = std::pin::pin!(given_up(peer));
-        loop {
-            tokio::select! {
-                biased;
-                Some((from, reply)) = running.next() => match verdict(reply) {
-                    Some(decided) => return decided,
-                    None if from == peer => break,
-                    None => {}
-                },
-                _ = &mut given_up => break,
-            }
-        }
-    }
-    while let Some((_, reply)) = running.next().await {
-        if let Some(decided) = verdict(reply) {
-            return decided;
-        }
-    }
-    Err(Failure::Unable)
+    net::first_of(candidates, ask, given_up, judge).await.unwrap_or(Err(Failure::Unable))
 }
 
 /// One peer without memory is a straggler. Two are an overload, which asking more would feed.

@@ -7,14 +7,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use host::Host;
 use layout::log::{ClusterId, Process};
 use net::{Health, Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 pub use self::roster::{GAP, Roster};
@@ -117,12 +114,12 @@ impl Link {
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
     pub async fn stays_stalled(&self, peer: PeerId) {
-        self.net.stays_silent(peer, STALL_GRACE.max(self.net.timeout() * 4)).await;
+        self.net.stays_silent(peer, self.net.usual().sure_after(STALL_GRACE)).await;
     }
 
     /// How long to wait for one peer before asking another too. When all are slow, asking more only makes it worse.
     pub fn hedge_after(&self, least: Duration) -> Duration {
-        least.max(self.net.timeout() / 2)
+        self.net.usual().hedge_after(least)
     }
 
     /// `peers` from a random one on, so that load spreads, with the healthy first.
@@ -142,48 +139,14 @@ impl Link {
         self.net.health(peer) == Health::Up
     }
 
-    /// Asks until somebody answers. The next peer is asked as soon as the last has failed, has stalled or
-    /// has taken `delay`, and those before it may still answer. `peers` is asked anew when it is used up.
+    /// See [`Net::until_answered`].
     pub async fn hedged<R: Request + Clone>(
         &self,
         peers: impl Fn() -> Vec<PeerId>,
         delay: Duration,
         request: R,
     ) -> R::Reply {
-        let (mut calls, mut asked) = (FuturesUnordered::new(), Vec::new());
-        let (mut queue, mut backoff) = (peers().into_iter(), Backoff::up_to(10 * RETRY));
-        loop {
-            let next = queue.find(|peer| !asked.contains(peer));
-            if let Some(peer) = next {
-                let call = self.call(peer, request.clone());
-                calls.push(async move { (peer, call.await) });
-                asked.push(peer);
-            }
-            let mut pause = std::pin::pin!(async {
-                match next {
-                    Some(peer) => drop(tokio::time::timeout(delay, self.net.stalled(peer)).await),
-                    None => sleep(backoff.next_pause()).await,
-                }
-            });
-            loop {
-                tokio::select! {
-                    biased;
-                    Some((peer, reply)) = calls.next() => match reply {
-                        Some(reply) => return reply,
-                        None => {
-                            asked.retain(|&other| other != peer);
-                            if next == Some(peer) {
-                                break;
-                            }
-                        }
-                    },
-                    () = &mut pause => break,
-                }
-            }
-            if next.is_none() {
-                queue = peers().into_iter();
-            }
-        }
+        self.net.until_answered(peers, delay, |peer| self.call(peer, request.clone())).await
     }
 }
 
@@ -191,20 +154,3 @@ impl Link {
 pub const RETRY: Duration = Duration::from_millis(50);
 /// Longer than a busy machine keeps a peer waiting, as a rule.
 const STALL_GRACE: Duration = Duration::from_millis(250);
-
-/// Pauses that grow, so that thousands of waiting peers do not swamp the few that they wait for.
-pub struct Backoff {
-    pause: Duration,
-    longest: Duration,
-}
-
-impl Backoff {
-    pub fn up_to(longest: Duration) -> Backoff {
-        Backoff { pause: RETRY / 2, longest }
-    }
-
-    pub fn next_pause(&mut self) -> Duration {
-        self.pause = (self.pause * 4 / 3).min(self.longest);
-        self.pause
-    }
-}

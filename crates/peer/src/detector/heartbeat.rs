@@ -1,9 +1,10 @@
 //! A round of heartbeats. An answer counts in the round in which it comes, so peers on a crowded machine, whose answers all
 //! take a few rounds, are not taken for absent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
+use catalog::View;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -16,16 +17,21 @@ use super::probes::Timings;
 use super::stopwatch::Lap;
 
 const LONGEST_ANSWER: Duration = Duration::from_secs(5);
+const SMALL_CELL: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Heartbeat {
     /// Whether the detector has just begun, and wants [`Answer::debts`].
     pub is_new: bool,
+    /// What is usual among the last round's [`Answer::lag`]s.
+    pub lag: Duration,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Answer {
     pub timings: Timings,
+    /// See [`flow::Lag`].
+    pub lag: Duration,
     pub clock: SystemTime,
     pub lap: Option<Lap>,
     /// Whether its disk has no room. One that fails in another way is not full.
@@ -37,6 +43,11 @@ pub(super) struct Answer {
 }
 
 impl Answer {
+    /// Not if the detector has been frozen since.
+    fn is_fresh(&self) -> bool {
+        self.call.is_some_and(|(asked, _)| asked.elapsed() < super::ROUND * 2)
+    }
+
     /// What the peer's wall clock says `now`.
     pub fn clock_at(&self, now: Instant, pace: u32) -> Bounds {
         let if_read_at = |read: Instant| {
@@ -54,35 +65,70 @@ impl Request for Heartbeat {
     const NAME: &'static str = "peer.heartbeat";
 }
 
+/// Whether a peer that has answered is left in peace for a round. Heartbeats are most of an idle peer's work, and only a
+/// small cluster is quick enough at all else for a second to matter.
+pub(super) fn has_rests(peers_of_cell: usize) -> bool {
+    peers_of_cell > SMALL_CELL
+}
+
 #[derive(Default)]
 pub(super) struct Heartbeats {
     calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Answer)>>>,
-    has_called: bool,
+    rounds: u32,
+    lag: Duration,
+    /// When each peer last answered.
+    heard: BTreeMap<PeerId, Instant>,
+    /// The answers that count for the next round too.
+    resting: BTreeMap<PeerId, Answer>,
 }
 
 impl Heartbeats {
-    /// Those who answer by `deadline`.
-    pub async fn call(
-        &mut self,
-        net: &Net,
-        peers: impl Iterator<Item = PeerId>,
-        deadline: Instant,
-    ) -> BTreeMap<PeerId, Answer> {
-        let is_new = !std::mem::replace(&mut self.has_called, true);
-        for peer in peers {
+    /// The others of `cell` who answer by `deadline`, or are resting.
+    pub async fn call(&mut self, net: &Net, cell: &[PeerId], deadline: Instant) -> BTreeMap<PeerId, Answer> {
+        let (is_new, lag, longest) = (self.rounds == 0, self.lag, net.stretched(LONGEST_ANSWER));
+        self.rounds += 1;
+        let mut rested = std::mem::take(&mut self.resting);
+        rested.retain(|peer, answer| cell.contains(peer) && !net.is_down(*peer) && answer.is_fresh());
+        for &peer in cell.iter().filter(|&&peer| peer != net.me() && !rested.contains_key(&peer)) {
             let net = net.clone();
             let call = async move {
                 let asked = Instant::now();
-                let answer =
-                    timeout(LONGEST_ANSWER, net.call(peer, Heartbeat { is_new })).await.ok()?.ok()?;
+                let answer = timeout(longest, net.call(peer, Heartbeat { is_new, lag })).await.ok()?.ok()?;
                 Some((peer, Answer { call: Some((asked, Instant::now())), ..answer }))
             };
             self.calls.push(call.boxed());
         }
-        let mut present = BTreeMap::new();
+        let mut answers = BTreeMap::<PeerId, Answer>::new();
         while let Ok(Some(answer)) = timeout_at(deadline, self.calls.next()).await {
-            present.extend(answer);
+            answers.extend(answer);
         }
-        present
+        self.heard.extend(answers.keys().map(|&peer| (peer, Instant::now())));
+        // Too few answers say nothing of the cell.
+        if answers.len() > layout::PARITY {
+            self.lag = flow::usual_of(answers.values().map(|answer| answer.lag));
+            net.hear_of_cell(self.lag);
+        }
+        // Half rest in each round, so that the lag is always fresh.
+        let rests = |peer: PeerId| has_rests(cell.len()) && peer.0 % 2 == self.rounds % 2;
+        let resting = answers.iter().filter(|&(&peer, _)| rests(peer));
+        self.resting = resting.map(|(&peer, answer)| (peer, answer.clone())).collect();
+        rested.append(&mut answers);
+        rested
+    }
+
+    /// Those who gave this round's `answers`, and those whose silence is no longer than is `borne`. The clocks are read
+    /// from the answers, so the others cannot make up for too few of those.
+    pub fn present(
+        &self,
+        net: &Net,
+        view: &View,
+        answers: &BTreeMap<PeerId, Answer>,
+        borne: Duration,
+    ) -> BTreeSet<PeerId> {
+        let mut excused = Vec::from_iter(view.peers_of(view.cell()).filter(|it| it.up).map(|it| it.id));
+        let most_answered = answers.len() * 2 >= excused.len();
+        let has_just_answered = |peer| self.heard.get(&peer).is_some_and(|heard| heard.elapsed() < borne);
+        excused.retain(|&peer| most_answered && has_just_answered(peer) && !net.is_down(peer));
+        answers.keys().copied().chain(excused).collect()
     }
 }

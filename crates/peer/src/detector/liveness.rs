@@ -8,7 +8,7 @@ use catalog::{Command, PeerInfo, View};
 use net::PeerId;
 
 /// Rounds missed in a row.
-const DOWN_AFTER: u32 = 3;
+pub(super) const DOWN_AFTER: u32 = 3;
 /// The same while more than a few, and more than a fifth of the cell, are silent. The likely cause is then load, and
 /// the detours that follow a mark would add to it.
 const DOWN_IN_A_CROWD_AFTER: u32 = 10;

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::clocks::Reading;
 use self::heartbeat::{Answer, Heartbeat, Heartbeats};
-use self::liveness::Liveness;
+use self::liveness::{DOWN_AFTER, Liveness};
 use self::plan::Planner;
 use self::probes::Readings;
 use self::purge::Purger;
@@ -48,6 +48,9 @@ const FIRST_CALL: Duration = Duration::from_millis(10);
 const UNHEARD_ROUNDS: u32 = 5;
 /// In rounds. No peer that stands by sleeps for longer, in a cell of any usual size.
 const LONGEST_NAP: u32 = 20;
+/// With more lag the detector's waits grow in step, up to so many times.
+const HARMLESS_LAG: Duration = Duration::from_millis(100);
+const MOST_STRETCH: f32 = 8.0;
 
 /// In one round.
 const MOST_REGROUPINGS: usize = 16;
@@ -89,7 +92,8 @@ impl Peer {
             purger: Purger::new(&settings),
         };
         let (told, peer, liveness) = (gauges.clone(), self.clone(), waits.liveness.clone());
-        self.0.net.serve(move |detector: PeerId, Heartbeat { is_new }| {
+        self.0.net.serve(move |detector: PeerId, Heartbeat { is_new, lag }| {
+            peer.0.net.hear_of_cell(lag);
             peer.0.catalog.was_called_by(detector);
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
@@ -106,6 +110,7 @@ impl Peer {
         let asked = Instant::now();
         Answer {
             timings: gauges.readings.borrow().timings(),
+            lag: self.0.net.load().lag,
             // An earlier time cannot be serialised.
             clock: self.0.host.wall_clock().max(std::time::UNIX_EPOCH),
             lap: gauges.stopwatch.read(&self.0.host),
@@ -129,7 +134,8 @@ impl Peer {
             drop(view);
             let rank = cell.iter().filter(|&&other| other < me).count();
             let stagger = STAGGER.max(FIRST_CALL * cell.len() as u32);
-            let wait = VACANCY + stagger * (rank + 1).ilog2();
+            let vacancy = VACANCY + if heartbeat::has_rests(cell.len()) { ROUND } else { Duration::ZERO };
+            let wait = self.among_lagging_peers(vacancy + stagger * (rank + 1).ilog2());
             let vacant = || since.max(called.borrow().by_any) + wait;
             if Instant::now() < vacant() {
                 sleep_until(vacant()).await;
@@ -160,11 +166,12 @@ impl Peer {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
-            let mut answers =
-                heartbeats.call(&self.0.net, cell.iter().copied().filter(|&id| id != me), next).await;
+            let mut answers = heartbeats.call(&self.0.net, &cell, next).await;
             answers.insert(me, self.answer_heartbeat(gauges));
             let view = self.0.catalog.view();
-            let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));
+            let borne = self.among_lagging_peers(ROUND * DOWN_AFTER) - ROUND * DOWN_AFTER;
+            let here = heartbeats.present(&self.0.net, &view, &answers, borne);
+            let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, here.contains(id))));
             let debts = answers.values().flat_map(|answer| &answer.debts);
             for &(peer, debt) in debts.filter(|(peer, _)| !view.is_up(*peer) && !answers.contains_key(peer)) {
                 liveness.lock().inherit(peer, debt);
@@ -201,6 +208,12 @@ impl Peer {
             }
             sleep_until(next).await;
         }
+    }
+
+    /// A wait that grows while the peers that do answer wait long for their cores. Silence alone never lengthens it, or a
+    /// large loss would show late.
+    fn among_lagging_peers(&self, wait: Duration) -> Duration {
+        wait.mul_f32(self.0.net.usual().lag.div_duration_f32(HARMLESS_LAG).clamp(1.0, MOST_STRETCH)).max(wait)
     }
 
     fn read_clocks(&self, view: &View, answers: &BTreeMap<PeerId, Answer>) -> Reading {

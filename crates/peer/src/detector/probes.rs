@@ -22,6 +22,8 @@ use crate::Peer;
 const PROBES: u64 = 20;
 /// The quickest of them counts, so that a peer is not blamed for another's link.
 const FELLOWS: usize = 3;
+/// After a quicker one no other fellow is asked.
+const PROMPT_ECHO: Duration = Duration::from_millis(10);
 const LONGEST_ECHO: Duration = Duration::from_secs(5);
 /// A disk that takes longer over one block counts as failing, since seals and moves would wait for it without end.
 const LONGEST_WRITE: Duration = Duration::from_secs(30);
@@ -122,13 +124,21 @@ impl Peer {
         let (view, me) = (self.0.catalog.view(), &self.0.config);
         let mut fellows: Vec<_> = view.peers_of(view.cell()).filter(|it| it.up && it.id != me.id).collect();
         fellows.sort_by_key(|fellow| (fellow.domain == me.domain, fellow.id.0.wrapping_sub(me.id.0)));
-        let echoes = fellows.iter().take(FELLOWS).map(|fellow| timeout(LONGEST_ECHO, self.echo(fellow.id)));
-        join_all(echoes).await.into_iter().flatten().flatten().min().unwrap_or_default()
+        let fellows = Vec::from_iter(fellows.iter().take(FELLOWS).map(|fellow| fellow.id));
+        let echo = async |fellow| timeout(LONGEST_ECHO, self.echo(fellow)).await.ok().flatten();
+        let Some((&first, others)) = fellows.split_first() else { return Duration::ZERO };
+        let first = echo(first).await;
+        if let Some(prompt) = first.filter(|&took| took < PROMPT_ECHO) {
+            return prompt;
+        }
+        let others = join_all(others.iter().copied().map(echo)).await;
+        others.into_iter().chain([first]).flatten().min().unwrap_or_default()
     }
 
     async fn echo(&self, fellow: PeerId) -> Option<Duration> {
-        // The first may have to dial.
-        self.0.net.call(fellow, Echo).await.ok()?;
+        if self.0.net.connected_at(fellow).is_none() {
+            self.0.net.call(fellow, Echo).await.ok()?;
+        }
         let began = Instant::now();
         self.0.net.call(fellow, Echo).await.ok().map(|()| began.elapsed())
     }

@@ -1,0 +1,45 @@
+//! Whether a new query should begin.
+//!
+//! Peers fill up in two ways. Where each has a core, scans wait in its queue. Where many share one, the queues stay short,
+//! and it is the I/O threads that wait. Each query that is let in then adds to that lag, until appends and the catalog starve.
+//! Lag alone refuses nothing, since other programs may cause it: it limits how many queries run at once.
+
+use std::time::Duration;
+
+use crate::Load;
+
+/// No query is admitted to a queue whose oldest job has waited longer.
+const MOST_SHORT_WAIT: Duration = Duration::from_millis(500);
+const MOST_LONG_WAIT: Duration = Duration::from_secs(2);
+/// So many queries may run at once, whatever the lag. Chance brings as many together on machines that are two thirds busy.
+const LEAST_QUERIES: u32 = 14;
+/// More may, while their number times the lag is less than this.
+const QUERIES_TIMES_LAG: Duration = Duration::from_secs(1);
+/// With less lag nobody asks how many queries there are.
+pub const CROWDED: Duration = Duration::from_millis(10);
+
+impl Load {
+    /// By the queues. A small query does not wait behind scans.
+    pub fn admits(&self, is_small: bool) -> bool {
+        self.short <= MOST_SHORT_WAIT && (is_small || self.long <= MOST_LONG_WAIT)
+    }
+}
+
+/// Whether one more query may join those that are running.
+pub fn has_room_beside(queries: u32, lag: Duration) -> bool {
+    queries < LEAST_QUERIES || lag * queries < QUERIES_TIMES_LAG
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn neither_lag_nor_many_queries_refuse_one_but_both_do() {
+        assert!(has_room_beside(LEAST_QUERIES - 1, ms(2_000)));
+        assert!(has_room_beside(500, ms(1)));
+        assert!(!has_room_beside(LEAST_QUERIES, ms(100)));
+        assert!(!has_room_beside(100, CROWDED));
+    }
+}

@@ -1,0 +1,96 @@
+//! What this peer says of itself when it answers a ping: its host's queues, its I/O thread's lag, and its queries.
+
+use std::time::Duration;
+
+use flow::{Lag, Load};
+use host::Account;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::Net;
+use crate::health::now;
+
+/// The lag is sampled at every tick, which wakes the peer anyway, and at most this often besides.
+const BETWEEN_SAMPLES: Duration = Duration::from_millis(100);
+/// Long enough for the thread to have gone to sleep.
+const SAMPLE: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct Gauges {
+    state: Mutex<State>,
+    sample_wanted: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    lag: Lag,
+    sampled: Option<Instant>,
+    /// Each query for which calls are being served, and how many.
+    queries: Vec<(u64, u32)>,
+}
+
+/// Its query counts until this is dropped.
+pub(crate) struct Serving<'a>(&'a Gauges, u64);
+
+impl Drop for Serving<'_> {
+    fn drop(&mut self) {
+        let queries = &mut self.0.state.lock().queries;
+        let place = queries.iter().position(|&(query, _)| query == self.1).expect("it was noted");
+        queries[place].1 -= 1;
+        if queries[place].1 == 0 {
+            queries.swap_remove(place);
+        }
+    }
+}
+
+impl Gauges {
+    pub fn serving(&self, Account { query, .. }: Account) -> Option<Serving<'_>> {
+        if query == Account::default().query {
+            return None;
+        }
+        let queries = &mut self.state.lock().queries;
+        match queries.iter_mut().find(|(known, _)| *known == query) {
+            Some((_, calls)) => *calls += 1,
+            None => queries.push((query, 1)),
+        }
+        Some(Serving(self, query))
+    }
+
+    /// Pings come with each query, and when somebody has waited, so that is when the lag matters.
+    pub fn sample_soon(&self) {
+        let (now, sampled) = (Instant::now(), &mut self.state.lock().sampled);
+        if sampled.is_none_or(|sampled| now - sampled >= BETWEEN_SAMPLES) {
+            *sampled = Some(now);
+            self.sample_wanted.notify_one();
+        }
+    }
+}
+
+impl Net {
+    pub fn load(&self) -> Load {
+        let (load, state) = (self.0.host.load(), self.0.gauges.state.lock());
+        Load { lag: state.lag.lately(now()), queries: state.queries.len() as u32, ..load }
+    }
+
+    /// Tells what lag many peers of the cell have, by one who has heard from them all. It counts for a few seconds.
+    pub fn hear_of_cell(&self, lag: Duration) {
+        self.0.estimates.lock().hear_of_cell(lag, now());
+    }
+
+    pub(crate) async fn keep_sampling_lag(self) {
+        let (gauges, mut is_doubted) = (&self.0.gauges, false);
+        loop {
+            let mut due = self.0.host.next_tick();
+            if is_doubted || timeout_at(due, gauges.sample_wanted.notified()).await.is_ok() {
+                due = Instant::now() + SAMPLE;
+                sleep_until(due).await;
+            }
+            let (late, now, mut state) = (due.elapsed(), now(), gauges.state.lock());
+            is_doubted = state.lag.note(late, now);
+            let lag = state.lag.lately(now);
+            drop(state);
+            self.0.estimates.lock().note_own_lag(lag);
+        }
+    }
+}
