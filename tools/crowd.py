@@ -28,11 +28,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 from cluster import Cluster
 
 ROWS_A_PEER, SMALL_ROWS_A_PEER, ROWS_A_SECOND_A_PEER = 16_667, 80, 40 / 3
-DEV_FLAGS = "--drag --stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 30 --stash-mib 1".split()
+DEV_FLAGS = "--stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 30 --stash-mib 1".split()
 # `bench` begins to ask once every producer has sent.
 WARM_UP = 5
 MARKED_DOWN = re.compile(r"has come or gone peer=(p\d+) up=false")
-ELECTED = re.compile(r"leads the catalog")
+ELECTED = re.compile(r"leading the catalog")
 Json = dict[str, Any]
 
 
@@ -57,7 +57,7 @@ class Crowd:
     def load(self) -> None:
         peers = self.arguments.peers
         rows = ["--rows", peers * ROWS_A_PEER, "--small-rows", peers * SMALL_ROWS_A_PEER]
-        if self.bench(*rows, "--queries", 0, "--settle-limit", 30, "--seed", self.arguments.seed).wait():
+        if self.bench(*rows, "--queries", 0, "--settle-limit", 30, "--load-limit", 200, "--seed", self.arguments.seed).wait():
             print("the load did not go as it was asked for")
 
     def ask(self, *flags: object) -> "subprocess.Popen[bytes]":
@@ -151,7 +151,7 @@ def describe(name: str, queries: list[Json]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=lambda path: Path(path).resolve())
-    parser.add_argument("steps", nargs="*", choices=["idle", "calm", "rough", "flood"])
+    parser.add_argument("steps", nargs="+", choices=["idle", "calm", "rough", "flood"])
     parser.add_argument("--peers", type=int, default=1260)
     parser.add_argument("--rate", type=int, default=20_000, help="queries an hour")
     parser.add_argument("--seconds", type=int, default=45, help="of each step")
@@ -160,7 +160,8 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         directory = arguments.dir or Path(scratch)
-        with Cluster(arguments.binary, directory, peers=arguments.peers, flags=DEV_FLAGS) as cluster:
+        flags = DEV_FLAGS + ["--drag"] * ("rough" in arguments.steps)
+        with Cluster(arguments.binary, directory, peers=arguments.peers, flags=flags) as cluster:
             crowd = Crowd(cluster, arguments)
             if not (directory / "bench.ledger").exists():
                 crowd.load()

@@ -120,7 +120,11 @@ impl<P: Ord + Copy> Hedge<P> {
         let peers: BTreeMap<P, Estimate> = everyone.map(|&peer| (peer, estimate(peer))).collect();
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
-        let grace = (self.most.saturating_sub(TRIFLE) * GRACE).min(MOST_GRACE) + usual.lag * LAGS;
+        // Rebuilding small work costs about one more round trip, so it is no use waiting longer than that.
+        let most_grace =
+            if self.is_small() { self.most.max(round_trip.unwrap_or_default()) } else { MOST_GRACE };
+        let grace =
+            (self.most.saturating_sub(TRIFLE) * GRACE).min(most_grace).min(MOST_GRACE) + usual.lag * LAGS;
         let is_absent = |peer: &Estimate| {
             let is_unheard = !peer.silence.is_zero() && peer.heard.is_none_or(|heard| heard < self.began);
             is_unheard && round_trip.is_some_and(|round_trip| peer.silence >= round_trip + grace)
@@ -257,8 +261,8 @@ mod tests {
     #[test]
     fn the_last_few_get_their_time_after_the_others_have_answered() {
         let mut round = Round::of(140, 4);
-        assert_eq!(round.out(39, 140, 8, silent(39)), NONE);
-        assert_eq!(round.out(40, 140, 2, silent(40)), [0, 1]);
+        assert_eq!(round.out(19, 140, 8, silent(19)), NONE);
+        assert_eq!(round.out(20, 140, 2, silent(20)), [0, 1]);
     }
 
     #[test]
