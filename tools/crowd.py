@@ -57,7 +57,7 @@ class Crowd:
     def load(self) -> None:
         peers = self.arguments.peers
         rows = ["--rows", peers * ROWS_A_PEER, "--small-rows", peers * SMALL_ROWS_A_PEER]
-        if self.bench(*rows, "--queries", 0, "--settle-limit", 30, "--load-limit", 200, "--seed", self.arguments.seed).wait():
+        if self.bench(*rows, "--queries", 0, "--settle-limit", 30, "--load-window", peers * 100, "--load-limit", 200, "--seed", self.arguments.seed).wait():
             print("the load did not go as it was asked for")
 
     def ask(self, *flags: object) -> "subprocess.Popen[bytes]":
