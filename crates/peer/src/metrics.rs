@@ -103,7 +103,8 @@ impl Peer {
             ("sealed_bytes", "The size of the sealed fragments", usage.sealed_bytes as f64),
             ("memory_budget_bytes", "What caches and work may use together", memory.budget as f64),
             ("memory_used_bytes", "What is in use", memory.in_use as f64),
-            ("memory_cached_bytes", "The part of that which makes way for work", memory.cached as f64),
+            ("memory_catalog_bytes", "About how much of that a vote in the catalog takes", self.0.host.memory().standing() as f64),
+            ("memory_cached_bytes", "The part of what is in use that makes way for work", memory.cached as f64),
             ("stash_bytes", "What is kept on disk for standing in", self.0.reader.stash_bytes() as f64),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
             (

@@ -273,7 +273,7 @@ impl Stripe {
         self.appends += 1;
         self.last = entry.snapshot;
         self.digest = self.digest.then(entry);
-        self.entries.as_mut().expect("an open stripe has entries").push_back((entry, self.digest));
+        self.entries.as_mut().expect("an open stripe has entries").push(entry);
     }
 
     fn end_move(&mut self) {

@@ -14,6 +14,7 @@ mod change;
 mod clock;
 mod command;
 mod dates;
+mod entries;
 mod feeders;
 mod history;
 mod labels;

@@ -6,6 +6,8 @@ use layout::{Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeNa
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::entries::Entries;
+
 /// A cell: some 140 peers that own their groups and stripes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CellId(pub u32);
@@ -167,15 +169,14 @@ pub struct Stripe {
     /// id, and only its full name tells them apart.
     #[serde(default)]
     pub keeps_name: bool,
-    /// Each append with the digest up to it, until all 14 have sealed.
-    pub(crate) entries: Option<Box<imbl::Vector<(Entry, Digest)>>>,
+    /// Its appends, until all 14 have sealed.
+    pub(crate) entries: Option<Box<Entries>>,
 }
 
 impl Stripe {
     /// The appends from number `offset` on, or `None` once all 14 members have sealed them.
     pub fn entries(&self, offset: usize) -> Option<impl Iterator<Item = Entry> + '_> {
-        let entries = self.entries.as_ref()?;
-        Some((offset..entries.len()).map(|place| entries[place].0))
+        Some(self.entries.as_ref()?.since(offset))
     }
 
     /// Whether all 14 members have sealed it.
@@ -197,10 +198,9 @@ impl Stripe {
 
     /// The earliest snapshot that is known to see just what `snapshot` sees of it, and who has held it.
     pub fn unchanged_since(&self, snapshot: Snapshot) -> Snapshot {
-        let seen = self.name_at(snapshot).and_then(|name| name.appends.checked_sub(1));
-        match (&self.entries, seen) {
+        match &self.entries {
             _ if self.moves > 0 => snapshot,
-            (Some(entries), Some(last_seen)) => entries[last_seen as usize].0.snapshot,
+            Some(entries) if (self.first..self.last).contains(&snapshot) => entries.seen_at(snapshot).2,
             _ => snapshot.min(self.last),
         }
     }
@@ -214,9 +214,7 @@ impl Stripe {
         let Some(entries) = self.entries.as_ref().filter(|_| snapshot < self.last) else {
             return Some(self.name());
         };
-        // Appends can share a snapshot, so search for the boundary, which equals no entry.
-        let (Ok(seen) | Err(seen)) = entries
-            .binary_search_by(|(entry, _)| entry.snapshot.cmp(&snapshot).then(std::cmp::Ordering::Less));
-        Some(StripeName { id: self.id, appends: seen as u32, digest: entries[seen - 1].1 })
+        let (appends, digest, _) = entries.seen_at(snapshot);
+        Some(StripeName { id: self.id, appends, digest })
     }
 }

@@ -39,6 +39,9 @@ impl Tally {
                 add(table, 0, 0);
             }
         }
+        for (&table, (_, rows)) in tally.0.iter_mut().filter(|(table, _)| view.trashed(**table).is_some()) {
+            *rows = rows.saturating_add_signed(view.uncounted_rows(table));
+        }
         tally
     }
 }

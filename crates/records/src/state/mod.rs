@@ -102,16 +102,18 @@ impl State {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        // With its place in the builds of a few rollups.
-        const STRIPE: usize = 320;
-        const ENTRY: usize = 32;
+        // With its places in the indexes.
+        const STRIPE: usize = 360;
+        const ENTRY: usize = 12;
         const RECORD: usize = 128;
         let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
-        let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
+        let open = self.holdings.values().flat_map(|holdings| holdings.stripes.unsealed());
         let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
         let records = self.common.peers.len() + self.recent.len();
         let folded: usize = self.holdings.values().map(|holdings| holdings.folded.bytes()).sum();
-        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
+        // Their room counts neither the gaps in their map nor their names' rounding.
+        let producers = self.producer_bytes() / 4 * 5;
+        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + producers
     }
 
     pub fn producer_bytes(&self) -> usize {

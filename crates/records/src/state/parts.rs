@@ -38,7 +38,12 @@ impl State {
     /// It shares memory with a state that is `like` this, as far as their records are the same.
     pub fn put_back(&mut self, Part(contents): Part, like: Option<&State>) {
         match contents {
-            Contents::Cell(cell, holdings) => _ = self.holdings.insert(cell, *holdings),
+            Contents::Cell(cell, mut holdings) => {
+                if let Some(like) = like.and_then(|like| like.holdings.get(&cell)) {
+                    holdings.folded.share_with(&like.folded);
+                }
+                self.holdings.insert(cell, *holdings);
+            }
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
             }

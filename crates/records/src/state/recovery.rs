@@ -28,11 +28,11 @@ impl Stripe {
         let noted = cuts.stripes.iter().rfind(|(name, last)| name.id == self.id && *last <= cut).copied();
         let (name, last) = match &self.entries {
             Some(entries) => {
-                self.name_at(cut).map(|name| (name, entries[name.appends as usize - 1].0.snapshot))
+                self.name_at(cut).map(|name| (name, entries.seen_at(cut).2))
             }
             None => noted,
         }?;
-        let entries = self.entries.as_ref().map(|entries| Box::new(entries.take(name.appends as usize)));
+        let entries = self.entries(0).map(|entries| Box::new(entries.take(name.appends as usize).collect()));
         Some(Stripe {
             appends: name.appends,
             digest: name.digest,

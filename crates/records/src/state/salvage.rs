@@ -36,10 +36,6 @@ impl State {
             for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
                 let table = self.trash_rows(&salvage, definition, summary.rows);
                 salvage.tables.insert(table, definition.id);
-                let digests = entries.iter().scan(Digest::EMPTY, |digest, &entry| {
-                    *digest = digest.then(entry);
-                    Some((entry, *digest))
-                });
                 let stripe = Stripe {
                     id: name.id,
                     table,
@@ -57,7 +53,7 @@ impl State {
                     arrived: SlotSet::EMPTY,
                     past: past.clone(),
                     keeps_name: true,
-                    entries: (!entries.is_empty()).then(|| Box::new(digests.collect())),
+                    entries: (!entries.is_empty()).then(|| Box::new(entries.into_iter().collect())),
                 };
                 self.change_cell(cell, CellChange::Salvaged(Arc::new(stripe), tail.map(Arc::new)));
             }

@@ -13,10 +13,11 @@
 //! [`carry`] converts by name, so a new field needs only `#[serde(default)]`. For any other change, take the old value
 //! apart here, build the changed parts, and carry the rest.
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use format::{Undecodable, carry, v22};
-use layout::{GroupId, StripeId};
+use layout::{Digest, Entry, GroupId, StripeId};
 
 use super::State;
 use crate::rollups::Chain;
@@ -27,7 +28,14 @@ impl State {
         let chains =
             old.holdings.iter_mut().map(|(&cell, it)| (CellId(cell), std::mem::take(&mut it.chains)));
         let chains = Vec::from_iter(chains);
+        let stripes = old.holdings.iter_mut().flat_map(|(&cell, it)| it.stripes.iter_mut().zip(repeat(CellId(cell))));
+        let unsealed = Vec::from_iter(stripes.filter_map(|((&id, it), cell)| Some((cell, id, it.entries.take()?))));
         let mut state: State = carry(old)?;
+        for (cell, id, entries) in unsealed {
+            let entries: Vec<(Entry, Digest)> = carry(entries)?;
+            let entries = Box::new(entries.into_iter().map(|(entry, _)| entry).collect());
+            state.holdings[&cell].stripes.update(StripeId(id), |stripe| stripe.entries = Some(entries));
+        }
         for (cell, chains) in chains {
             for (rollup, v22::Chain { home, builds }) in chains {
                 let builds = builds.into_iter().map(Build::from_22).collect::<Result<_, _>>()?;

@@ -293,6 +293,15 @@ impl Folded {
         self.uncounted_rows.remove(&table);
     }
 
+    /// Frees its copies of the volumes that `other` has too.
+    pub fn share_with(&mut self, other: &Folded) {
+        for (key, volume) in &other.volumes {
+            if let Some(own) = self.volumes.get_mut(key).filter(|own| *own == volume) {
+                *own = volume.clone();
+            }
+        }
+    }
+
     /// For every stripe.
     pub fn add_moves(&mut self, moves: u32) {
         self.piles.clone().keys().for_each(|id| Arc::make_mut(&mut self.piles[id]).like.moves += moves);
