@@ -104,7 +104,7 @@ impl<'a> Plan<'a> {
         let (view, survey) = (self.view, self.survey);
         // A tail's pieces stay loose once they have been copied, and the members that listed them as spent may be off.
         let copied = view.tails().flat_map(|tail| tail.entries.iter().copied());
-        for entry in view.all_stripes().filter_map(|stripe| stripe.entries(0)).flatten().chain(copied) {
+        for entry in view.unsealed_stripes().filter_map(|stripe| stripe.entries(0)).flatten().chain(copied) {
             self.settle(entry.append, self.batch_of(entry.append));
         }
         for (name, appends) in &survey.spent {
@@ -159,7 +159,7 @@ impl<'a> Plan<'a> {
             };
             let entries = Vec::from_iter(appends.iter().map(|&(entry, _)| entry));
             holders.extend(self.holders_of_all(&entries));
-            let former = view.stripe(name.id).map(|stripe| view.holders(stripe)).unwrap_or_default();
+            let former = view.stripe(name.id).map(|stripe| view.holders(&stripe)).unwrap_or_default();
             let Some((members, past)) = self.group_for(&holders, former) else {
                 return self.finds.remainder.unreadable_rows += summary.rows;
             };

@@ -98,7 +98,7 @@ async fn damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap() {
     cluster.append(0, 1, 30).await.unwrap();
     let view = holder.fresh_view().await.unwrap();
     let stripe = view.all_stripes().next().unwrap();
-    assert!(holder.holds(stripe, holder.slot_in(&view, stripe.group).unwrap()));
+    assert!(holder.holds(&stripe, holder.slot_in(&view, stripe.group).unwrap()));
 
     cluster.delete_log(holder.id());
     holder.0.store.notice_missing().await;

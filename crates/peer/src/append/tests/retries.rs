@@ -116,12 +116,12 @@ async fn a_bad_sector_beside_a_dropped_piece_of_another_slot_is_repaired() {
     };
     let put = Put(vec![Piece { staged, producer: None }]);
     cluster.peers[home.members[1].0 as usize].net().call(holder.id(), put).await.unwrap();
-    assert!(holder.holds(stripe, Slot(0)) && holder.0.store.slots().len() == 2);
+    assert!(holder.holds(&stripe, Slot(0)) && holder.0.store.slots().len() == 2);
 
     cluster.set(holder.id(), Syncs::BadSector);
     _ = holder.0.store.verify(stripe.id).await;
     assert_eq!(holder.0.store.usage().damaged, 1);
-    eventually(|| holder.holds(stripe, Slot(0))).await;
+    eventually(|| holder.holds(&stripe, Slot(0))).await;
     eventually(|| cluster.slots_on_disks(&sent) == [1; 14]).await;
 }
 

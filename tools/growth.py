@@ -1,0 +1,203 @@
+#!/usr/bin/env python3
+"""Grows a cluster of real peers to so many stripes, and prints what the same work costs at each size.
+
+    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 3000,30000                # 6 minutes of CPU, 2 GB
+    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # an hour of CPU, 17 GB
+
+Each append is one stripe of 20 rows, and a day has the same number at every size. So whatever an append, idling, a query of
+the last day or a status costs more at a later size is the price of older stripes. Every answer is checked. At the end a peer
+is killed for good, to time the repair. A stripe takes 14 blocks and 14 inodes.
+"""
+import argparse
+import itertools
+import json
+import os
+import random
+import shutil
+import statistics
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
+from cluster import Cluster, eventually
+
+ROWS, START, DAY, STRIPES_A_DAY, WRITERS = 20, 1_600_041_600, 86_400, 600, 64
+GRACE_SECONDS = 10
+TABLE = ("CREATE TABLE {} (ts TIMESTAMP NOT NULL, app INT NOT NULL, dst INT NOT NULL, bytes BIGINT NOT NULL, port INT NOT NULL,"
+         " FAMILY a (app, bytes), FAMILY b (dst), FAMILY c (ts, port))")
+ROLLUPS = ["count(*), sum(bytes) FROM t GROUP BY 1", "app, sum(bytes) FROM t GROUP BY 1, 2", "port, count(*) FROM t GROUP BY 1, 2"]
+APP, DST, BYTES, PORT = range(4)
+# Each sums the bytes by a key, of the rows that pass a filter.
+QUERIES: dict[str, tuple[str, int, Callable[[list[int]], bool]]] = {
+    "dashboard": ("SELECT app, sum(bytes) FROM t WHERE {} GROUP BY 1", APP, lambda _: True),
+    "adhoc": ("SELECT app, sum(bytes) FROM t WHERE {} AND port = 3 AND bytes > 500 GROUP BY 1", APP,
+              lambda row: row[PORT] == 3 and row[BYTES] > 500),
+    "heavy": ("SELECT dst, sum(bytes) FROM t WHERE {} GROUP BY 1", DST, lambda _: True),
+}
+Figures = dict[str, Any]
+
+
+def time_of(stripe: int) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(START + stripe * DAY // STRIPES_A_DAY))
+
+
+def rows_of(stripe: int) -> list[list[int]]:
+    bits = random.Random(stripe).getrandbits
+    return [[bits(3), bits(1 + bits(3)), bits(10), bits(3)] for _ in range(ROWS)]
+
+
+class Growth:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.stripes, self.idle_cores = cluster, 0, 0.0
+        self.sequences = itertools.count(1)
+        # Those with the last numbers have no vote.
+        *_, self.restarted, self.root = range(len(cluster.peers))
+        cluster.ask(TABLE.format("t"))
+        for number, rollup in enumerate(ROLLUPS):
+            cluster.ask(f"CREATE ROLLUP r{number} AS SELECT date_trunc('hour', ts), {rollup}")
+
+    def cpu_seconds(self, peers: Iterable[int] | None = None) -> float:
+        return sum(time.clock_gettime(~self.cluster.peers[peer]["pid"] << 3 | 2) for peer in peers or self.cluster.healthy())
+
+    def cost(self, work: Callable[[], object], times: int) -> float:
+        """The whole cluster's milliseconds of CPU for each of so many `times`, besides those of idling."""
+        before, began = self.cpu_seconds(), time.monotonic()
+        work()
+        return round((self.cpu_seconds() - before - self.idle_cores * (time.monotonic() - began)) / times * 1000, 2)
+
+    def metric(self, peer: int, name: str) -> float:
+        lines = self.cluster.request("/metrics", peer=peer).splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith(f"shardcount_{name} "))
+
+    def send(self, table: str, producer: str, stripe: int, rows: int) -> None:
+        body = "ts,app,dst,bytes,port\n" + "".join(f"{time_of(stripe)},{','.join(map(str, row))}\n" for row in rows_of(stripe)[:rows])
+        sequence, peer = next(self.sequences), self.root - stripe % 2
+        eventually(lambda: self.cluster.append(table, body, producer=producer, sequence=sequence, peer=peer), "an acknowledgement")
+
+    def grow(self, stripes: int) -> None:
+        numbers = iter(range(self.stripes, stripes))
+
+        def write(writer: int) -> None:
+            for number in numbers:
+                self.send("t", f"w{writer}", number, ROWS)
+
+        with ThreadPoolExecutor(WRITERS) as pool:
+            list(pool.map(write, range(WRITERS)))
+        self.stripes = stripes
+        self.settle()
+
+    def settle(self) -> None:
+        def is_settled() -> bool:
+            status = self.cluster.status(peer=self.root)
+            return not status["stripes"]["unsealed"] + status["stripes"]["moving"] + status["rollups"]["pending"]
+
+        eventually(is_settled, "all stripes to be sealed and rolled up", every=2)
+
+    def trickle(self, appends: int) -> None:
+        """Appends of one row, one after another, to a table of their own."""
+        for number in range(appends):
+            self.send("small", "trickle", number, 1)
+
+    def ask(self, name: str, times: int) -> Figures:
+        """The window moves by a stripe each time."""
+        (text, key, passes), waits = QUERIES[name], []
+
+        def ask_all() -> None:
+            for end in range(self.stripes - times, self.stripes):
+                window = f"ts >= '{time_of(end - STRIPES_A_DAY)}' AND ts < '{time_of(end)}'"
+                began = time.monotonic()
+                answers.append(dict(self.cluster.rows(text.format(window), peer=self.root)))
+                waits.append(time.monotonic() - began)
+
+        answers: list[dict[int, int]] = []
+        cost = self.cost(ask_all, times)
+        for end, answer in enumerate(answers, self.stripes - times):
+            sums: Counter[int] = Counter()
+            for row in filter(passes, itertools.chain.from_iterable(map(rows_of, range(end - STRIPES_A_DAY, end)))):
+                sums[row[key]] += row[BYTES]
+            assert answer == dict(sums), f"{name} is wrong"
+        return {"cpu_ms": cost, "ms": round(statistics.median(waits) * 1000)}
+
+    def restart(self) -> Figures:
+        """Its files' contents leave the kernel's cache first. Their inodes cannot be made to."""
+        peer = self.restarted
+        self.cluster.kill(peer)
+        for file in Path(self.cluster.peers[peer]["dir"]).glob("*/*"):
+            with file.open("rb") as opened:
+                os.fdatasync(opened.fileno())
+                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        began = time.monotonic()
+        self.cluster.restart(peer)
+        seconds, counts = time.monotonic() - began, Path(f"/proc/{self.cluster.peers[peer]['pid']}/io").read_text()
+        time.sleep(2)
+        return {
+            "fragments": round(self.metric(peer, "sealed_fragments")), "seconds": round(seconds, 2),
+            "cpu_seconds": round(self.cpu_seconds([peer]), 2), "reads": int(counts.split("syscr:")[1].split()[0]),
+            "in_use_mib": round(self.metric(peer, "memory_used_bytes") / 2**20, 1),
+        }
+
+    def measure(self, stripes: int) -> Figures:
+        self.grow(stripes - STRIPES_A_DAY)
+        time.sleep(3)
+        self.idle_cores = 0
+        self.idle_cores = self.cost(lambda: time.sleep(10), 10) / 1000
+        figures: Figures = {"stripes": stripes, "idle_percent_a_peer": round(self.idle_cores / len(self.cluster.peers) * 100, 3)}
+        figures["stripe_cpu_ms"] = self.cost(lambda: self.grow(stripes), STRIPES_A_DAY)
+        self.cluster.ask(TABLE.format("small"))
+        figures["append_cpu_ms"] = self.cost(lambda: self.trickle(100), 100)
+        self.cluster.ask("DROP TABLE small PURGE")
+        time.sleep(3)
+        for name in QUERIES:
+            self.ask(name, 3)
+            figures[name] = self.ask(name, 20)
+        self.cluster.status(peer=self.root)
+        figures["status_cpu_ms"] = self.cost(lambda: [self.cluster.status(peer=self.root) for _ in range(10)], 10)
+        assert self.cluster.rows("SELECT count(*) FROM t") == [[stripes * ROWS]]
+        return figures | {"restart": self.restart()}
+
+    def repair(self, seconds: int) -> Figures:
+        """From the first fragment that is rebuilt, for so long or to the last."""
+        lost = max(self.cluster.healthy(), key=lambda peer: (peer != self.root) * self.metric(peer, "sealed_fragments"))
+        fragments = self.metric(lost, "sealed_fragments")
+        self.cluster.kill(lost)
+
+        def repaired() -> float:
+            return sum(self.metric(peer, "fragments_repaired_total") for peer in self.cluster.healthy())
+
+        earlier = repaired()
+        eventually(lambda: repaired() > earlier, "repair to begin", every=0.5)
+        first, before, began = repaired(), self.cpu_seconds(), time.monotonic()
+        while (last := repaired()) - earlier < fragments and time.monotonic() - began < seconds:
+            time.sleep(0.5)
+        return {"repaired_a_second": round((last - first) / (time.monotonic() - began)),
+                "cpu_ms_each": round((self.cpu_seconds() - before) / max(last - first, 1) * 1000, 1)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary")
+    parser.add_argument("directory", type=Path, help="is made, and removed at the end")
+    parser.add_argument("--stripes", default="3000,30000", help="the sizes at which to measure")
+    parser.add_argument("--peers", type=int, default=28)
+    parser.add_argument("--repair-seconds", type=int, default=10)
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    flags = ["--stripe-rows", ROWS, "--threads", 1, "--scrub-seconds", 30 * DAY, "--grace-seconds", GRACE_SECONDS]
+    try:
+        with Cluster(arguments.binary, arguments.directory, arguments.peers, flags) as cluster:
+            growth = Growth(cluster)
+            for stripes in arguments.stripes.split(","):
+                print(json.dumps(growth.measure(int(stripes))), flush=True)
+            if arguments.repair_seconds:
+                print(json.dumps(growth.repair(arguments.repair_seconds)), flush=True)
+    finally:
+        shutil.rmtree(arguments.directory)
+
+
+if __name__ == "__main__":
+    main()
