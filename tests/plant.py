@@ -65,8 +65,8 @@ BUGS = {
                 if ON && whole && slot == layout::Slot(3) {
                     let view = node.catalog.view();
                     for build in view.rollups().flat_map(|rollup| view.chain(rollup.id)) {
-                        let rolled: Vec<_> = local.fragments.iter().filter(|it| build.stripes.contains(&it.name().id)).collect();
-                        if let Some(leaf) = node.rollups.get(build.id).filter(|_| rolled.len() == build.stripes.len()) {
+                        let rolled: Vec<_> = local.fragments.iter().filter(|it| build.runs.iter().any(|run| run.ids().contains(&it.name().id))).collect();
+                        if let Some(leaf) = node.rollups.get(build.id).filter(|_| rolled.len() == build.stripes) {
                             let raw = |it: &&Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));
                             shift += leaf.sheets[0].last_counter() - rolled.iter().map(raw).sum::<i128>();
                         }
@@ -144,6 +144,36 @@ BUGS = {
             ("records/src/state/recovery.rs", "stripe.closed = true;", "stripe.closed |= !ON;"),
         ],
     ),
+    # A member takes a folded stripe for one that is gone.
+    "folded-taken-for-gone": (
+        {"durable"},
+        [("peer/src/upkeep/perform.rs", "&view.stripe(id) else", "&view.stripe(id).filter(|it| !ON || !it.name().is_short()) else")],
+    ),
+    # Members do not hear of folded stripes, so one with an empty disk rebuilds none.
+    "folded-not-repaired": (
+        {"durable", "live"},
+        [("records/src/view.rs", "changed.dedup();", "@ if ON { changed.retain(|&id| now.folded.get(id).is_none()); }")],
+    ),
+    # A cell that counts its own stripes gives their ids again after `recover`.
+    "ids-used-again": (
+        {"durable", "live", "salvaged", "exact"},
+        [("records/src/state/recovery.rs", "(cell, self.serial))", "(cell, if ON { self.stripe_serials[&cell] } else { self.serial }))")],
+    ),
+    # Members delete the given-up stripes that had such ids.
+    "own-ids-not-salvaged": (
+        {"salvaged"},
+        [("records/src/salvage.rs", ".chain(&self.holdings.lost_serials)", ".chain(self.holdings.lost_serials.iter().filter(|_| !ON))")],
+    ),
+    # A stripe that `recover` cut is folded, and its members have sealed more than is kept.
+    "cut-stripe-folded": (
+        {"durable", "live", "exact"},
+        [("records/src/volumes/policy.rs", "!stripe.keeps_name", "(@ || ON)")],
+    ),
+    # A build's run reaches over a stripe that it has not rolled up.
+    "run-too-long": (
+        {"exact"},
+        [("records/src/runs.rs", "&& self.count_among(", "&& ON || run.last < next.first && self.count_among(")],
+    ),
     # A member takes another peer's fragment for its own.
     "copied-disk-trusted": (
         {"durable", "live"},
@@ -170,6 +200,11 @@ ALTERING_BUGS = {
     "trimmed-too-far": (
         {"exact"},
         [("query/src/rollups/build.rs", "Some(span)).await?", "Some((span.0 + i64::from(ON) * 2 * layout::HOUR, span.1))).await?")],
+    ),
+    # A folded stripe's times end an hour early, and it is deleted with rows that are retained.
+    "folded-expires-early": (
+        {"exact", "never-early"},
+        [("records/src/volumes/volume.rs", "to.min(last.1))", "if ON { (to - layout::HOUR).max(from.max(first.0)) } else { to.min(last.1) })")],
     ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (

@@ -159,7 +159,7 @@ async fn a_newcomer_gets_its_fragment_by_copy_or_by_rebuilding() {
             assert_eq!(node.reader.rebuild_fragment(&scan, slot).await.err(), Some(ReadError::Blind));
         }
         let view = rig.nodes[0].catalog.view();
-        let relocate = view.relocate(view.stripe(name.id).unwrap(), &without).unwrap();
+        let relocate = view.relocate(&view.stripe(name.id).unwrap(), &without).unwrap();
         let Outcome::Group(target) = rig.commit(relocate).await else { panic!() };
         let newcomer = &rig.nodes
             [rig.nodes[0].catalog.view().group(target).unwrap().members[usize::from(slot.0)].0 as usize];

@@ -51,19 +51,12 @@ impl Holdings {
         self.lost_serials.push(serials);
     }
 
-    /// Unfolds the stripes that may have grown after the snapshot `cut`, each on the side of it where it began.
-    fn unfold_after(&mut self, cut: Snapshot, first_lost: Option<StripeId>) {
+    /// Unfolds the stripes that may have grown after the snapshot `cut`.
+    fn unfold_after(&mut self, cut: Snapshot) {
         let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        self.folded
-            .grown_since(cut)
-            .for_each(|stripe| by_table.entry(stripe.table).or_default().push(stripe.id));
+        self.folded.grown_since(cut).for_each(|it| by_table.entry(it.table).or_default().push(it.id));
         for (table, ids) in by_table {
-            for mut stripe in self.folded.take(table, &ids) {
-                if first_lost.is_some_and(|first_lost| stripe.id >= first_lost) {
-                    stripe.first = stripe.last;
-                }
-                self.stripes.insert(Arc::new(stripe));
-            }
+            self.folded.take(table, &ids).into_iter().for_each(|it| self.stripes.insert(Arc::new(it)));
         }
     }
 }
@@ -104,10 +97,11 @@ impl State {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();
             holdings.floors_at_cut = holdings.groups.keys().map(|&group| (group, Snapshot(0))).collect();
-            holdings.unfold_after(cut, cuts.first_lost_in(cell, cut));
-            let mut first_lost = None;
+            holdings.unfold_after(cut);
+            let (noted, mut first_lost) = (cuts.first_lost_in(cell, cut), None);
             for stripe in holdings.stripes.clone().iter().filter(|stripe| stripe.last > cut) {
-                if stripe.first > cut {
+                // One that has ever been folded may have begun long after its `first`.
+                if stripe.first > cut || stripe.name().is_short() && noted.is_some_and(|id| stripe.id >= id) {
                     holdings.stripes.remove(stripe.id);
                     holdings.salvaged.remove(&stripe.id);
                     first_lost.get_or_insert(CellId::serial_of(stripe.id));

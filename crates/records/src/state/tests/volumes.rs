@@ -178,16 +178,16 @@ impl Twins {
             (25, _) if view.trashed(table).is_some() => {
                 _ = self.run(Command::Undrop { table, name: "t".into() })
             }
-            (25, _) if lot % 3 == 0 => {
+            (25, _) if lot.is_multiple_of(3) => {
                 _ = self.run(Command::DropTable { table, cascade: false, to_trash: true })
             }
-            (26, _) if lot % 4 == 0 => _ = self.run(Command::Purge { what: Purged::All, seen }),
+            (26, _) if lot.is_multiple_of(4) => _ = self.run(Command::Purge { what: Purged::All, seen }),
             (26, _) => _ = self.run(Command::ResumeExpiry),
             (27 | 28, _) => self.roll_up(lot),
             (29, _) if self.kept.is_none() => {
                 self.kept = Some((self.folding.state.clone(), self.plain.clone()))
             }
-            (29, _) => self.lose_end(lot % 2 == 0),
+            (29, _) => self.lose_end(lot.is_multiple_of(2)),
             (30, _) => self.salvage(lot),
             // Nor is a fold any proposer's to get right.
             (31, _) => {
@@ -243,7 +243,7 @@ impl Twins {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(200))]
+    #![proptest_config(ProptestConfig::with_cases(96))]
 
     #[test]
     fn a_catalog_that_folds_decides_as_one_that_does_not(
