@@ -101,10 +101,23 @@ impl Peer {
             ("open_fragments", "Fragments not yet sealed", usage.open_fragments as f64),
             ("sealed_fragments", "Sealed fragments", usage.sealed_fragments as f64),
             ("sealed_bytes", "The size of the sealed fragments", usage.sealed_bytes as f64),
+            (
+                "folded_stripes",
+                "The stripes of its cell that the catalog has folded",
+                self.0.catalog.view().folded_stripes() as f64,
+            ),
             ("memory_budget_bytes", "What caches and work may use together", memory.budget as f64),
             ("memory_used_bytes", "What is in use", memory.in_use as f64),
-            ("memory_catalog_bytes", "About how much of that a vote in the catalog takes", self.0.host.memory().standing() as f64),
-            ("memory_cached_bytes", "The part of what is in use that makes way for work", memory.cached as f64),
+            (
+                "memory_catalog_bytes",
+                "About how much of that a vote in the catalog takes",
+                self.0.host.memory().standing() as f64,
+            ),
+            (
+                "memory_cached_bytes",
+                "The part of what is in use that makes way for work",
+                memory.cached as f64,
+            ),
             ("stash_bytes", "What is kept on disk for standing in", self.0.reader.stash_bytes() as f64),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
             (

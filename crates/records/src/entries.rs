@@ -38,7 +38,10 @@ struct Step {
 
 fn steps(entries: impl Iterator<Item = Entry>) -> Vec<Step> {
     let step = |before: &mut u64, Entry { append, snapshot }| {
-        Some(Step { append: append.0, later_by: snapshot.0.wrapping_sub(std::mem::replace(before, snapshot.0)) })
+        Some(Step {
+            append: append.0,
+            later_by: snapshot.0.wrapping_sub(std::mem::replace(before, snapshot.0)),
+        })
     };
     entries.scan(0, step).collect()
 }

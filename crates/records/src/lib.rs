@@ -51,6 +51,7 @@ pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use runs::Run;
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
+pub use state::Sealed;
 pub use state::{Part, State};
 pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};

@@ -87,11 +87,7 @@ impl Peer {
                 ids.extend(view.stripes_changed_since(&earlier));
                 ids.into_iter().filter_map(|id| view.stripe(id)).for_each(|stripe| look_at(&stripe));
             }
-            None => {
-                let own = view.groups().filter(|group| group.members.contains(&self.id()));
-                let cohorts = own.flat_map(|group| view.cohorts_in(group.id));
-                cohorts.flat_map(|cohort| cohort.stripes()).for_each(|stripe| look_at(&stripe));
-            }
+            None => view.stripes_concerning(self.id()).for_each(|stripe| look_at(&stripe)),
         }
         *last = Some(Finding { at: Instant::now(), view, losses, unsettled });
         lacking

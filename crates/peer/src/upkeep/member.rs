@@ -158,7 +158,11 @@ impl Member {
         if self.view.recovered_at() != earlier.recovered_at() {
             self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));
         }
-        self.view.stripes_changed_since(&earlier).into_iter().for_each(|stripe| self.review(stripe));
+        let changed = match earlier.snapshot().0 {
+            0 => self.view.stripes_concerning(self.peer.id()).map(|stripe| stripe.id).collect(),
+            _ => self.view.stripes_changed_since(&earlier),
+        };
+        changed.into_iter().for_each(|stripe| self.review(stripe));
         let salvage = |view: &View| view.salvage().map(|salvage| salvage.since);
         if earlier.snapshot().0 == 0
             || earlier.cell() != self.view.cell()

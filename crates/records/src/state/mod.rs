@@ -39,6 +39,7 @@ use self::order::Touched;
 pub use self::parts::Part;
 use self::producers::Producers;
 use self::recent::Recent;
+pub use self::volumes::Sealed;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Receipt};
 use crate::dates::{Dates, FreedNames};

@@ -27,9 +27,7 @@ impl Stripe {
     fn cut_back(&self, cut: Snapshot, cuts: &Cuts) -> Option<Stripe> {
         let noted = cuts.stripes.iter().rfind(|(name, last)| name.id == self.id && *last <= cut).copied();
         let (name, last) = match &self.entries {
-            Some(entries) => {
-                self.name_at(cut).map(|name| (name, entries.seen_at(cut).2))
-            }
+            Some(entries) => self.name_at(cut).map(|name| (name, entries.seen_at(cut).2)),
             None => noted,
         }?;
         let entries = self.entries(0).map(|entries| Box::new(entries.take(name.appends as usize).collect()));

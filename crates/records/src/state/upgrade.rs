@@ -28,8 +28,10 @@ impl State {
         let chains =
             old.holdings.iter_mut().map(|(&cell, it)| (CellId(cell), std::mem::take(&mut it.chains)));
         let chains = Vec::from_iter(chains);
-        let stripes = old.holdings.iter_mut().flat_map(|(&cell, it)| it.stripes.iter_mut().zip(repeat(CellId(cell))));
-        let unsealed = Vec::from_iter(stripes.filter_map(|((&id, it), cell)| Some((cell, id, it.entries.take()?))));
+        let stripes =
+            old.holdings.iter_mut().flat_map(|(&cell, it)| it.stripes.iter_mut().zip(repeat(CellId(cell))));
+        let unsealed =
+            Vec::from_iter(stripes.filter_map(|((&id, it), cell)| Some((cell, id, it.entries.take()?))));
         let mut state: State = carry(old)?;
         for (cell, id, entries) in unsealed {
             let entries: Vec<(Entry, Digest)> = carry(entries)?;

@@ -1,11 +1,24 @@
 //! Folding stripes, and numbering them so that they fold well.
 
-use layout::{StripeId, TableId};
+use std::collections::BTreeMap;
+
+use layout::{Digest, GroupId, Slot, SlotSet, StripeId, Summary, TableId};
+use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
 use crate::volumes::MOST_IN_A_VOLUME;
-use crate::{CellId, Outcome, Refusal};
+use crate::{CellId, Outcome, Refusal, Stripe};
+
+/// A stripe for [`State::add_folded`].
+pub struct Sealed {
+    pub table: TableId,
+    pub group: GroupId,
+    pub moves: u32,
+    pub past: Vec<(PeerId, Slot)>,
+    pub summary: Summary,
+    pub digest: Digest,
+}
 
 impl State {
     pub(super) fn fold(&mut self, table: TableId, mut ids: Vec<StripeId>, in_a_volume: u32) -> Decision {
@@ -20,6 +33,35 @@ impl State {
         let in_a_volume = (in_a_volume as usize).clamp(1, MOST_IN_A_VOLUME);
         self.change_cell(view.cell, CellChange::Folded { table, ids, in_a_volume });
         Ok(Outcome::Done)
+    }
+
+    /// For benchmarks: gives a cell stripes that no peer holds, as if they had been appended, sealed and folded. That would
+    /// take 15 commands for each. No view can follow this.
+    pub fn add_folded(&mut self, cell: CellId, stripes: Vec<Sealed>) {
+        self.stripe_serials.entry(cell).or_insert(self.serial);
+        let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for Sealed { table, group, moves, past, summary, digest } in stripes {
+            by_table.entry(table).or_default().push(Stripe {
+                id: self.next_stripe(cell),
+                table,
+                group,
+                moving_to: None,
+                moves,
+                closed: true,
+                summary,
+                first: self.snapshot,
+                last: self.snapshot,
+                appends: 1,
+                digest,
+                sealed: Slot::all().collect(),
+                arrived: SlotSet::EMPTY,
+                past,
+                keeps_name: false,
+                entries: None,
+            });
+        }
+        let folded = &mut self.holdings[&cell].folded;
+        by_table.into_iter().for_each(|(table, stripes)| folded.add(table, &stripes, MOST_IN_A_VOLUME));
     }
 
     /// From its first fold on, a cell counts its own stripes. The gaps between its ids would otherwise take a byte each.

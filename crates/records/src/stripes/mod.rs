@@ -17,6 +17,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use itertools::{Either, Itertools};
 use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
+use net::PeerId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::cohorts::{Cohort, Tally};
@@ -256,6 +257,13 @@ impl View {
     pub fn stripes_before(&self, table: TableId, time: i64) -> impl Iterator<Item = StripeRef<'_>> {
         let folded = self.holdings.folded.before(table, time).map(StripeRef::Folded);
         folded.chain(self.holdings.stripes.before(table, time).map(StripeRef::Loose))
+    }
+
+    /// All of which a peer may be owed a fragment or have pieces: the loose ones, and the folded ones of its own groups.
+    pub fn stripes_concerning(&self, peer: PeerId) -> impl Iterator<Item = StripeRef<'_>> {
+        let Holdings { groups, stripes, folded, .. } = &self.holdings;
+        let folded = folded.in_groups(move |group| groups[&group].members.contains(&peer));
+        folded.map(StripeRef::Folded).chain(stripes.iter().map(StripeRef::Loose))
     }
 
     /// By table and id.

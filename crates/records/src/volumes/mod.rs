@@ -19,13 +19,14 @@ mod bits;
 mod policy;
 mod volume;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref, RangeInclusive};
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use layout::{Digest, GroupId, Snapshot, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, Slot, Snapshot, StripeId, Summary, TableId};
+use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use self::volume::{Row, Span, Volume};
@@ -81,12 +82,14 @@ pub(crate) struct Folded {
     bytes: usize,
 }
 
-impl Pile {
-    fn takes(&self, stripe: &Stripe) -> bool {
-        let kind = |it: &Stripe| (it.group, it.table, it.moves, it.summary.untimed, it.summary.hourly);
-        kind(&self.like) == kind(stripe) && self.like.past == stripe.past
-    }
+/// What the stripes of one table must have in common to share a pile.
+type Likeness = (GroupId, u32, [bool; 2], Vec<(PeerId, Slot)>);
 
+fn likeness(stripe: &Stripe) -> Likeness {
+    (stripe.group, stripe.moves, [stripe.summary.untimed, stripe.summary.hourly], stripe.past.clone())
+}
+
+impl Pile {
     fn stripe(&self, Row { id, check, time, rows, weight, first, last, .. }: Row) -> Stripe {
         let summary = Summary { rows, weight, time, ..self.like.summary };
         Stripe { id, summary, first, last, digest: Digest(check.into()), ..self.like.clone() }
@@ -188,6 +191,15 @@ impl Folded {
         volumes.flat_map(Volume::rows).filter(is_wanted).map(|row| self.stripe(row))
     }
 
+    /// By table and id. It reads each volume once.
+    pub fn in_groups(&self, is_wanted: impl Fn(GroupId) -> bool) -> impl Iterator<Item = Stripe> {
+        let mut by_table: BTreeMap<TableId, Vec<PileId>> = BTreeMap::new();
+        for (id, pile) in self.piles().filter(|(_, pile)| is_wanted(pile.like.group)) {
+            by_table.entry(pile.like.table).or_default().push(id);
+        }
+        by_table.into_iter().flat_map(|(table, piles)| self.in_piles(table, piles))
+    }
+
     /// The group's stripes in a few volumes that `lot` draws, each with its pile.
     pub fn some_in(&self, group: GroupId, lot: u64) -> impl Iterator<Item = (Stripe, PileId)> {
         const VOLUMES: usize = 32;
@@ -230,7 +242,13 @@ impl Folded {
 
     /// Takes in stripes of one table, in order of id. A volume that has `most` takes no later ones.
     pub fn add(&mut self, table: TableId, stripes: &[Stripe], most: usize) {
-        let rows = Vec::from_iter(stripes.iter().map(|stripe| self.count_in(stripe)));
+        let known = self.piles().filter(|(_, pile)| pile.like.table == table);
+        let mut piles = BTreeMap::from_iter(known.map(|(id, pile)| (likeness(&pile.like), id)));
+        let row = |stripe| {
+            let pile = *piles.entry(likeness(stripe)).or_insert_with(|| self.new_pile(stripe));
+            self.count_in(stripe, pile)
+        };
+        let rows = Vec::from_iter(stripes.iter().map(row));
         let mut rest = &rows[..];
         while let Some(first) = rest.first() {
             let later = (Bound::Excluded((table, first.id)), Bound::Included((table, *ALL_IDS.end())));
@@ -321,11 +339,9 @@ impl Folded {
         }
     }
 
-    fn count_in(&mut self, stripe: &Stripe) -> Row {
+    fn count_in(&mut self, stripe: &Stripe, pile: PileId) -> Row {
         let &Stripe { id, table, first, last, summary: Summary { rows, weight, time, .. }, .. } = stripe;
-        let known = self.piles().find(|(_, pile)| pile.takes(stripe)).map(|(id, _)| id);
-        let (pile, check) =
-            (known.unwrap_or_else(|| self.new_pile(stripe)), stripe.name().short().digest.0 as u8);
+        let check = stripe.name().short().digest.0 as u8;
         let row = Row { id, pile, check, time, rows, weight, first, last }.rounded();
         *self.uncounted_rows.entry(table).or_default() += rows as i64 - row.rows as i64;
 

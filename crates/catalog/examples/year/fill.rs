@@ -5,7 +5,7 @@
 
 use layout::{Digest, GroupId, MINUTE, Slot, StripeId, Summary, TableId};
 use net::PeerId;
-use shardcount_records::{
+use records::{
     Build, BuildId, CellId, Command, Outcome, Proposal, Run, Sealed, SheetSize, State, View, seats,
 };
 
@@ -36,20 +36,17 @@ impl Dice {
 
 type Past = Vec<(PeerId, Slot)>;
 
-/// Gives each cell so many stripes, which end at the time `now`. The state has its homes, its rollups and two tables, and
-/// no stripes yet.
-pub fn fill(state: &mut State, stripes_in_a_cell: usize, now: i64) {
-    for cell in Vec::from_iter(state.view(CellId(0)).cells()) {
-        let view = state.view(cell);
-        let mut dice = Dice(Digest(cell.0.into()));
-        let days = stripes_in_a_cell.div_ceil(STRIPES_A_DAY);
-        for day in 0..days {
-            let count = STRIPES_A_DAY.min(stripes_in_a_cell - day * STRIPES_A_DAY);
-            let (ago, start) = (days - day, now / MINUTE - (days - day) as i64 * DAY);
-            state.add_folded(cell, a_day(&view, &mut dice, count, ago, start));
-        }
-        roll_up(state, cell, (BUILDS * days).div_ceil(365));
+/// Gives the cell so many stripes, which end at the time `now`. The state has its homes, its rollups and two tables, and
+/// no stripes there yet.
+pub fn fill(state: &mut State, cell: CellId, stripes: usize, now: i64) {
+    let (view, mut dice) = (state.view(cell), Dice(Digest(cell.0.into())));
+    let days = stripes.div_ceil(STRIPES_A_DAY);
+    for day in 0..days {
+        let count = STRIPES_A_DAY.min(stripes - day * STRIPES_A_DAY);
+        let (ago, start) = (days - day, now / MINUTE - (days - day) as i64 * DAY);
+        state.add_folded(cell, a_day(&view, &mut dice, count, ago, start));
     }
+    roll_up(state, cell, (BUILDS * days).div_ceil(365));
 }
 
 fn a_day(view: &View, dice: &mut Dice, count: usize, days_ago: usize, start: i64) -> Vec<Sealed> {

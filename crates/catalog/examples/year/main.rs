@@ -12,7 +12,7 @@ use std::time::Instant;
 use layout::log::ClusterId;
 use layout::{HOUR, Schema, Snapshot, StripeId, Type};
 use net::PeerId;
-use shardcount_records::{CellId, Command, Outcome, Proposal, Settings, State, Target, View};
+use records::{CellId, Command, Outcome, Proposal, Settings, State, Target, View};
 
 const PEERS_IN_A_CELL: u32 = 141;
 const HOMES: usize = 40;
@@ -30,7 +30,8 @@ fn fleet(cells: u32) -> State {
     let mut state = State::new(ClusterId(1), Settings::default());
     let peers = || (0..cells * PEERS_IN_A_CELL).map(PeerId);
     for peer in peers() {
-        let (address, domain) = (format!("10.1.{}.{}:7400", peer.0 / 250, peer.0 % 250), format!("switch-{peer}"));
+        let (address, domain) =
+            (format!("10.1.{}.{}:7400", peer.0 / 250, peer.0 % 250), format!("switch-{peer}"));
         run(&mut state, Command::Join { peer, address, domain, cell: None });
     }
     run(&mut state, Command::Admit(peers().map(|peer| (peer, CellId(peer.0 % cells))).collect()));
@@ -41,11 +42,15 @@ fn fleet(cells: u32) -> State {
     for (name, rollups) in [("traffic", 3), ("errors", 2)] {
         let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).expect("it is a schema"));
-        let Outcome::Table(table) = run(&mut state, Command::CreateTable { name: name.into(), schema }) else {
+        let Outcome::Table(table) = run(&mut state, Command::CreateTable { name: name.into(), schema })
+        else {
             panic!("the table was refused")
         };
         for name in (0..rollups).map(|number| format!("{name}_{number}")) {
-            run(&mut state, Command::CreateRollup { table, name, definition: vec![0; 500], is_default: false });
+            run(
+                &mut state,
+                Command::CreateRollup { table, name, definition: vec![0; 500], is_default: false },
+            );
         }
     }
     state
@@ -70,7 +75,8 @@ fn time<T>(what: &str, mut work: impl FnMut() -> T) {
 
 fn times(state: &State) {
     let view = &state.view(CellId(0));
-    let (table, rollup) = (view.tables().next().expect("a table").id, view.rollups().next().expect("a rollup"));
+    let (table, rollup) =
+        (view.tables().next().expect("a table").id, view.rollups().next().expect("a rollup"));
     let ids: Vec<StripeId> = view.all_stripes().map(|stripe| stripe.id).step_by(37).take(1000).collect();
     time("finding 1,000 stripes by id", || ids.iter().filter_map(|&id| view.stripe(id)).count());
     for days in [1, 7, 365] {
@@ -95,11 +101,13 @@ fn main() {
     let (stripes, cells) = (arguments.next().unwrap_or(26_000_000), arguments.next().unwrap_or(64usize));
     let mut state = fleet(cells as u32);
     let empty = private_memory();
-    fill::fill(&mut state, stripes / cells, NOW);
+    (0..cells as u32).for_each(|cell| fill::fill(&mut state, CellId(cell), stripes / cells, NOW));
     let full = private_memory();
     println!("{stripes} stripes on {} peers", state.common.peers.len());
     let each = (full - empty) * MIB / stripes as f64;
-    println!("a voter's state: {full:.1} MiB, of which {empty:.1} without stripes, so {each:.2} bytes a stripe");
+    println!(
+        "a voter's state: {full:.1} MiB, of which {empty:.1} without stripes, so {each:.2} bytes a stripe"
+    );
     println!("by its own count: {:.1} MiB", state.bytes() as f64 / MIB);
 
     // Many copies, so that memory which was freed before makes no difference.
