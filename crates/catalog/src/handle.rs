@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::arbiters::Arbiters;
 use crate::feed::Feed;
 use crate::join::Joiner;
-use crate::latest::{Reader, Witnesses};
+use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
@@ -72,7 +72,6 @@ impl Catalog {
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),
-            reader: reader.clone(),
             outbox: outbox.clone(),
         });
         let joiner = Arc::new(Joiner {
@@ -143,6 +142,18 @@ impl Catalog {
         self.read(Witnesses::Quorum).await
     }
 
+    /// [`Catalog::latest`] for a statement. `preview` gets a committed snapshot as soon as the voters have answered, a round trip
+    /// before the arbiters. The result is the same unless `recover` has come between. Work may begin at the preview, but nothing
+    /// of it may reach a client before the result has confirmed it.
+    pub async fn latest_with_preview(
+        &self,
+        preview: impl FnOnce(Snapshot),
+    ) -> Result<Snapshot, CatalogError> {
+        // In one cell a statement's root calls the voters anyway, as members.
+        let way = if self.view().cells().len() == 1 { Way::Direct } else { Way::ThroughFeeders };
+        self.read_by(Witnesses::Quorum, way, preview).await
+    }
+
     /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do for status.
     /// No rows may be given out at it, and nothing deleted by it.
     pub async fn probably_latest(&self) -> Result<Snapshot, CatalogError> {
@@ -156,10 +167,19 @@ impl Catalog {
     }
 
     async fn read(&self, among: Witnesses) -> Result<Snapshot, CatalogError> {
+        self.read_by(among, Way::ThroughFeeders, drop).await
+    }
+
+    async fn read_by(
+        &self,
+        among: Witnesses,
+        way: Way,
+        preview: impl FnOnce(Snapshot),
+    ) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.seat.caught_up().await;
             // It takes tens of KB, which every future that may come to read would have to keep free.
-            Box::pin(self.0.reader.latest(among)).await
+            Box::pin(self.0.reader.latest(among, way, |mark| preview(Snapshot(mark.index)))).await
         };
         let latest = self.0.link.within(READ_LIMIT, read).await?;
         self.0.views.check_against(latest)?;

@@ -10,8 +10,9 @@ use consensus::{Link, RETRY};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use layout::Snapshot;
 use layout::log::EntryId;
-use net::{PeerId, Request};
+use net::Request;
 use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -20,7 +21,7 @@ use crate::arbiters::Arbiters;
 use crate::routes::Routes;
 
 /// How many voters and arbiters a read takes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) enum Witnesses {
     Quorum,
     /// It gives a committed entry, which is the latest unless voters run twice.
@@ -29,18 +30,45 @@ pub(crate) enum Witnesses {
     Fewest,
 }
 
-/// Asks a feeder to read the latest snapshot. Its read begins after the caller's and ends before it, so it will do.
+impl Witnesses {
+    fn voters(self) -> Among {
+        if matches!(self, Witnesses::Quorum) { Among::Quorum } else { Among::Majority }
+    }
+
+    fn arbiters(self) -> Quorum {
+        if matches!(self, Witnesses::Fewest) { Quorum::Half } else { Quorum::Confirm }
+    }
+}
+
+/// How a read reaches the voters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    /// If there are any. They are connected to the voters already.
+    ThroughFeeders,
+    Direct,
+}
+
+/// Asks a feeder to read the marks. Its read begins after the caller's and ends before it, so it will do.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ReadFor(Witnesses);
+pub(crate) struct ReadFor(Among);
 
 impl Request for ReadFor {
     type Reply = EntryId;
     const NAME: &'static str = "catalog.read_for";
 }
 
-/// Asks a voter the same, for a peer whose own links to some voters may be broken. The voter passes it on to nobody.
+/// Likewise for the confirmation, which takes a round trip more.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ReadInstead(Witnesses);
+pub(crate) struct ConfirmFor(Quorum);
+
+impl Request for ConfirmFor {
+    type Reply = Snapshot;
+    const NAME: &'static str = "catalog.confirm_for";
+}
+
+/// Asks a voter to read the marks, for a peer whose own links to some voters may be broken. The voter passes it on to nobody.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadInstead(Among);
 
 impl Request for ReadInstead {
     type Reply = EntryId;
@@ -54,7 +82,7 @@ const HEDGE: Duration = Duration::from_millis(15);
 /// Long enough for a ping or a dial to be overdue.
 const WATCH: Duration = Duration::from_millis(500);
 
-/// Reads marks, and spreads them.
+/// Reads the latest snapshot.
 pub(crate) struct Reader {
     pub link: Arc<Link>,
     pub routes: Arc<Routes>,
@@ -63,20 +91,44 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn start(self: &Arc<Self>) {
-        self.link.serve(self, Reader::read_for);
-        self.link.serve(self, Reader::read_instead);
+        self.link
+            .serve(self, |reader, _, ReadFor(among)| async move { Some(reader.read_marks(among).await) });
+        self.link
+            .serve(self, |reader, _, ConfirmFor(by)| async move { Some(reader.arbiters.confirm(by).await) });
+        self.link.serve(self, |reader, _, ReadInstead(among)| async move {
+            Some(marks::settle(&reader.link, among, None).await)
+        });
     }
 
-    async fn read_for(self: Arc<Self>, _: PeerId, ReadFor(among): ReadFor) -> Option<EntryId> {
-        Some(self.read_or_go_round(among).await)
+    /// Takes for ever with too few voters or arbiters. `preview` gets what the voters say first, as soon as they have.
+    pub async fn latest(&self, witnesses: Witnesses, way: Way, preview: impl FnOnce(EntryId)) -> EntryId {
+        let (among, by, mut preview) = (witnesses.voters(), witnesses.arbiters(), Some(preview));
+        loop {
+            let mark = async {
+                let mark = self.ask(way, ReadFor(among), self.read_marks(among)).await;
+                preview.take().into_iter().for_each(|preview| preview(mark));
+                mark
+            };
+            let (mark, began) =
+                tokio::join!(biased; mark, self.ask(way, ConfirmFor(by), self.arbiters.confirm(by)));
+            // The marks may be of voters that were given up, and the word of those that took their place.
+            if mark.index >= began.0 {
+                return mark;
+            }
+            sleep(RETRY).await;
+        }
     }
 
-    async fn read_instead(self: Arc<Self>, _: PeerId, ReadInstead(among): ReadInstead) -> Option<EntryId> {
-        Some(self.read_mark(among).await)
-    }
-
-    /// Like [`Reader::read_mark`], but through a feeder if there is one: it is connected to the voters already.
-    pub async fn latest(&self, among: Witnesses) -> EntryId {
+    /// Has a feeder answer `request`, or else does the same `itself`.
+    async fn ask<R: Request + Clone>(
+        &self,
+        way: Way,
+        request: R,
+        itself: impl Future<Output = R::Reply>,
+    ) -> R::Reply {
+        if way == Way::Direct {
+            return itself.await;
+        }
         let itself = async {
             while !self.routes.go_betweens().is_empty() {
                 sleep(self.link.hedge_after(RETRY)).await;
@@ -85,18 +137,18 @@ impl Reader {
                     self.routes.go_betweens().into_iter().map(|feeder| self.link.net.stalled(feeder));
                 _ = timeout(WATCH.max(self.link.net.timeout() * 2), join_all(stalls)).await;
             }
-            self.read_or_go_round(among).await
+            itself.await
         };
         tokio::select! {
             biased;
-            mark = itself => mark,
-            mark = self.link.hedged(|| self.routes.go_betweens(), self.link.hedge_after(HEDGE), ReadFor(among)) => mark,
+            reply = itself => reply,
+            reply = self.link.hedged(|| self.routes.go_betweens(), self.link.hedge_after(HEDGE), request) => reply,
             never = self.routes.doubt_feeders() => never,
         }
     }
 
-    /// Like [`Reader::read_mark`], but also through a voter, if that takes long and some are silent to this peer.
-    async fn read_or_go_round(&self, among: Witnesses) -> EntryId {
+    /// From the voters, but also through one of them, if that takes long and some are silent to this peer.
+    async fn read_marks(&self, among: Among) -> EntryId {
         let others =
             || Vec::from_iter(self.link.voters_by_health().into_iter().filter(|&it| it != self.link.me()));
         let go_round = async {
@@ -108,28 +160,8 @@ impl Reader {
         };
         tokio::select! {
             biased;
-            mark = self.read_mark(among) => mark,
+            mark = marks::settle(&self.link, among, None) => mark,
             mark = go_round => mark,
         }
-    }
-
-    /// Takes for ever with too few voters or arbiters.
-    pub async fn read_mark(&self, among: Witnesses) -> EntryId {
-        let (among, by) = match among {
-            Witnesses::Quorum => (Among::Quorum, Quorum::Confirm),
-            Witnesses::Majority => (Among::Majority, Quorum::Confirm),
-            Witnesses::Fewest => (Among::Majority, Quorum::Half),
-        };
-        loop {
-            if let Some(mark) = self.arbiters.confirmed(by, marks::settle(&self.link, among, None)).await {
-                return mark;
-            }
-            sleep(RETRY).await;
-        }
-    }
-
-    /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
-    pub async fn spread_mark(&self, mark: EntryId) -> Option<EntryId> {
-        self.arbiters.confirmed(Quorum::Confirm, marks::settle(&self.link, Among::Quorum, Some(mark))).await
     }
 }

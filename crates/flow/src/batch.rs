@@ -33,6 +33,11 @@ impl<T> Batcher<T> {
         Batcher { limits, items: Vec::new(), weight: 0, waiting: None, timetable, in_flight: 0 }
     }
 
+    /// For the items that come from now on.
+    pub fn set_limits(&mut self, limits: Batching) {
+        (self.limits, self.timetable.period) = (limits, limits.period);
+    }
+
     /// Returns a batch that must leave now: a full one, or the item alone if it is that heavy by itself.
     pub fn push(&mut self, item: T, weight: usize, now: Instant) -> Option<Vec<T>> {
         if weight >= self.limits.size {

@@ -13,12 +13,23 @@ impl Net {
     /// Hands what comes from `items` to `send` in batches, until the channel is closed. Batches that are in flight end with it.
     pub async fn in_batches<T, F: Future<Output = ()>>(
         self,
-        mut items: mpsc::Receiver<T>,
+        items: mpsc::Receiver<T>,
         limits: Batching,
         weigh: impl Fn(&T) -> usize,
         send: impl Fn(Vec<T>) -> F,
     ) {
-        let mut batcher = Batcher::new(limits, self.0.host.timetable(limits.period));
+        self.in_paced_batches(items, || limits, weigh, send).await;
+    }
+
+    /// The same, with limits that may change.
+    pub async fn in_paced_batches<T, F: Future<Output = ()>>(
+        self,
+        mut items: mpsc::Receiver<T>,
+        limits: impl Fn() -> Batching,
+        weigh: impl Fn(&T) -> usize,
+        send: impl Fn(Vec<T>) -> F,
+    ) {
+        let mut batcher = Batcher::new(limits(), self.0.host.timetable(limits().period));
         let mut in_flight = FuturesUnordered::new();
         let now = || Instant::now().into_std();
         loop {
@@ -28,6 +39,7 @@ impl Net {
                 Some(()) = in_flight.next() => batcher.done(),
                 first = items.recv() => {
                     let Some(first) = first else { return };
+                    batcher.set_limits(limits());
                     // What has come in the same turn of the runtime shares a batch.
                     for item in std::iter::once(first).chain(std::iter::from_fn(|| items.try_recv().ok())) {
                         let weight = weigh(&item);

@@ -6,12 +6,16 @@
 //! new catalog says nothing before its claim is. So whatever is confirmed began before anything that a later catalog has said.
 //!
 //! Only voters ask the arbiters, and all who wait at one share its next round. So their work does not grow with the cluster.
+//! As a rule each asks only some (see `shares`). If that fails, one asks them all, and follows any later panels that they tell of.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::RETRY;
+use consensus::marks::{self, Among};
 use flow::Batching;
+use futures::FutureExt;
 use futures::future::join_all;
 use layout::Snapshot;
 use layout::log::EntryId;
@@ -19,8 +23,9 @@ use net::{PeerId, Request};
 use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::shares::Spare;
 use super::{ASK_LIMIT, Arbiters, Motion};
 use crate::machine::Voter;
 
@@ -29,6 +34,9 @@ pub(crate) const MOST_WAITING: usize = 16_384;
 const ROUNDS: Batching = Batching { size: MOST_WAITING, period: Duration::ZERO, delay: RETRY };
 /// A voter rests for a millisecond between rounds for each so many arbiters, or a large panel would keep it busy.
 const ARBITERS_PER_MS: usize = 32;
+/// The shares are two round trips, and a peer that stalls in either is known within this, or within so many patiences.
+const SHARES_DUE: Duration = Duration::from_millis(100);
+const SHARES_TIMEOUTS: u32 = 4;
 
 pub(crate) type Waiter = oneshot::Sender<Snapshot>;
 
@@ -49,15 +57,42 @@ impl Arbiters {
         reply.await.ok()
     }
 
-    /// Gets `mark` and, side by side, the word that its catalog had not been replaced before this call. Takes for ever
-    /// without a quorum of the arbiters.
-    pub async fn confirmed(&self, by: Quorum, mark: impl Future<Output = EntryId>) -> Option<EntryId> {
-        let (mark, began) = tokio::join!(biased; mark, self.confirm(by));
-        // The marks may be of voters that were given up, and the word of one that took their place.
-        (mark.index >= began.0).then_some(mark)
+    /// Where the log began anew at a recovery after which none had claimed the cluster when this call began. It counts for no
+    /// mark from before that. Takes for ever without a quorum of the arbiters.
+    pub async fn confirm(&self, by: Quorum) -> Snapshot {
+        self.shares_or_else(self.add_up_shares(by, Spare::ForARead, None), self.ask_one_voter(by)).await
     }
 
-    async fn confirm(&self, by: Quorum) -> Snapshot {
+    /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
+    pub async fn spread_mark(&self, mark: EntryId) -> Option<()> {
+        let apart = async {
+            let spread = marks::settle(&self.link, Among::Quorum, Some(mark));
+            tokio::join!(biased; spread, self.ask_one_voter(Quorum::Confirm)).1
+        };
+        let together = self.add_up_shares(Quorum::Confirm, Spare::ForAnEntry, Some(mark));
+        // The marks may be of voters that were given up, and the word of those that took their place.
+        (mark.index >= self.shares_or_else(together, apart).await.0).then_some(())
+    }
+
+    /// Begins `otherwise` once the shares have failed or are overdue. They may still come first.
+    async fn shares_or_else(
+        &self,
+        shares: impl Future<Output = Option<Snapshot>>,
+        otherwise: impl Future<Output = Snapshot>,
+    ) -> Snapshot {
+        let mut shares = pin!(shares.fuse());
+        let due = SHARES_DUE.max(self.link.net.timeout() * SHARES_TIMEOUTS);
+        if let Ok(Some(began)) = timeout(due, &mut shares).await {
+            return began;
+        }
+        tokio::select! {
+            biased;
+            Some(began) = shares => began,
+            began = otherwise => began,
+        }
+    }
+
+    async fn ask_one_voter(&self, by: Quorum) -> Snapshot {
         // All who are no voters turn to the same one, so that they share its rounds.
         let voters = || {
             let (mut voters, leader) =

@@ -2,6 +2,9 @@
 
 mod change;
 mod confirm;
+#[cfg(test)]
+mod model;
+mod shares;
 
 use std::io;
 use std::sync::Arc;
@@ -105,6 +108,8 @@ pub(crate) struct Arbiters {
     storing: Arc<tokio::sync::Mutex<()>>,
     /// Those who wait for this voter's next round, and those for whom half of the arbiters will do. Each start of Raft has its own queues.
     unconfirmed: Mutex<Option<[mpsc::Sender<confirm::Waiter>; 2]>>,
+    /// Those who wait for the next round of its share.
+    uncounted: Mutex<Option<mpsc::Sender<shares::Waiter>>>,
     seen_a_join: AtomicBool,
 }
 
@@ -114,8 +119,8 @@ impl Arbiters {
         let stored = Arc::new(Mutex::new(
             link.host.blocking(move || files::read(&*disk, FILE)).await?.pop().map(Arc::new),
         ));
-        let (storing, unconfirmed, seen_a_join) = Default::default();
-        Ok(Arbiters { link, seat, routes, stored, storing, unconfirmed, seen_a_join })
+        let (storing, unconfirmed, uncounted, seen_a_join) = Default::default();
+        Ok(Arbiters { link, seat, routes, stored, storing, unconfirmed, uncounted, seen_a_join })
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -123,6 +128,7 @@ impl Arbiters {
         self.link.serve(self, Arbiters::answer_is_leaving);
         self.link.serve(self, Arbiters::answer_has_reserve);
         self.link.serve(self, Arbiters::answer_confirm);
+        self.link.serve(self, Arbiters::answer_ask_share);
     }
 
     /// Starts what only a voter does: the rounds that confirm its catalog, and the changes of the panel.
@@ -133,6 +139,9 @@ impl Arbiters {
             queue
         });
         *self.unconfirmed.lock() = Some(queues);
+        let (queue, waiting) = mpsc::channel(confirm::MOST_WAITING);
+        voter.spawn(self.clone().keep_asking_share(voter.clone(), waiting));
+        *self.uncounted.lock() = Some(queue);
         self.seen_a_join.store(false, Relaxed);
         voter.spawn(self.clone().tend_panels(voter.clone()));
     }

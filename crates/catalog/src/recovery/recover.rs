@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::Recovery;
 use super::tail::shared_tail;
 use crate::arbiters::Claim;
-use crate::latest::Witnesses;
+use crate::latest::{Way, Witnesses};
 use crate::machine::Replicated;
 
 /// Long enough for an election.
@@ -235,7 +235,7 @@ impl Recovery {
     ) -> Result<(), RecoverError> {
         let started = async {
             self.seat.begin_log(term, first, voters, Replicated(state)).await?;
-            Some(self.reader.read_mark(Witnesses::Quorum).await)
+            Some(self.reader.latest(Witnesses::Quorum, Way::Direct, drop).await)
         };
         let mark =
             self.link.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;

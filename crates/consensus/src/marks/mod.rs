@@ -47,7 +47,7 @@ impl Among {
 
 /// Raises a voter's mark, and asks for it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Exchange {
+pub struct Exchange {
     pub roster: u64,
     pub at_least: Option<EntryId>,
 }

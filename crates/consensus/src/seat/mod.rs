@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::fetch::Parcels;
 use self::rejoin::{Permit, Waiting};
+use crate::marks::Exchange;
 use crate::raft::image::Storage;
 use crate::raft::votes::abstention;
 use crate::raft::{LeaderId, log, room};
@@ -130,6 +131,12 @@ impl<S: StateMachine> Seat<S> {
     ) -> Option<()> {
         let last = LogId::new(LeaderId { term, node_id: self.link.me().0 }, index);
         self.orders.send(Image::new(None, Checkpoint::first(last, voters, state), Vec::new())).await.ok()
+    }
+
+    /// Raises this voter's mark, and returns it. `None` if its word does not count for the caller's roster.
+    pub fn exchange(&self, Exchange { roster, at_least }: Exchange) -> Option<EntryId> {
+        self.link.roster().filter(|own| own.index == roster && self.link.is_at_home_in(own))?;
+        self.voter()?.raise_mark(roster, at_least)
     }
 
     pub fn is_member(&self) -> bool {

@@ -19,10 +19,7 @@ pub(super) fn all<S: StateMachine>(seat: &Arc<Seat<S>>, owner: &Arc<impl Owner<S
     link.serve(seat, Seat::answer_fetch);
     link.serve(seat, Seat::answer_fence);
     link.serve(seat, |seat, _, Seated| async move { seat.voter().map(drop) });
-    link.serve(seat, |seat, _, Exchange { roster, at_least }| async move {
-        seat.link.roster().filter(|own| own.index == roster && seat.link.is_at_home_in(own))?;
-        seat.voter()?.raise_mark(roster, at_least)
-    });
+    link.serve(seat, |seat, _, it: Exchange| async move { seat.exchange(it) });
     link.serve(&both, |(seat, owner), _, Barrier| async move { seat.commit_barrier(&*owner).await });
     link.serve(&both, |(seat, owner), _, check: CheckCommit| async move {
         seat.answer_check(&*owner, check).await

@@ -9,6 +9,8 @@
 //!
 //! Nothing here does I/O: `catalog::arbiters` asks and answers.
 
+mod shares;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use layout::log::{LOSSES, Process};
@@ -16,6 +18,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::shares::{Count, Counts};
 use crate::WIDTH;
 use crate::view::Common;
 
@@ -84,6 +87,12 @@ impl Quorum {
             Quorum::Reserve => (sharing_five_with(most) + LOSSES, sharing_five_with(most) + LOSSES),
         }
     }
+
+    /// By so many ayes of the processes that the panel names, among so many of any.
+    fn is_met(self, arbiters: usize, named: usize, any: usize) -> bool {
+        let sizes = self.sizes(arbiters);
+        named >= sizes.0 || any >= sizes.1
+    }
 }
 
 impl Panel {
@@ -132,13 +141,12 @@ impl Panel {
 
     pub fn has_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
         let is_named = || self.0.iter().filter_map(|it| Some(it.process == Some(*ayes.get(&it.id)?)));
-        let (named, any) = quorum.sizes(self.0.len());
-        is_named().filter(|&it| it).count() >= named || is_named().count() >= any
+        quorum.is_met(self.0.len(), is_named().filter(|&it| it).count(), is_named().count())
     }
 }
 
 /// Orders all [`Panels`] that a cluster ever has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edition {
     /// Where the log began anew at the last recovery.
     pub recovery: u64,
