@@ -13,13 +13,6 @@
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
 
-/// For measuring each change by itself: `CATALOG_LAB` lists those that are off.
-fn lab(word: &str) -> bool {
-    static WORDS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("CATALOG_LAB").unwrap_or_default());
-    WORDS.contains(word)
-}
-
 mod arbiters;
 mod config;
 mod error;

@@ -98,9 +98,6 @@ impl Arbiters {
             let (mut voters, leader) =
                 (self.link.roster().map_or(Vec::new(), |it| it.voters.clone()), self.routes.leader());
             voters.sort_by_cached_key(|&it| {
-                if crate::lab("delegate") {
-                    return (Some(it) == leader, self.link.net.health(it), false);
-                }
                 (it != self.link.me(), self.link.net.health(it), Some(it) != leader)
             });
             voters

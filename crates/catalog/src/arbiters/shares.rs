@@ -68,7 +68,7 @@ impl Arbiters {
         spare: Spare,
         mark: Option<EntryId>,
     ) -> Option<Snapshot> {
-        let roster = self.link.roster().filter(|_| !crate::lab("no-shares"))?;
+        let roster = self.link.roster()?;
         let voters = Vec::from_iter(roster.voters.iter().copied().filter(|&it| self.is_worth_asking(it)));
         let mut unmarked = mark.map_or(0, |_| quorum(roster.voters.len()));
         if voters.len() < unmarked {

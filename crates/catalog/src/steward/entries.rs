@@ -28,7 +28,6 @@ const FOLLOWING: Duration = Duration::from_secs(1);
 /// By [`Pending::weight`]. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size of the panel. So a
 /// busy leader leaves more time between them in a larger cluster. A lone proposal does not wait.
 fn pace(peers: usize) -> Batching {
-    let peers = if crate::lab("no-pace") { 0 } else { peers };
     let period = Duration::from_millis((peers as u64 / 5).clamp(10, 50));
     Batching { size: 2048, period, delay: 2 * period }
 }
@@ -56,7 +55,7 @@ impl Steward {
         if is_short && voter.replica.read(|state| !state.common.peers.is_empty()) {
             return None;
         }
-        let follows = !crate::lab("two-rounds") && last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING);
+        let follows = last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING);
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));
         let wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
