@@ -33,9 +33,8 @@ impl<T> Batcher<T> {
         Batcher { limits, items: Vec::new(), weight: 0, waiting: None, timetable, in_flight: 0 }
     }
 
-    /// For the items that come from now on.
-    pub fn set_limits(&mut self, limits: Batching) {
-        (self.limits, self.timetable.period) = (limits, limits.period);
+    pub fn set_delay(&mut self, delay: Duration) {
+        self.limits.delay = delay;
     }
 
     /// Returns a batch that must leave now: a full one, or the item alone if it is that heavy by itself.

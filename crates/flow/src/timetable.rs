@@ -13,7 +13,7 @@ const PERIODS_BUSY: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timetable {
-    pub(crate) period: Duration,
+    period: Duration,
     /// A moment, and what the wall clock showed then.
     origin: (Instant, Duration),
     busy_until: Instant,

@@ -1,5 +1,7 @@
 //! Runs a [`Batcher`] on the clock.
 
+use std::time::Duration;
+
 use flow::{Batcher, Batching};
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -18,18 +20,19 @@ impl Net {
         weigh: impl Fn(&T) -> usize,
         send: impl Fn(Vec<T>) -> F,
     ) {
-        self.in_paced_batches(items, || limits, weigh, send).await;
+        self.in_paced_batches(items, limits, || Duration::ZERO, weigh, send).await;
     }
 
-    /// The same, with limits that may change.
+    /// The same, but a batch waits `longer` for the answers to earlier ones.
     pub async fn in_paced_batches<T, F: Future<Output = ()>>(
         self,
         mut items: mpsc::Receiver<T>,
-        limits: impl Fn() -> Batching,
+        limits: Batching,
+        longer: impl Fn() -> Duration,
         weigh: impl Fn(&T) -> usize,
         send: impl Fn(Vec<T>) -> F,
     ) {
-        let mut batcher = Batcher::new(limits(), self.0.host.timetable(limits().period));
+        let mut batcher = Batcher::new(limits, self.0.host.timetable(limits.period));
         let mut in_flight = FuturesUnordered::new();
         let now = || Instant::now().into_std();
         loop {
@@ -39,7 +42,7 @@ impl Net {
                 Some(()) = in_flight.next() => batcher.done(),
                 first = items.recv() => {
                     let Some(first) = first else { return };
-                    batcher.set_limits(limits());
+                    batcher.set_delay(limits.delay + longer());
                     // What has come in the same turn of the runtime shares a batch.
                     for item in std::iter::once(first).chain(std::iter::from_fn(|| items.try_recv().ok())) {
                         let weight = weigh(&item);

@@ -25,7 +25,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::shares::Spare;
 use super::{ASK_LIMIT, Arbiters, Motion};
 use crate::machine::Voter;
 
@@ -34,9 +33,8 @@ pub(crate) const MOST_WAITING: usize = 16_384;
 const ROUNDS: Batching = Batching { size: MOST_WAITING, period: Duration::ZERO, delay: RETRY };
 /// A voter rests for a millisecond between rounds for each so many arbiters, or a large panel would keep it busy.
 const ARBITERS_PER_MS: usize = 32;
-/// The shares are two round trips, and a peer that stalls in either is known within this, or within so many patiences.
+/// The shares are two round trips, and a peer that stalls in either is known within this.
 const SHARES_DUE: Duration = Duration::from_millis(100);
-const SHARES_TIMEOUTS: u32 = 4;
 
 pub(crate) type Waiter = oneshot::Sender<Snapshot>;
 
@@ -60,7 +58,7 @@ impl Arbiters {
     /// Where the log began anew at a recovery after which none had claimed the cluster when this call began. It counts for no
     /// mark from before that. Takes for ever without a quorum of the arbiters.
     pub async fn confirm(&self, by: Quorum) -> Snapshot {
-        self.shares_or_else(self.add_up_shares(by, Spare::ForARead, None), self.ask_one_voter(by)).await
+        self.shares_or_else(self.add_up_shares(by, None), self.ask_one_voter(by)).await
     }
 
     /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
@@ -69,7 +67,7 @@ impl Arbiters {
             let spread = marks::settle(&self.link, Among::Quorum, Some(mark));
             tokio::join!(biased; spread, self.ask_one_voter(Quorum::Confirm)).1
         };
-        let together = self.add_up_shares(Quorum::Confirm, Spare::ForAnEntry, Some(mark));
+        let together = self.add_up_shares(Quorum::Confirm, Some(mark));
         // The marks may be of voters that were given up, and the word of those that took their place.
         (mark.index >= self.shares_or_else(together, apart).await.0).then_some(())
     }
@@ -81,7 +79,7 @@ impl Arbiters {
         otherwise: impl Future<Output = Snapshot>,
     ) -> Snapshot {
         let mut shares = pin!(shares.fuse());
-        let due = SHARES_DUE.max(self.link.net.timeout() * SHARES_TIMEOUTS);
+        let due = self.link.net.usual().sure_after(SHARES_DUE);
         if let Ok(Some(began)) = timeout(due, &mut shares).await {
             return began;
         }

@@ -2,8 +2,8 @@
 //! voter may ask any arbiter and end its round at any time. So every way to deal the shares is among its runs, and so is every
 //! choice of whom to pass over.
 //!
-//! Three arbiters sit, and a recovery needs just two of them, whichever they are. One of the two voters may lag behind a change of the
-//! panel, which seats three others. `records::panel` checks that the real quorums meet as these do.
+//! Three arbiters sit, and a recovery needs just two of them, whichever they are. A voter may lag behind a change of the panel,
+//! which seats three others. `records::panel` checks that the real quorums meet as these do.
 
 use layout::log::Process;
 use net::PeerId;
@@ -44,7 +44,6 @@ struct Voter {
     panel: usize,
     round: Option<Round>,
     last: Option<Round>,
-    was_called: bool,
     asker_waits: bool,
 }
 
@@ -56,6 +55,7 @@ struct World {
     is_recovered: bool,
     /// Once the asker has begun: whether that was after the recovery.
     began_late: Option<bool>,
+    calls: u8,
     counts: Counts,
     sum: u32,
     is_confirmed: bool,
@@ -75,14 +75,23 @@ enum Action {
     Recover,
 }
 
+/// These are checked apart: together they make too many states.
+#[derive(Clone, Copy, PartialEq)]
+enum Setting {
+    TwoVoters,
+    /// One voter stands for two that are called in turn.
+    ChangeOfThePanel,
+}
+
 struct Shares {
+    setting: Setting,
     /// Before and after the change.
     panels: [Panels; 2],
     bug: Option<Bug>,
 }
 
 impl Shares {
-    fn new(bug: Option<Bug>) -> Shares {
+    fn new(setting: Setting, bug: Option<Bug>) -> Shares {
         let panel = |first: u32| {
             let ids = || (first..).take(SEATS).map(PeerId);
             let processes = ids().map(|id| (id, Process(1))).collect();
@@ -90,7 +99,7 @@ impl Shares {
         };
         let old = Panels::first(panel(0));
         let new = old.changing_to(panel(SEATS as u32)).changed().unwrap();
-        Shares { panels: [old, new], bug }
+        Shares { setting, panels: [old, new], bug }
     }
 
     fn count(&self, Round { panel, ayes, .. }: Round) -> Count {
@@ -121,25 +130,23 @@ impl Model for Shares {
     }
 
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
+        let (voters, panels) = if self.setting == Setting::TwoVoters { (2, 1) } else { (1, 2) };
         actions.extend([Action::Begin, Action::CommitChange, Action::Recover]);
-        for one in 0..2 {
-            actions.extend(
-                [Action::Call, Action::BeginRound, Action::EndRound, Action::CatchUp].map(|it| it(one)),
-            );
-            for seat in 0..SEATS {
-                actions.extend([Action::Vouch { voter: one, seat }, Action::Claim { panel: one, seat }]);
-            }
+        for voter in 0..voters {
+            actions.extend([Action::Call, Action::BeginRound, Action::EndRound, Action::CatchUp].map(|it| it(voter)));
+            actions.extend((0..SEATS).map(|seat| Action::Vouch { voter, seat }));
         }
-        actions.extend((0..SEATS).map(Action::StoreChange));
+        actions.extend((0..panels).flat_map(|panel| (0..SEATS).map(move |seat| Action::Claim { panel, seat })));
+        actions.extend((0..SEATS).filter(|_| panels > 1).map(Action::StoreChange));
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = Some(world).filter(|it| !it.is_confirmed)?.clone();
         match action {
             Action::Begin if world.began_late.is_none() => world.began_late = Some(world.is_recovered),
-            Action::Call(voter) if world.began_late.is_some() && !world.voters[voter].was_called => {
+            Action::Call(voter) if world.began_late.is_some() && world.calls < 2 => {
+                world.calls += 1;
                 let it = &mut world.voters[voter];
-                it.was_called = true;
                 match (&mut it.round, it.last) {
                     (Some(round), _) if self.bug == Some(Bug::JoinsARoundUnderWay) => {
                         round.is_for_asker = true
@@ -174,7 +181,7 @@ impl Model for Shares {
                 world.arbiters[0][seat].has_change = true
             }
             Action::CommitChange if most(&world.arbiters[0], |it| it.has_change) => world.is_changed = true,
-            Action::CatchUp(voter) if world.is_changed && voter == 0 => world.voters[voter].panel = 1,
+            Action::CatchUp(voter) if world.is_changed => world.voters[voter].panel = 1,
             Action::Claim { panel, seat } => world.arbiters[panel][seat].has_claim = true,
             // From the new panel, from the old one where that tells of no change, or else from both.
             Action::Recover => {
@@ -191,24 +198,31 @@ impl Model for Shares {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("given up", |_, it| !it.is_confirmed || it.began_late == Some(false)),
-            Property::<Self>::sometimes("confirms", |_, it| it.is_confirmed && it.is_changed),
-            Property::<Self>::sometimes("asks late", |_, it| it.began_late == Some(true) && it.is_changed),
+            Property::<Self>::sometimes("confirms", |_, it| it.is_confirmed),
+            Property::<Self>::sometimes("asks late", |_, it| it.began_late == Some(true)),
         ]
     }
 }
 
 #[test]
 fn nothing_that_begins_after_a_recovery_is_confirmed_for_the_voters_that_it_gave_up() {
-    let checker = Shares::new(None).checker().threads(2).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+    for setting in [Setting::TwoVoters, Setting::ChangeOfThePanel] {
+        let checker = Shares::new(setting, None).checker().threads(2).spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
 fn the_model_catches_each_planted_bug() {
-    use Bug::*;
-    for bug in [JoinsARoundUnderWay, KeepsTheLastCount, CountsAnArbiterTwice, OverlooksLaterPanels] {
-        let checker = Shares::new(Some(bug)).checker().finish_when(HasDiscoveries::AnyFailures);
-        checker.spawn_dfs().join().assert_any_discovery("given up");
+    let bugs = [
+        (Setting::TwoVoters, Bug::JoinsARoundUnderWay),
+        (Setting::TwoVoters, Bug::KeepsTheLastCount),
+        (Setting::TwoVoters, Bug::CountsAnArbiterTwice),
+        (Setting::ChangeOfThePanel, Bug::OverlooksLaterPanels),
+    ];
+    for (setting, bug) in bugs {
+        let checker = Shares::new(setting, Some(bug)).checker().finish_when(HasDiscoveries::AnyFailures);
+        checker.spawn_bfs().join().assert_any_discovery("given up");
     }
 }

@@ -32,14 +32,9 @@ const ROUNDS: Batching = Batching { size: MOST_WAITING, period: Duration::from_m
 /// Watching a peer takes pings, and most calls have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(20);
 
-/// How many shares the asker can do without. Each makes the others a little larger.
-#[derive(Clone, Copy)]
-pub(crate) enum Spare {
-    /// Rounds for entries are many, and seldom meet three peers that have only just fallen silent.
-    ForAnEntry = 2,
-    /// A query must not wait for any four.
-    ForARead = LOSSES as isize,
-}
+/// How many shares the leader can do without, besides its own. Each makes the others a little larger. Its rounds are many, and
+/// seldom meet three peers that have only just fallen silent. A read can do without any four.
+const SPARE_FOR_AN_ENTRY: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskShare {
@@ -65,7 +60,6 @@ impl Arbiters {
     pub(super) async fn add_up_shares(
         &self,
         by: Quorum,
-        spare: Spare,
         mark: Option<EntryId>,
     ) -> Option<Snapshot> {
         let roster = self.link.roster()?;
@@ -74,8 +68,10 @@ impl Arbiters {
         if voters.len() < unmarked {
             return None;
         }
-        let shares = voters.len().saturating_sub(spare as usize);
+        let shares = voters.len().saturating_sub(if mark.is_some() { 1 + SPARE_FOR_AN_ENTRY } else { LOSSES });
         let ask = |voter| {
+            // The leader has enough calls to make, so it brings just one aye.
+            let shares = if mark.is_some() && voter == self.link.me() { usize::MAX } else { shares };
             let mark = mark.map(|mark| Exchange { roster: roster.index, at_least: Some(mark) });
             self.unless_stalled(voter, self.link.call(voter, AskShare { shares, mark }))
         };
@@ -151,7 +147,7 @@ impl Arbiters {
 
     async fn unless_stalled<T>(&self, peer: PeerId, call: impl Future<Output = Option<T>>) -> Option<T> {
         let stalled = async {
-            sleep(UNWATCHED.max(self.link.net.timeout())).await;
+            sleep(self.link.hedge_after(UNWATCHED)).await;
             self.link.net.stalled(peer).await;
         };
         tokio::select! {

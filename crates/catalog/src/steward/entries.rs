@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
-use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use records::{Command, Proposal};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::Steward;
 use crate::machine::Voter;
@@ -25,11 +25,32 @@ const SPREAD_LIMIT: Duration = Duration::from_secs(2);
 /// No answer rests on it.
 const FOLLOWING: Duration = Duration::from_secs(1);
 
-/// By [`Pending::weight`]. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size of the panel. So a
-/// busy leader leaves more time between them in a larger cluster. A lone proposal does not wait.
-fn pace(peers: usize) -> Batching {
-    let period = Duration::from_millis((peers as u64 / 5).clamp(10, 50));
-    Batching { size: 2048, period, delay: 2 * period }
+/// By [`Pending::weight`]. The delay is on top of the [`gap`].
+const ENTRIES: Batching =
+    Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
+
+/// How far apart a busy leader's entries are. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size
+/// of the panel. This is 25 ms for a cell of 140, and nothing beyond the period of [`ENTRIES`] in a small cluster.
+fn gap(peers: usize) -> Duration {
+    let gap = (Duration::from_micros(180) * peers as u32).min(Duration::from_millis(50));
+    if gap > ENTRIES.period { gap } else { Duration::ZERO }
+}
+
+/// Tells many clients, whose proposals would share entries if those were fewer, from one that waits for each answer.
+/// Only trying shows which it is, since evenly spaced proposals never meet by themselves.
+#[derive(Default)]
+struct Pace {
+    lone_entries: usize,
+}
+
+impl Pace {
+    /// So many lone entries in a row keep the gap, out of each so many.
+    const TRIALS: (usize, usize) = (4, 64);
+
+    fn keeps_gap_after(&mut self, proposals: usize) -> bool {
+        self.lone_entries = if proposals > 1 { 0 } else { self.lone_entries + 1 };
+        self.lone_entries % Self::TRIALS.1 <= Self::TRIALS.0
+    }
 }
 
 fn is_join(proposal: &Proposal) -> bool {
@@ -38,10 +59,14 @@ fn is_join(proposal: &Proposal) -> bool {
 
 impl Steward {
     pub(super) async fn write_entries(self: Arc<Self>, voter: Arc<Voter>, waiting: mpsc::Receiver<Pending>) {
-        let last_confirmed = Mutex::default();
-        let pace = || pace(voter.replica.read(|state| state.common.peers.len()));
-        let commit = |batch| self.commit(&voter, batch, &last_confirmed).map(drop);
-        self.link.net.clone().in_paced_batches(waiting, pace, Pending::weight, commit).await;
+        let (last_confirmed, pace) = (Mutex::default(), Mutex::<Pace>::default());
+        let gap = || gap(voter.replica.read(|state| state.common.peers.len()));
+        let commit = async |batch: Vec<Pending>| {
+            let next = pace.lock().keeps_gap_after(batch.len()).then(|| Instant::now() + gap());
+            self.commit(&voter, batch, &last_confirmed).await;
+            OptionFuture::from(next.filter(|&next| next > Instant::now()).map(sleep_until)).await;
+        };
+        self.link.net.clone().in_paced_batches(waiting, ENTRIES, gap, Pending::weight, commit).await;
     }
 
     async fn commit(
@@ -80,5 +105,20 @@ impl Steward {
             let _ = reply.send(receipt);
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_client_seldom_waits_and_entries_that_are_often_shared_keep_the_gap() {
+        let gaps = |sizes: &[usize]| {
+            let mut pace = Pace::default();
+            sizes.iter().cycle().take(640).filter(|&&size| pace.keeps_gap_after(size)).count()
+        };
+        assert_eq!([gaps(&[1]), gaps(&[1, 1, 1, 2]), gaps(&[90])], [50, 640, 640]);
+        assert_eq!([28, 140, 9000].map(|peers| gap(peers).as_millis()), [0, 25, 50]);
     }
 }
