@@ -7,6 +7,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::files::{self, Parsed, Written};
 use host::{Disk, File, Host};
@@ -19,6 +20,7 @@ use openraft::{EntryPayload, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::ids::{id_after, log_id, signed_id};
 use super::image::{Checkpoint, Image, Storage};
@@ -101,6 +103,7 @@ struct Contents {
     memberships: Vec<u64>,
     /// The size of all entries since the start.
     written: u64,
+    vote_sync: Duration,
 }
 
 impl Contents {
@@ -161,6 +164,7 @@ impl Log {
             entries: VecDeque::new(),
             memberships: Vec::new(),
             written: 0,
+            vote_sync: Duration::ZERO,
         };
         image.entries.iter().for_each(|entry| contents.push(entry.clone()));
         let files = storage.files.clone().lock_owned().await;
@@ -215,6 +219,11 @@ impl Log {
     pub fn position(&self) -> (Vote, LogId) {
         let contents = self.contents.lock();
         (contents.vote, contents.last())
+    }
+
+    /// How long its last vote took to reach the disk.
+    pub fn vote_sync(&self) -> Duration {
+        self.contents.lock().vote_sync
     }
 
     pub fn committed(&self) -> LogId {
@@ -427,13 +436,15 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let (done, saved) = Types::oneshot();
+        let ((done, saved), began) = (Types::oneshot(), Instant::now());
         let change = |contents: &mut Contents| {
             contents.vote = *vote;
             vec![Record::Vote(*vote)]
         };
         self.write(false, IOFlushed::signal(done), change).await?;
-        saved.await.map_err(io::Error::other)?
+        saved.await.map_err(io::Error::other)??;
+        self.contents.lock().vote_sync = began.elapsed();
+        Ok(())
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

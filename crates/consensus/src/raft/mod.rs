@@ -2,12 +2,12 @@
 //!
 //! Nothing here decides when a peer may run Raft, or from which log: that is for `seat`.
 
+mod elections;
 pub(crate) mod ids;
 pub(crate) mod image;
 pub(crate) mod ledger;
 pub(crate) mod log;
 pub(crate) mod members;
-mod oust;
 pub(crate) mod quorum;
 pub(crate) mod replica;
 pub(crate) mod room;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::elections::{LONGEST, Silence};
 use super::ids::{entry_id, log_id};
 use super::image::{Image, Storage};
 use super::log::Log;
@@ -26,11 +27,8 @@ use crate::{Link, StateMachine};
 type Raft<S> = openraft::Raft<Types, Machine<S>>;
 
 const HEARTBEAT_MS: u64 = 200;
-/// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
-const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// A leader that cannot commit falls silent for this long, by turns. Its followers may be too few for it and still so
-/// many that, while they hear it, the others cannot elect another.
-const SILENCE_MS: u64 = 2000;
+/// A voter is out of touch after this much silence.
+const TOUCH: Duration = Duration::from_millis(1700);
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// A running member of the Raft group: a voter, or a learner about to become one.
@@ -42,8 +40,7 @@ pub struct Voter<S: StateMachine> {
     /// How much had been written to the log when the last checkpoint was begun.
     pub(super) checkpointed: AtomicU64,
     pub(crate) me: PeerId,
-    /// How long after its last word with the others it is out of touch.
-    touch: Duration,
+    pub(super) silence: Mutex<Silence>,
     pub(crate) raft: Raft<S>,
     pub(crate) log: Log,
     pub(crate) machine: Machine<S>,
@@ -66,8 +63,9 @@ impl<S: StateMachine> Voter<S> {
         let replica = Replica::new(image.checkpoint);
         let machine = Machine::new(link.clone(), storage.clone(), replica.clone());
         link.spawn(writer.write_all(machine.clone()));
-        // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
-        let timeout = ELECTION_MS.start + link.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
+        // `elections` decides when to stand, so this timeout hardly ever passes. It is drawn here because openraft's own
+        // randomness cannot be replayed.
+        let timeout = LONGEST.as_millis() as u64 + link.host.random() % 4000;
         let config = openraft::Config {
             heartbeat_interval: HEARTBEAT_MS,
             heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
@@ -76,7 +74,6 @@ impl<S: StateMachine> Voter<S> {
             // A voter that wakes from a pause must not depose a leader that the rest are content with. And
             // `fence` relies on it to bound the terms of silent candidates.
             enable_pre_vote: Some(true),
-            quorum_loss_probe_interval: Some(SILENCE_MS),
             enable_leader_restore: Some(false),
             allow_log_reversion: Some(true),
             snapshot_policy: SnapshotPolicy::Never,
@@ -96,7 +93,7 @@ impl<S: StateMachine> Voter<S> {
             link: link.clone(),
             checkpointed: AtomicU64::new(0),
             me: link.me(),
-            touch: Duration::from_millis(2 * ELECTION_MS.end),
+            silence: Mutex::new(Silence::new(log.position().0)),
             raft,
             log,
             machine,
@@ -104,6 +101,7 @@ impl<S: StateMachine> Voter<S> {
             voting: tokio::sync::Mutex::default(),
             stop,
         });
+        voter.spawn(voter.clone().hold_elections());
         voter.spawn(voter.clone().oust_stalled_leaders());
         voter.spawn(voter.clone().keep_files_fresh());
         voter.spawn(voter.clone().watch_files());
@@ -148,12 +146,9 @@ impl<S: StateMachine> Voter<S> {
 
     /// Whether it has lately heard from a leader, or as one from a quorum.
     pub fn is_in_touch(&self) -> bool {
-        let metrics = self.raft.metrics();
-        let metrics = metrics.borrow_watched();
-        let heard = metrics.last_quorum_acked.into_iter().chain(metrics.last_leader_contact);
-        // The voter that a recovery leaves is a quorum by itself, and hears from nobody.
-        let is_alone = metrics.membership_config.membership().voter_ids().eq([metrics.id]);
-        is_alone || heard.into_iter().any(|when| when.elapsed() < self.touch)
+        let heard =
+            self.raft.server_metrics().borrow_watched().last_leader_contact.map(|when| when.elapsed());
+        heard.into_iter().chain(self.unacknowledged()).any(|silence| silence < self.link.net.stretched(TOUCH))
     }
 
     /// `None` if this voter's word does not count for that roster.

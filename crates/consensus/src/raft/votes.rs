@@ -20,8 +20,12 @@ pub(crate) fn has_rival(batch: EntryId, entries: &[Entry]) -> bool {
 }
 
 impl<S: StateMachine> Voter<S> {
-    /// Raft's pre-vote, except that a yes leaves the candidate's present term on disk.
+    /// Raft's pre-vote, except that a yes leaves the candidate's present term on disk, and that `elections` may say no.
     pub(crate) async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
+        if !self.welcomes_candidates().await {
+            let (vote, last) = (self.raft.server_metrics().borrow_watched().vote, self.log.position().1);
+            return Some(VoteResponse::new(vote, Some(last), false));
+        }
         let present = request.vote.leader_id.term.saturating_sub(1);
         let reply = self.raft.pre_vote(request).await.ok()?;
         if reply.vote_granted {
@@ -34,9 +38,12 @@ impl<S: StateMachine> Voter<S> {
     /// another process with its id, and both would lead that term.
     pub(crate) async fn vote_once(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
         let _alone = self.voting.lock().await;
-        if self.log.position().0.leader_id == request.vote.leader_id {
+        let own = self.log.position().0;
+        if own.leader_id == request.vote.leader_id {
             return None;
         }
+        // A quorum has granted its canvass.
+        self.release(own).await;
         self.raft.vote(request).await.ok()
     }
 

@@ -53,13 +53,9 @@ fn raft<S: StateMachine>(seat: &Arc<Seat<S>>) {
             voter.stop.cancel();
             return None;
         }
-        Some(voter.raft.append_entries(it).await.ok()?.map_err(Into::into))
+        Some(voter.append(it).await?.map_err(Into::into))
     });
-    seat.link.serve(seat, |seat, _, Canvass(it)| async move {
-        let voter = seat.voter()?;
-        voter.release().await;
-        voter.pre_vote(it).await
-    });
+    seat.link.serve(seat, |seat, _, Canvass(it)| async move { seat.voter()?.pre_vote(it).await });
     seat.link.serve(seat, |seat, _, Elect(it)| async move { seat.voter()?.vote_once(it).await });
     seat.link.serve(seat, |seat, _, HandOver(it)| async move {
         seat.voter()?.raft.handle_transfer_leader(it).await.ok()
