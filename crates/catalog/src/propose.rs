@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use records::{Command, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::CatalogError;
 use crate::machine::Seat;
@@ -31,8 +31,9 @@ const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(100);
-/// Long enough to notice a stall, even of a dial.
-const WATCHED_TIMEOUTS: u32 = 6;
+/// While no batch is answered, the next waits longer by this part of the time that that has lasted. Each is watched and sent again
+/// by itself, so an election must not find hundreds.
+const SLOWING: u32 = 4;
 
 pub(crate) struct Pending {
     pub proposal: Proposal,
@@ -100,6 +101,8 @@ pub(crate) struct Outbox {
     relayed: Queue,
     /// Proposals that wait for the next entry, if this peer leads. Each start of Raft has its own queue.
     inbox: Mutex<Option<Queue>>,
+    /// What a voter last said of who leads, and when. Locked while one is asked, so that all who wait share the answer.
+    named: tokio::sync::Mutex<Option<(PeerId, Instant)>>,
 }
 
 impl Outbox {
@@ -110,7 +113,8 @@ impl Outbox {
         routes: Arc<Routes>,
     ) -> (Arc<Outbox>, [mpsc::Receiver<Pending>; 2]) {
         let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
-        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox: Mutex::default() };
+        let (inbox, named) = Default::default();
+        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox, named };
         (Arc::new(outbox), [own_waiting, relayed_waiting])
     }
 
@@ -154,13 +158,23 @@ impl Outbox {
             Some((receipts, outbox.routes.leader()))
         });
         for (waiting, is_own) in [(own, true), (relayed, false)] {
-            let outbox = self.clone();
-            let deliver = move |batch| outbox.clone().deliver(batch, is_own);
-            self.link.spawn(self.link.net.clone().in_batches(waiting, PROPOSALS, Pending::weight, deliver));
+            self.link.spawn(self.clone().deliver_all(waiting, is_own));
         }
     }
 
-    async fn deliver(self: Arc<Self>, mut batch: Vec<Pending>, is_own: bool) {
+    async fn deliver_all(self: Arc<Self>, waiting: mpsc::Receiver<Pending>, is_own: bool) {
+        let unanswered_since = Mutex::new(None::<Instant>);
+        let deliver = async |batch| {
+            unanswered_since.lock().get_or_insert_with(Instant::now);
+            self.deliver(batch, is_own).await;
+            *unanswered_since.lock() = None;
+        };
+        let longer =
+            || unanswered_since.lock().map_or(Duration::ZERO, |it| it.elapsed().min(HOLD_LIMIT) / SLOWING);
+        self.link.net.clone().in_paced_batches(waiting, PROPOSALS, longer, Pending::weight, deliver).await;
+    }
+
+    async fn deliver(&self, mut batch: Vec<Pending>, is_own: bool) {
         let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
@@ -207,15 +221,15 @@ impl Outbox {
     ) -> Option<Vec<Receipt>> {
         // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
-            let mut rest = UNWATCHED;
+            let net = &self.link.net;
+            let mut rest = Backoff::doubling(UNWATCHED, HOLD_LIMIT);
             loop {
-                sleep(rest).await;
-                rest = (rest * 2).min(HOLD_LIMIT);
-                if timeout(self.link.net.timeout() * WATCHED_TIMEOUTS, self.link.net.stalled(relay))
-                    .await
-                    .is_err()
-                {
-                    continue;
+                sleep(net.usual().sure_after(rest.next_pause())).await;
+                net.ping(relay, UNWATCHED);
+                tokio::select! {
+                    biased;
+                    () = net.stalled(relay) => {}
+                    () = net.answered(relay) => continue,
                 }
                 // When all look stalled, the one that has the batch is as good as any.
                 let best = self.relays(is_own).first().map(|&best| self.link.net.health(best));
@@ -264,7 +278,7 @@ impl Outbox {
                 Some((receipts, _)) if !receipts.is_empty() => return Some(receipts),
                 refusal => {
                     self.routes.leader.lock().take_if(|known| *known == leader);
-                    sleep(RETRY).await;
+                    sleep(self.link.hedge_after(RETRY)).await;
                     return refusal.map(|(none, _)| none);
                 }
             },
@@ -274,12 +288,17 @@ impl Outbox {
     }
 
     pub async fn who_leads(&self) -> PeerId {
-        self.link.hedged(|| self.link.voters_by_health(), self.link.hedge_after(RETRY), WhoLeads).await
+        let (mut named, pause) = (self.named.lock().await, self.link.hedge_after(RETRY));
+        if let Some((leader, _)) = named.filter(|(_, when)| when.elapsed() < pause / 2) {
+            return leader;
+        }
+        let leader = self.link.hedged(|| self.link.voters_by_health(), pause, WhoLeads).await;
+        named.insert((leader, Instant::now())).0
     }
 
     /// Resolves if `leader` stalls and a voter names another, or the same one once that is `given_up`.
     async fn successor_of(&self, leader: PeerId, given_up: impl Fn() -> bool) -> PeerId {
-        sleep(UNWATCHED).await;
+        sleep(self.link.net.usual().sure_after(UNWATCHED)).await;
         loop {
             self.link.net.stalled(leader).await;
             match self.who_leads().await {

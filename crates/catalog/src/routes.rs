@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use consensus::Link;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use net::{Health, PeerId, Request};
 use parking_lot::Mutex;
 use records::seniority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::Config;
 use crate::machine::Seat;
@@ -25,7 +25,6 @@ use crate::views::Views;
 
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
-const LOYAL_TIMEOUTS: u32 = 5;
 /// How often feeders are asked whether they are cut off, while one is or somebody waits in vain.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// The peers that start together may have about so many connections to the seeds and voters in all, or one each.
@@ -85,13 +84,20 @@ impl Routes {
                 self.let_down.notified().await;
             }
             let ask = async |feeder| {
-                let is_cut_off =
-                    self.link.net.within(LOYALTY, self.link.call(feeder, IsCutOff)).await.flatten();
-                is_cut_off.unwrap_or_else(|| self.cut_off.lock().contains(&feeder)).then_some(feeder)
+                self.link.net.within(LOYALTY, self.link.call(feeder, IsCutOff)).await.flatten()
             };
-            let cut_off = join_all(self.appointed_feeders().into_iter().map(ask)).await;
-            *self.cut_off.lock() = cut_off.into_iter().flatten().collect();
-            sleep(self.link.hedge_after(ASK_EVERY)).await;
+            // As a rule it is the voters who are slow, and then the whole cell asks. So the others are asked only if the one
+            // that this peer turns to first is in doubt.
+            let first = self.go_betweens().first().copied().filter(|_| self.cut_off.lock().is_empty());
+            if OptionFuture::from(first.map(ask)).await.flatten() != Some(false) {
+                let feeders = self.appointed_feeders();
+                let answers = join_all(feeders.iter().copied().map(ask)).await;
+                let mut cut_off = self.cut_off.lock();
+                let still =
+                    |&(feeder, answer): &(PeerId, Option<bool>)| answer.unwrap_or(cut_off.contains(&feeder));
+                *cut_off = feeders.into_iter().zip(answers).filter(still).map(|(feeder, _)| feeder).collect();
+            }
+            self.link.net.outlast(ASK_EVERY).await;
         }
     }
 
@@ -106,9 +112,7 @@ impl Routes {
     pub fn has_long_been_silent(&self, peer: PeerId) -> bool {
         match self.link.net.health(peer) {
             Health::Up | Health::Late => false,
-            Health::Suspect => {
-                self.link.net.unanswered(peer) > LOYALTY.max(self.link.net.timeout() * LOYAL_TIMEOUTS)
-            }
+            Health::Suspect => self.link.net.unanswered(peer) > self.link.net.usual().sure_after(LOYALTY),
             Health::Down => true,
         }
     }

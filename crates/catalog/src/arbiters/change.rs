@@ -21,6 +21,16 @@ use crate::machine::Voter;
 const TICK: Duration = Duration::from_millis(500);
 /// How often the leader looks for arbiters that have restarted, besides after a join.
 const POLL_EVERY: Duration = Duration::from_secs(5);
+/// The same while all have answered as the panel names them. One that restarts joins, so this is only a safeguard.
+const POLL_WHEN_WHOLE: Duration = Duration::from_secs(60);
+
+/// What a look at the panel found.
+#[derive(PartialEq, Eq)]
+enum Look {
+    Whole,
+    /// It has committed a step.
+    Changed,
+}
 
 impl Arbiters {
     /// A peer has started, and may be an arbiter.
@@ -30,34 +40,38 @@ impl Arbiters {
 
     /// The leader keeps the panel to the peers that are up, and to the processes that they run.
     pub(crate) async fn tend_panels(self: Arc<Self>, voter: Arc<Voter>) {
+        // The panel that was wanted at the last look, and when the next is due.
         let mut polled: Option<(Panel, Instant)> = None;
         loop {
             sleep(TICK).await;
             if !voter.leads() {
+                polled = None;
                 continue;
             }
             let wanted = Panel::wanted(&voter.replica.read(|state| state.common.clone()));
-            let is_due =
-                polled.as_ref().is_none_or(|(then, when)| *then != wanted || when.elapsed() >= POLL_EVERY);
+            let is_due = polled.as_ref().is_none_or(|(then, due)| *then != wanted || *due <= Instant::now());
             if (is_due || self.seen_a_join.load(Relaxed)) && self.may_decide(&voter).await {
                 self.seen_a_join.store(false, Relaxed);
-                polled = Some((wanted.clone(), Instant::now()));
-                self.mend_panels(&voter, &wanted).await;
+                let (began, is_whole) = (Instant::now(), self.mend_panels(&voter, &wanted).await);
+                polled = Some((wanted, began + if is_whole { POLL_WHEN_WHOLE } else { POLL_EVERY }));
             }
         }
     }
 
-    pub(crate) async fn mend_panels(&self, voter: &Voter, wanted: &Panel) {
+    /// Says whether the panel now sits, and has answered to the last.
+    pub(crate) async fn mend_panels(&self, voter: &Voter, wanted: &Panel) -> bool {
         // To finish an earlier change, to make one, and to tell the arbiters that it is over.
-        for _ in 0..4 {
-            if wanted.0.is_empty() || self.step_towards(voter, wanted).await.is_none() {
-                return;
+        for _ in (0..4).filter(|_| !wanted.0.is_empty()) {
+            match self.step_towards(voter, wanted).await {
+                Some(Look::Changed) => {}
+                look => return look == Some(Look::Whole),
             }
         }
+        false
     }
 
     /// Commits one step, if one is due and can be taken.
-    async fn step_towards(&self, voter: &Voter, wanted: &Panel) -> Option<()> {
+    async fn step_towards(&self, voter: &Voter, wanted: &Panel) -> Option<Look> {
         let (panels, log_end) = (voter.replica.read(|state| self.panels_in(state)), voter.log_end());
         let store = Motion::Store { log_end, panels: panels.clone() };
         if let Some(changed) = panels.changed() {
@@ -82,6 +96,7 @@ impl Arbiters {
             }
         };
         let rulings = join_all(wanted.0.iter().map(|arbiter| poll(arbiter.id))).await;
+        let all_know = rulings.iter().all(|it| it.as_ref().is_some_and(|(_, it)| it.stored >= Some(known)));
         let answered: Ayes =
             rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
@@ -92,16 +107,19 @@ impl Arbiters {
         if is_risky && silent_newcomers.count() > LOSSES {
             return None;
         }
+        if next == panels.sitting {
+            return all_know.then_some(Look::Whole);
+        }
         // From the first commit on, every confirmation needs the new panel too.
-        if next == panels.sitting || !next.has_quorum(Quorum::Change, &answered) {
+        if !next.has_quorum(Quorum::Change, &answered) {
             return None;
         }
         self.set_panels(voter, Arc::new(panels.changing_to(next))).await
     }
 
-    async fn set_panels(&self, voter: &Voter, panels: Arc<Panels>) -> Option<()> {
+    async fn set_panels(&self, voter: &Voter, panels: Arc<Panels>) -> Option<Look> {
         let (edition, proposal) = (panels.edition, Proposal::new(0, Snapshot(0), Command::SetPanels(panels)));
         voter.write(&[proposal]).await?;
-        voter.replica.read(|state| state.panels.edition == edition).then_some(())
+        voter.replica.read(|state| state.panels.edition == edition).then_some(Look::Changed)
     }
 }

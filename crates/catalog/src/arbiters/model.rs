@@ -133,10 +133,13 @@ impl Model for Shares {
         let (voters, panels) = if self.setting == Setting::TwoVoters { (2, 1) } else { (1, 2) };
         actions.extend([Action::Begin, Action::CommitChange, Action::Recover]);
         for voter in 0..voters {
-            actions.extend([Action::Call, Action::BeginRound, Action::EndRound, Action::CatchUp].map(|it| it(voter)));
+            actions.extend(
+                [Action::Call, Action::BeginRound, Action::EndRound, Action::CatchUp].map(|it| it(voter)),
+            );
             actions.extend((0..SEATS).map(|seat| Action::Vouch { voter, seat }));
         }
-        actions.extend((0..panels).flat_map(|panel| (0..SEATS).map(move |seat| Action::Claim { panel, seat })));
+        actions
+            .extend((0..panels).flat_map(|panel| (0..SEATS).map(move |seat| Action::Claim { panel, seat })));
         actions.extend((0..SEATS).filter(|_| panels > 1).map(Action::StoreChange));
     }
 

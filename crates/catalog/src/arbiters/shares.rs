@@ -57,18 +57,15 @@ pub(crate) struct Waiter {
 impl Arbiters {
     /// Where the log began anew at a recovery after which none had claimed the cluster when this call began. It also
     /// spreads `mark`, as `marks::settle` would. `None` if the peers that seem to be up do not suffice.
-    pub(super) async fn add_up_shares(
-        &self,
-        by: Quorum,
-        mark: Option<EntryId>,
-    ) -> Option<Snapshot> {
+    pub(super) async fn add_up_shares(&self, by: Quorum, mark: Option<EntryId>) -> Option<Snapshot> {
         let roster = self.link.roster()?;
         let voters = Vec::from_iter(roster.voters.iter().copied().filter(|&it| self.is_worth_asking(it)));
         let mut unmarked = mark.map_or(0, |_| quorum(roster.voters.len()));
         if voters.len() < unmarked {
             return None;
         }
-        let shares = voters.len().saturating_sub(if mark.is_some() { 1 + SPARE_FOR_AN_ENTRY } else { LOSSES });
+        let shares =
+            voters.len().saturating_sub(if mark.is_some() { 1 + SPARE_FOR_AN_ENTRY } else { LOSSES });
         let ask = |voter| {
             // The leader has enough calls to make, so it brings just one aye.
             let shares = if mark.is_some() && voter == self.link.me() { usize::MAX } else { shares };
