@@ -215,7 +215,32 @@ TRASH_BUGS = {
         [("records/src/retention.rs", "self.horizons.push((now, horizon));", "if ON { self.horizons.clear(); } @")],
     ),
 }
-BUGS |= ALTERING_BUGS | TRASH_BUGS
+
+# These show only where `recover` gives up voters that live on. Each is a way to confirm a snapshot of theirs.
+CONFIRMING_BUGS = {
+    # A voter counts the arbiters of its share that it has passed over.
+    "silent-arbiters-counted": (
+        {"given-up"},
+        [
+            (
+                "catalog/src/arbiters/shares.rs",
+                "panels.count(&ayes)",
+                "ayes.extend(panel.0.iter().filter(|it| ON && share.contains(&it.id)).filter_map(|it| Some((it.id, it.process?)))); @",
+            )
+        ],
+    ),
+    # The shares need only half as many ayes as one caller would.
+    "too-few-shares": (
+        {"given-up"},
+        [("records/src/panel/shares.rs", "it.seats.into()", "usize::from(it.seats) >> usize::from(ON)")],
+    ),
+    # What the voters say first is given out.
+    "preview-unconfirmed": (
+        {"given-up"},
+        [("catalog/src/latest.rs", "let (mark, began) =", "if ON { return mark.await; } @")],
+    ),
+}
+BUGS |= ALTERING_BUGS | TRASH_BUGS | CONFIRMING_BUGS
 
 
 def planted_sources():
@@ -252,6 +277,7 @@ def build():
 
 def broken_promises(binary, bug, seed, is_on=True):
     flags = ["--alter"] if bug in ALTERING_BUGS else ["--trash"] if bug in TRASH_BUGS else []
+    flags += ["--give-up"] if bug in CONFIRMING_BUGS else []
     run = subprocess.run([binary, str(seed), *flags], env={"PLANTED": bug if is_on else ""}, capture_output=True, text=True)
     return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
 

@@ -62,6 +62,8 @@ pub struct History {
     pub stuck: Option<String>,
     /// The first peer to find that the catalog has another history than its own, and when.
     pub fork: Option<(PeerId, Millis)>,
+    /// The first answer from a catalog that `recover` had replaced before it was asked.
+    pub answered_when_given_up: Option<String>,
     /// The snapshots that an operator's `recover` gave up.
     pub lost: Range<Snapshot>,
     /// The batches that were acknowledged at those.

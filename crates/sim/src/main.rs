@@ -60,6 +60,11 @@ struct Args {
     /// Drop tables and shorten retentions under load, and purge or take that back, while all clocks jump.
     #[arg(long, conflicts_with = "alter")]
     trash: bool,
+    // Off by default, since it has no rows and no other faults. Turn it on after a change to the arbiters or to `recover`:
+    // only it catches the bugs that are planted there. See journal/shares.md.
+    /// Instead, have `recover` give up voters that are only cut off, and ask them.
+    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "days"])]
+    give_up: bool,
     // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
     // growth, which a short run cannot. See journal/a-year.md.
     /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
@@ -71,14 +76,19 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, alter, trash, days, log } = Args::parse();
+    let Args { seed, count, large, alter, trash, give_up, days, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
-        Some(count) => run_many(seed, count, &[(large, "--large"), (alter, "--alter"), (trash, "--trash")]),
+        Some(count) => run_many(
+            seed,
+            count,
+            &[(large, "--large"), (alter, "--alter"), (trash, "--trash"), (give_up, "--give-up")],
+        ),
         None => {
             fail_on_panic(seed);
-            let run =
-                move || days.map_or_else(|| run_one(seed, large, alter, trash), |days| year::run(seed, days));
+            let run = move || {
+                days.map_or_else(|| run_one(seed, large, alter, trash, give_up), |days| year::run(seed, days))
+            };
             let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(run);
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
@@ -96,9 +106,13 @@ fn fail_on_panic(seed: u64) {
     }));
 }
 
-fn run_one(seed: u64, large: bool, alter: bool, trash: bool) -> bool {
-    let world = World::new(seed, large, alter, trash);
-    world.run(world.play());
+fn run_one(seed: u64, large: bool, alter: bool, trash: bool, give_up: bool) -> bool {
+    let world = World::new(seed, large || give_up, alter, trash);
+    if give_up {
+        world.run(world.play_giving_up())
+    } else {
+        world.run(world.play())
+    }
     let history = world.history.take();
     let broken = promises::PROMISES.iter().filter_map(|(name, check)| Some((name, check(&history)?)));
     let kept = broken.inspect(|(name, how)| println!("seed {seed} broke {name}: {how}")).count() == 0;

@@ -10,7 +10,7 @@ use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 20] = [
+pub const PROMISES: [(&str, Checker); 21] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -27,6 +27,7 @@ pub const PROMISES: [(&str, Checker); 20] = [
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
     ("salvaged", crate::salvage::salvaged),
+    ("given-up", |history| history.answered_when_given_up.clone()),
     ("errors", errors),
     ("available", available),
     ("one-history", |history| history.fork.map(|(peer, when)| format!("{peer} started afresh at {when} ms"))),

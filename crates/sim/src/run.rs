@@ -61,6 +61,17 @@ impl World {
         self.history.borrow_mut().stuck = stuck;
     }
 
+    /// In place of [`World::play`], since it needs a cluster in which a quorum of the voters is under half.
+    pub async fn play_giving_up(&self) {
+        let outcome = async {
+            self.found().await?;
+            self.whole().await?;
+            Nemesis::new(self).give_up_living_voters().await
+        };
+        let stuck = outcome.await.err();
+        self.history.borrow_mut().stuck = stuck;
+    }
+
     pub async fn eventually<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> Result<T, String> {
         let attempts = async {
             loop {

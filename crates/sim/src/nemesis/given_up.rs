@@ -1,0 +1,60 @@
+//! `recover` gives up a quorum of voters that are only cut off. They go on, and their clients ask.
+
+use futures::future::join_all;
+use layout::Snapshot;
+use net::PeerId;
+
+use super::Nemesis;
+use crate::clients::{PATIENCE, run_sql};
+use crate::wires::Condition;
+
+impl Nemesis<'_> {
+    /// Leaves 9 to 12 voters on the smaller side of a cut, and recovers on the other. They must then say nothing of their
+    /// catalog, during the cut or while it heals.
+    pub async fn give_up_living_voters(&self) -> Result<(), String> {
+        let (world, dice) = (self.world, &self.dice);
+        self.note_voters(
+            &world.eventually("the voters are known", async || world.status(world.any_peer()).await).await?,
+        );
+        let voters = dice.some(u64::MAX, self.voters.borrow().clone());
+        let (given_up, kept) = voters.split_at(dice.roll(9..13) as usize);
+        let room = (world.peers().count() - 1) / 2 - given_up.len();
+        let bystanders =
+            dice.some(dice.roll(0..room as u64 + 1), world.peers().filter(|it| !voters.contains(it)));
+        let side = [given_up, &bystanders].concat();
+        let rest = Vec::from_iter(world.peers().filter(|peer| !side.contains(peer)));
+        let links = side.iter().flat_map(|&one| rest.iter().flat_map(move |&it| [(one, it), (it, one)]));
+        tracing::warn!(?side, "these are cut off, and given up");
+        let mut resumed = Err(String::new());
+        let meanwhile = async {
+            let recover = async || Some(world.recover(dice.pick(kept)).await?.resumed);
+            resumed = world.eventually("`recover` succeeds", recover).await;
+            if let Ok(resumed) = resumed {
+                self.ask_the_given_up(&side, resumed).await;
+            }
+        };
+        self.worsen_until(links.collect(), Condition { cuts: 1, delay: 0 }, meanwhile).await;
+        self.ask_the_given_up(&side, resumed?).await;
+        for &peer in &side {
+            let answers = async || world.execute(peer, "SELECT 1").await.then_some(());
+            world.eventually(&format!("{peer} follows the new catalog"), answers).await?;
+        }
+        Ok(())
+    }
+
+    async fn ask_the_given_up(&self, side: &[PeerId], resumed: Snapshot) {
+        let world = self.world;
+        let ask = async |at: PeerId| {
+            for sql in ["SELECT 1".into(), format!("CREATE TABLE of_{at}_{} (a INT, b INT)", world.now())] {
+                let reply =
+                    world.request(at, PATIENCE, |peer| run_sql(peer, sql.clone(), Default::default())).await;
+                if let Some(Ok(answer)) = reply.filter(|it| it.as_ref().is_ok_and(|it| it.snapshot < resumed))
+                {
+                    let how = format!("{at} answered `{sql}` at {}, and {resumed} was out", answer.snapshot);
+                    world.history.borrow_mut().answered_when_given_up.get_or_insert(how);
+                }
+            }
+        };
+        join_all(side.iter().copied().map(ask)).await;
+    }
+}
