@@ -4,10 +4,8 @@ import time
 import pytest
 
 from installation import within
-from known_issues import open_bug
 
 
-@open_bug(425, every_time=False)
 @pytest.mark.parametrize("slowness, kills_leader", [({"round_trip_ms": 400}, False), ({"sync_ms": 600}, True)], ids=["links", "election_on_slow_disks"])
 def test_a_slow_cluster_takes_an_append(start_cluster, slowness, kills_leader):
     cluster = start_cluster(peers=18, flags=["--drag"])

@@ -206,7 +206,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
-| [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
+| [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | Fixed |
 | [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | Fixed |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
 | [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
