@@ -93,7 +93,7 @@ impl Peer {
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
-        let writer = append::Writer::new(net.clone(), &store);
+        let writer = append::Writer::new(net.clone(), &host, &store);
         let cell = upkeep::cell_of_most(&store);
         let catalog =
             catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };

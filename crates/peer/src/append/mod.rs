@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use catalog::{AppendRequest, Author, Commit, Retention};
+use host::Host;
 use layout::{Snapshot, Table};
 use net::Net;
 use store::Store;
@@ -60,8 +61,9 @@ pub struct Envelope {
 pub(crate) struct Writer {
     permits: admission::Permits,
     labels: encode::Admitter,
-    draw: deliver::LatestDraw,
-    sender: deliver::Sender,
+    draws: deliver::Draws,
+    sender: deliver::Sender<deliver::Piece>,
+    post: deliver::Post,
     turns: deliver::Turns,
     pub slots: deliver::Slots,
 }
@@ -69,15 +71,17 @@ pub(crate) struct Writer {
 impl Writer {
     pub(crate) fn forget_removed_peers(&self, view: &catalog::View) {
         self.sender.keep_only(|peer| view.peer(peer).is_some());
+        self.post.keep_only(|peer| view.peer(peer).is_some());
     }
 
-    pub(crate) fn new(net: Net, store: &Store) -> Writer {
-        let (permits, labels, draw, turns) = Default::default();
+    pub(crate) fn new(net: Net, host: &Host, store: &Store) -> Writer {
+        let (permits, labels, draws, turns) = Default::default();
         Writer {
             permits,
             labels,
-            draw,
+            draws,
             turns,
+            post: deliver::Post::new(net.clone(), host),
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
         }
@@ -176,7 +180,7 @@ impl Peer {
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         let provenance = self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at)));
 
-        let mut delivery = Delivery::new(self, table.id, producer, pieces, provenance);
+        let mut delivery = Delivery::new(self, table.id, producer, pieces, provenance, summary.rows);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.

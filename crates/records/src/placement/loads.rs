@@ -32,17 +32,20 @@ pub struct Loads {
     /// The homes that take appends, the fullest first. There are others only if the data or the cell has shrunk.
     in_use: Vec<GroupId>,
     largest_stripe: u64,
+    rows: u64,
 }
 
 impl View {
     pub fn loads(&self, settings: &Settings) -> Loads {
         // An empty home counts a little, for what it will be given.
         let homes = self.homes().map(|home| (home.id, 1)).collect();
-        let mut loads = Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0 };
+        let mut loads =
+            Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0, rows: 0 };
         for stripe in self.all_stripes() {
             let (home, size) =
                 (self.holdings.groups[&stripe.moving_to.unwrap_or(stripe.group)].home(), self.size(stripe));
             *loads.homes.entry(home).or_default() += size;
+            loads.rows += stripe.summary.rows;
             loads.largest_stripe = loads.largest_stripe.max(size);
         }
         for home in self.homes() {
@@ -81,6 +84,9 @@ impl Loads {
     /// The lighter of two that `lot` draws from the best kind of `groups`. Always taking the lightest would give one home
     /// all the rows of some hours, and every query about those hours would wait for it.
     ///
+    /// Writers with one lot agree though their views differ: a home that is not drawn changes nothing by being left
+    /// out, and loads count in whole stripes.
+    ///
     /// A detour is second best, unless its home has fallen behind.
     pub fn choose<'a>(&self, lot: u64, groups: impl Iterator<Item = &'a Group>) -> Option<&'a Group> {
         let mut groups: Vec<&Group> = groups.collect();
@@ -89,10 +95,19 @@ impl Loads {
         let kind = |group: &Group| (!self.is_in_use(group), group.parent.is_some() && !self.is_behind(group));
         let best = groups.iter().map(|group| kind(group)).min()?;
         groups.retain(|group| kind(group) == best);
-        let draw = |seed| groups[xxh3_64_with_seed(&lot.to_le_bytes(), seed) as usize % groups.len()];
-        let burden =
-            |group: &&Group| MEMBER_FACTOR * self.fullest(group.members.iter()) + self.of(group.home());
-        [draw(0), draw(1)].into_iter().min_by_key(burden)
+        let draw = |lot: u64| {
+            groups.iter().copied().max_by_key(|it| xxh3_64_with_seed(&it.home().0.to_le_bytes(), lot))
+        };
+        let burden = |group: &&Group| {
+            (MEMBER_FACTOR * self.fullest(group.members.iter()) + self.of(group.home()))
+                / ((MEMBER_FACTOR + 1) * self.largest_stripe).max(1)
+        };
+        [draw(lot)?, draw(!lot)?].into_iter().min_by_key(burden)
+    }
+
+    /// Of the whole cell.
+    pub fn rows(&self) -> u64 {
+        self.rows
     }
 
     /// Whether the group's home holds so much less than others that appends should no longer pass it by.

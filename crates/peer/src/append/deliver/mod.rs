@@ -6,6 +6,7 @@
 
 mod draw;
 mod lags;
+mod post;
 mod receive;
 mod send;
 mod slots;
@@ -24,7 +25,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use self::draw::Draw;
-pub(super) use self::draw::LatestDraw;
+pub(super) use self::draw::Draws;
+pub(super) use self::post::Post;
+#[cfg(test)]
+pub(super) use self::post::{Deliver, Mail};
 pub(super) use self::receive::Piece;
 #[cfg(test)]
 pub(super) use self::receive::Put;
@@ -50,6 +54,8 @@ const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
 const LONGEST: Duration = Duration::from_secs(25);
 const MOST_ATTEMPTS: usize = 8;
+/// A postman refuses the first at once if it knows that a member is held up.
+const MOST_BY_POST: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
@@ -92,6 +98,10 @@ pub(super) struct Delivery<'a> {
     /// Who has been sent which slot.
     held: Vec<(PeerId, Slot)>,
     failed: Vec<PeerId>,
+    /// Those that a postman has given up on.
+    held_up: Vec<PeerId>,
+    /// Until an attempt has gone directly.
+    may_post: bool,
     met_full_disk: bool,
     started: Instant,
     /// When an attempt was last seen going well, and when last with all its members alive.
@@ -108,6 +118,7 @@ impl<'a> Delivery<'a> {
         producer: &'a Producer,
         pieces: [Parcel; WIDTH],
         provenance: store::Provenance,
+        rows: u64,
     ) -> Self {
         let (now, (to_receipts, receipts)) = (Instant::now(), mpsc::unbounded_channel());
         Self {
@@ -123,6 +134,8 @@ impl<'a> Delivery<'a> {
             detours: FuturesUnordered::new(),
             held: Vec::new(),
             failed: Vec::new(),
+            held_up: Vec::new(),
+            may_post: peer.0.writer.draws.count(rows),
             met_full_disk: false,
             started: now,
             untroubled: now,
@@ -157,6 +170,11 @@ impl<'a> Delivery<'a> {
                 let attempt = &mut self.attempts[attempt];
                 match news {
                     News::Queued => attempt.queued.insert(slot),
+                    News::HeldUp(slots) => {
+                        attempt.over = true;
+                        self.held_up.extend(slots.iter().map(|slot| attempt.members[usize::from(slot.0)]));
+                        break;
+                    }
                     News::Ended(Receipt::Synced) => {
                         attempt.synced.insert(slot);
                         if attempt.synced.len() == DATA {
@@ -206,24 +224,29 @@ impl<'a> Delivery<'a> {
 
     /// Starts another attempt, or asks for a detour, unless an attempt is going well.
     fn reconsider(&mut self) {
-        let overdue = self.peer.0.writer.sender.laggards();
+        let mut overdue = self.peer.0.writer.sender.laggards();
+        overdue.extend(&self.held_up);
         if self.is_going_well(&overdue) || self.attempts.len() >= MOST_ATTEMPTS {
             return;
         }
         let view = self.peer.0.catalog.view();
         let parts = &self.peer.0;
-        let (draw, is_new) = parts.writer.draw.get(&view, &parts.config.settings.catalog, &parts.host);
+        let (draw, is_new) = parts.writer.draws.get(&view, &parts.config.settings, &parts.host);
         let Draw { loads, lot, .. } = &*draw;
         let is_well =
             |group: &&Group| !group.members.iter().any(|it| overdue.contains(it) || self.is_out(&view, *it));
-        let usable: Vec<_> =
-            view.writable(&[], &self.held).filter(|group| self.is_untried(group)).filter(is_well).collect();
-        let Some(group) = loads.choose(*lot, usable.iter().copied()) else {
+        let untried = Vec::from_iter(view.writable(&[], &self.held).filter(|group| self.is_untried(group)));
+        // As a rule the first choice is well, and nobody else's health need be looked at.
+        let first_choice = loads.choose(*lot, untried.iter().copied()).filter(is_well);
+        let Some(group) =
+            first_choice.or_else(|| loads.choose(*lot, untried.iter().copied().filter(is_well)))
+        else {
             return self.go_round(&view, &draw, &overdue);
         };
         if is_new && self.attempts.is_empty() {
-            let is_passed_by = |home: &&Group| usable.iter().all(|group| group.home() != home.id);
-            let starved = view.homes().filter(is_passed_by).find(|home| loads.is_behind(home));
+            let is_passed_by = |home: &&Group| !untried.iter().any(|it| it.home() == home.id && is_well(it));
+            let starved =
+                loads.choose(*lot, view.homes()).filter(|it| loads.is_behind(it)).filter(is_passed_by);
             // For later appends, so that a lasting delay does not leave a home's other members empty.
             if let Some(detour) = starved.and_then(|home| self.detour(&view, home, &overdue)) {
                 let peer = self.peer.clone();
@@ -302,13 +325,29 @@ impl<'a> Delivery<'a> {
         assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
         let append = self.tag.new_attempt(&parts.host);
-        for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
+        let pieces = self.pieces.clone().map(|piece| {
             let provenance = Some(self.provenance.clone());
             let staged = Staged { append, table: self.table, group: group.id, born, provenance, piece };
-            let reply = Reply { attempt, slot, receipt: Receipt::Failed, delivery: self.to_receipts.clone() };
-            parts.writer.sender.send(member, Piece { staged, producer: self.producer.clone() }, reply);
-            if !self.held.contains(&(member, slot)) {
-                self.held.push((member, slot));
+            Piece { staged, producer: self.producer.clone() }
+        });
+        let may_post = self.may_post
+            && attempt < MOST_BY_POST
+            && !group.members.iter().any(|member| self.held_up.contains(member));
+        let mail = may_post.then(|| parts.writer.post.mail(group.members, &pieces, &parts.host)).flatten();
+        self.may_post = mail.is_some();
+        if let Some(mail) = mail {
+            let delivery = self.to_receipts.clone();
+            parts.writer.post.send(group, mail, move |slot, news| _ = delivery.send((attempt, slot, news)));
+        } else {
+            for ((member, slot), piece) in seats(&group.members).zip(pieces) {
+                let delivery = self.to_receipts.clone();
+                let reply = Reply { attempt, slot, receipt: Receipt::Failed, delivery };
+                parts.writer.sender.send(member, piece, reply);
+            }
+        }
+        for seat in seats(&group.members) {
+            if !self.held.contains(&seat) {
+                self.held.push(seat);
             }
         }
         parts.metrics.append_hedges.inc_by(u64::from(attempt > 0));

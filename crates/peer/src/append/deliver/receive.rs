@@ -46,17 +46,27 @@ impl Peer {
         self.0.net.serve(move |_, request| peer.clone().await_turn(request));
         let peer = self.clone();
         self.0.net.serve(move |writer, Put(pieces)| {
-            // In a task of its own: a write cannot be called back, and must count as arriving until it has ended.
-            let taking = tokio::spawn(peer.clone().take(writer, pieces));
-            async { taking.await.unwrap_or_default() }
+            peer.take_all(pieces.into_iter().map(|piece| (writer, piece)).collect())
         });
+        self.serve_post();
     }
 
-    async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
+    /// Each piece comes with its writer.
+    pub(super) fn take_all(
+        &self,
+        pieces: Vec<(PeerId, Piece)>,
+    ) -> impl Future<Output = Vec<Receipt>> + use<> {
+        // In a task of its own: a write cannot be called back, and must count as arriving until it has ended.
+        let taking = tokio::spawn(self.clone().take(pieces));
+        async { taking.await.unwrap_or_default() }
+    }
+
+    async fn take(self, pieces: Vec<(PeerId, Piece)>) -> Vec<Receipt> {
+        let want = |(writer, piece): &(PeerId, Piece)| self.0.definitions.want(&piece.staged, *writer);
+        let editions = Vec::from_iter(pieces.iter().filter_map(want));
+        let pieces = Vec::from_iter(pieces.into_iter().map(|(_, piece)| piece));
         let turns = pieces.iter().filter_map(|piece| self.0.writer.turns.take(piece.staged.append));
         let _turns: Vec<_> = turns.collect();
-        let editions =
-            Vec::from_iter(pieces.iter().filter_map(|piece| self.0.definitions.want(&piece.staged, writer)));
         let places = Vec::from_iter(pieces.iter().map(|piece| (piece.staged.group, piece.staged.table)));
         let clear =
             async |piece: &Piece| match self.can_use_piece(piece.staged.group, piece.staged.table).await {
@@ -72,7 +82,7 @@ impl Peer {
                 Receipt::Synced
             }
             Err(error) => {
-                tracing::warn!(%writer, %error, "cannot store pieces");
+                tracing::warn!(%error, "cannot store pieces");
                 if error == StoreError::Full { Receipt::Full } else { Receipt::Failed }
             }
         };

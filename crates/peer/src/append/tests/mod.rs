@@ -1,5 +1,6 @@
 //! Appends on whole peers in one process, whose disks can be made to hang or fail.
 
+mod post;
 mod retries;
 
 use std::collections::{BTreeMap, BTreeSet};

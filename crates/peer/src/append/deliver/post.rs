@@ -1,0 +1,251 @@
+//! Small pieces that travel by way of a *postman*.
+//!
+//! A switch appends once in some seconds, so its own appends share no message and no sync. But its cell's appends go
+//! to one group at a time. So a writer hands all 14 pieces to one member of that group, which takes what it has for
+//! each other member in one call. An append needs that member anyway, so it is no further peer to wait for.
+//!
+//! The postman must not see the rows (invariant 1). Each piece is a *letter*, encrypted under a key that its member has
+//! told this writer and nobody else. Nothing depends on the post: at any trouble the writer makes another attempt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::{Group, Members, seats};
+use flow::Batching;
+use host::Host;
+use layout::{Slot, SlotSet, WIDTH};
+use net::{Net, NetError, PeerId, Request};
+use parking_lot::Mutex;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::receive::{Piece, Receipt};
+use super::send::{Cargo, News, Reply, Sender, watched};
+use super::{LONGEST, TICK, UNWATCHED};
+use crate::Peer;
+
+/// A larger piece costs more to send twice than its own message and sync do.
+const MOST_BYTES: usize = 8 << 10;
+/// While the post is busy an append waits half of this on average. See journal/small-appends-of-a-cell.md.
+const ROUND: Duration = Duration::from_millis(80);
+
+type Key = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) struct Letter {
+    nonce: [u8; NONCE_LEN],
+    sealed: Bytes,
+}
+
+/// Asks a member for the caller's own key, which lasts as long as the member's process.
+#[derive(Serialize, Deserialize)]
+struct AskKey;
+
+impl Request for AskKey {
+    type Reply = Key;
+    const NAME: &'static str = "peer.post_key";
+}
+
+/// From a writer to the postman: a letter for each slot.
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) struct Mail {
+    members: Members,
+    letters: [Letter; WIDTH],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) enum Carried {
+    /// All 14 have synced theirs.
+    Synced,
+    /// These are silent, or far slower than the others.
+    HeldUp(SlotSet),
+    /// A member did not store its piece, or could not open it.
+    Refused(Slot, Receipt),
+}
+
+impl Request for Mail {
+    type Reply = Carried;
+    const NAME: &'static str = "peer.post";
+}
+
+/// From the postman to a member: letters, each with its writer.
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) struct Deliver(pub Vec<(PeerId, Letter)>);
+
+impl Request for Deliver {
+    /// One for each letter.
+    type Reply = Vec<Receipt>;
+    const NAME: &'static str = "peer.put_letters";
+}
+
+impl Cargo for (PeerId, Letter) {
+    const BATCHING: Batching = Batching { size: 64 << 10, period: ROUND, delay: ROUND };
+
+    fn bytes(&self) -> usize {
+        self.1.sealed.len()
+    }
+
+    async fn put(net: &Net, member: PeerId, all: Vec<Self>, _: &[Reply]) -> Result<Vec<Receipt>, NetError> {
+        net.call(member, Deliver(all)).await
+    }
+}
+
+fn cipher(key: &Key) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("it has 256 bits"))
+}
+
+impl Letter {
+    /// A `nonce` must be used only once with a key.
+    fn seal(piece: &Piece, key: &Key, nonce: [u8; NONCE_LEN]) -> Letter {
+        let bytes = Vec::with_capacity(piece.bytes() + 256);
+        let mut bytes = postcard::to_extend(piece, bytes).expect("writing to memory cannot fail");
+        cipher(key)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+            .expect("a letter is short");
+        Letter { nonce, sealed: bytes.into() }
+    }
+
+    fn open(self, key: &Key) -> Option<Piece> {
+        let (nonce, mut bytes) = (Nonce::assume_unique_for_key(self.nonce), Vec::from(self.sealed));
+        postcard::from_bytes(cipher(key).open_in_place(nonce, Aad::empty(), &mut bytes).ok()?).ok()
+    }
+}
+
+pub(in crate::append) struct Post {
+    net: Net,
+    /// As a writer, each member's key. It is `None` while it is being asked for.
+    keys: Arc<Mutex<BTreeMap<PeerId, Option<Key>>>>,
+    /// As a postman.
+    sender: Sender<(PeerId, Letter)>,
+    /// As a member, what each writer's key is made from.
+    secret: hmac::Key,
+}
+
+impl Post {
+    pub fn new(net: Net, host: &Host) -> Post {
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, &host.random_key());
+        Post { keys: Arc::default(), sender: Sender::new(net.clone()), net, secret }
+    }
+
+    pub fn keep_only(&self, is_known: impl Fn(PeerId) -> bool) {
+        self.keys.lock().retain(|&member, _| is_known(member));
+        self.sender.keep_only(is_known);
+    }
+
+    /// `None` if a piece is too large, or a member's key is not known yet.
+    pub(super) fn mail(&self, members: Members, pieces: &[Piece; WIDTH], host: &Host) -> Option<Mail> {
+        if pieces.iter().any(|piece| piece.bytes() > MOST_BYTES) {
+            return None;
+        }
+        let keys: Vec<Key> = members.map(|member| self.key_at(member)).into_iter().collect::<Option<_>>()?;
+        let nonce = *host.random_key().first_chunk().expect("a nonce is shorter");
+        let letters = std::array::from_fn(|slot| Letter::seal(&pieces[slot], &keys[slot], nonce));
+        Some(Mail { members, letters })
+    }
+
+    fn key_at(&self, member: PeerId) -> Option<Key> {
+        *self.keys.lock().entry(member).or_insert_with(|| {
+            let (net, keys) = (self.net.clone(), self.keys.clone());
+            tokio::spawn(async move {
+                match timeout(LONGEST, net.call(member, AskKey)).await {
+                    Ok(Ok(key)) => keys.lock().insert(member, Some(key)),
+                    _ => keys.lock().remove(&member),
+                }
+            });
+            None
+        })
+    }
+
+    /// `tell` is called with the news of the group's slots.
+    pub(super) fn send(&self, group: &Group, mail: Mail, tell: impl Fn(Slot, News) + Send + 'static) {
+        // The same for all writers, and another peer in each of a cell's groups.
+        let (members, place) = (mail.members, (group.home().0 % WIDTH as u64) as u8);
+        let (net, keys, postman) = (self.net.clone(), self.keys.clone(), members[usize::from(place)]);
+        tokio::spawn(async move {
+            let carried = watched(&net, postman, ROUND + 2 * UNWATCHED, net.call(postman, mail)).await;
+            let held_up = |slots| tell(Slot(place), News::HeldUp(slots));
+            match carried {
+                Some(Carried::Synced) => Slot::all().for_each(|it| tell(it, News::Ended(Receipt::Synced))),
+                Some(Carried::HeldUp(slots)) => held_up(slots),
+                // It may have restarted, and have new keys. Or only the postman cannot reach it.
+                Some(Carried::Refused(slot, Receipt::Failed)) => {
+                    keys.lock().remove(&members[usize::from(slot.0)]);
+                    held_up(SlotSet::from_iter([slot]));
+                }
+                Some(Carried::Refused(slot, receipt)) => tell(slot, News::Ended(receipt)),
+                None => held_up(SlotSet::from_iter([Slot(place)])),
+            }
+        });
+    }
+
+    /// The postman hears from the members all the time, so it knows of trouble before any writer could.
+    async fn carry(&self, writer: PeerId, Mail { members, letters }: Mail) -> Carried {
+        let held_up = |synced: SlotSet| -> SlotSet {
+            let laggards = self.sender.laggards();
+            let is_held_up = |member| laggards.contains(&member) || self.net.health(member).is_silent();
+            let awaited = seats(&members).filter(|&(_, slot)| !synced.contains(slot));
+            awaited.filter(|&(member, _)| is_held_up(member)).map(|(_, slot)| slot).collect()
+        };
+        let ((delivery, mut receipts), mut synced) = (mpsc::unbounded_channel(), SlotSet::default());
+        let mut letters = Some(letters);
+        loop {
+            let troubled = held_up(synced);
+            if !troubled.is_empty() {
+                return Carried::HeldUp(troubled);
+            }
+            let wait = if letters.is_some() { ROUND } else { TICK };
+            for ((member, slot), letter) in seats(&members).zip(letters.take().into_iter().flatten()) {
+                let reply = Reply { attempt: 0, slot, receipt: Receipt::Failed, delivery: delivery.clone() };
+                self.sender.send(member, (writer, letter), reply);
+            }
+            let all_synced = async {
+                while synced.len() < WIDTH {
+                    match receipts.recv().await.expect("a sender is kept here") {
+                        (_, slot, News::Ended(Receipt::Synced)) => synced.insert(slot),
+                        (_, slot, News::Ended(receipt)) => return Carried::Refused(slot, receipt),
+                        (_, _, News::Queued | News::HeldUp(_)) => {}
+                    }
+                }
+                Carried::Synced
+            };
+            if let Ok(carried) = timeout(wait, all_synced).await {
+                return carried;
+            }
+        }
+    }
+
+    fn key_of(&self, writer: PeerId) -> Key {
+        *hmac::sign(&self.secret, &writer.0.to_le_bytes()).as_ref().first_chunk().expect("it has 256 bits")
+    }
+}
+
+impl Peer {
+    pub(super) fn serve_post(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |writer, AskKey| std::future::ready(peer.0.writer.post.key_of(writer)));
+        let peer = self.clone();
+        self.0.net.serve(move |writer, mail: Mail| {
+            let peer = peer.clone();
+            async move { peer.0.writer.post.carry(writer, mail).await }
+        });
+        let peer = self.clone();
+        self.0.net.serve(move |_, Deliver(letters)| {
+            let post = &peer.0.writer.post;
+            let open =
+                |(writer, letter): (PeerId, Letter)| Some((writer, letter.open(&post.key_of(writer))?));
+            let pieces = Vec::from_iter(letters.into_iter().map(open));
+            let opened = Vec::from_iter(pieces.iter().map(Option::is_some));
+            let taking = peer.take_all(pieces.into_iter().flatten().collect());
+            async {
+                let mut receipts = taking.await.into_iter();
+                let receipt = |opened: bool| opened.then(|| receipts.next()).flatten();
+                opened.into_iter().map(receipt).map(|it| it.unwrap_or(Receipt::Failed)).collect()
+            }
+        });
+    }
+}
