@@ -29,9 +29,13 @@ def undo_removals(cluster):
     eventually(lambda: not cluster.status()["stripes"]["degraded"], "no degraded stripe")
 
     cluster.kill(*(lost := voters()))
-    cluster.restart(*lost, empty=True, wait=False)
     assert len(holders()) >= 10
     cluster.command("recover", "--accept-loss", "--peer", cluster.peers[former]["http"])
+    # Given a view from before the recovery, in which the successors are members, the emptied peers would repair the stripe.
+    for peer in cluster.healthy():
+        eventually(lambda: cluster.ask("SELECT 1", peer=peer), "a peer to hear of the recovery")
+    cluster.restart(*lost, empty=True, wait=False)
+    assert eventually(cluster.status, "status")["stripes"]["unreadable"] == 1
     return removed, holders() - first
 
 

@@ -1,13 +1,13 @@
 """A catalog that is slow to commit is not taken for clocks that jump (bug 602)."""
 import time
 
-import pytest
 from trash_helpers import create, in_trash, keep
 
 from cluster import eventually
 
 
-def test_slow_disks_do_not_delay_expiry(start_cluster):
+def leads(start_cluster):
+    """The clocks' lead before and with slow disks, or None if this machine's clock was set meanwhile, which is a real jump."""
     # A tick is due every second, and the row stays in the trash, where its age shows each tick.
     cluster = start_cluster(flags=["--drag", "--trash-seconds", 8, "--expiry-seconds", 3600])
     create(cluster, "t", 9)
@@ -23,7 +23,11 @@ def test_slow_disks_do_not_delay_expiry(start_cluster):
     for peer in cluster.healthy():
         cluster.drag(peer, sync_ms=2200)
     after = lead_after_three_ticks()
-    step = time.time() - time.monotonic() - offset
-    if abs(step) > 2:
-        pytest.skip(f"this machine's clock was set by {step:.0f} s meanwhile, which is a real jump")
+    return (before, after) if abs(time.time() - time.monotonic() - offset) <= 2 else None
+
+
+def test_slow_disks_do_not_delay_expiry(start_cluster):
+    measured = leads(start_cluster) or leads(start_cluster)
+    assert measured, "this machine's clock was set during both measurements"
+    before, after = measured
     assert after <= before
