@@ -33,6 +33,8 @@ pub struct Loads {
     in_use: Vec<GroupId>,
     largest_stripe: u64,
     rows: u64,
+    /// Appends tell loads apart only by whole multiples of this.
+    grain: u64,
 }
 
 impl View {
@@ -40,7 +42,7 @@ impl View {
         // An empty home counts a little, for what it will be given.
         let homes = self.homes().map(|home| (home.id, 1)).collect();
         let mut loads =
-            Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0, rows: 0 };
+            Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0, rows: 0, grain: 1 };
         for stripe in self.all_stripes() {
             let (home, size) =
                 (self.holdings.groups[&stripe.moving_to.unwrap_or(stripe.group)].home(), self.size(stripe));
@@ -84,8 +86,8 @@ impl Loads {
     /// The lighter of two that `lot` draws from the best kind of `groups`. Always taking the lightest would give one home
     /// all the rows of some hours, and every query about those hours would wait for it.
     ///
-    /// Writers with one lot agree though their views differ: a home that is not drawn changes nothing by being left
-    /// out, and loads count in whole stripes.
+    /// A home that is not drawn changes nothing by being left out, so writers with one lot agree though they know of
+    /// different troubles.
     ///
     /// A detour is second best, unless its home has fallen behind.
     pub fn choose<'a>(&self, lot: u64, groups: impl Iterator<Item = &'a Group>) -> Option<&'a Group> {
@@ -100,9 +102,15 @@ impl Loads {
         };
         let burden = |group: &&Group| {
             (MEMBER_FACTOR * self.fullest(group.members.iter()) + self.of(group.home()))
-                / ((MEMBER_FACTOR + 1) * self.largest_stripe).max(1)
+                / ((MEMBER_FACTOR + 1) * self.grain)
         };
         [draw(lot)?, draw(!lot)?].into_iter().min_by_key(burden)
+    }
+
+    /// For writers who share so many lots. With few, they stay with a home until it has filled a stripe, and so agree
+    /// though their views are of different ages.
+    pub fn for_lots(self, lots: u64) -> Loads {
+        Loads { grain: (self.largest_stripe / lots).max(1), ..self }
     }
 
     /// Of the whole cell.

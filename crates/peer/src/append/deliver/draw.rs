@@ -75,6 +75,7 @@ impl Draws {
         let now = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let stint = now / (settings.stripe_age_ms / STINTS_IN_A_STRIPES_AGE).max(1);
         let lot = xxh3_64_with_seed(&stint.to_le_bytes(), host.random() % lots);
+        let loads = loads.for_lots(lots);
         let draw = Draw { loads, lot, rows_a_second: cell_rows.0 / lots as f64, made: Instant::now() };
         (latest.insert(Arc::new(draw)).clone(), true)
     }

@@ -148,6 +148,43 @@ fn two_homes_stay_even_through_a_rough_load_a_replacement_and_joins() {
     week.assert_even("after 14 have joined");
 }
 
+/// Gives the stripes that two days of small appends make, and the fullest peer's share of the second day and of its last hour.
+fn trickle(stints_a_day: u64) -> (usize, f64, f64) {
+    /// As Larchmont's cell fills 650 stripes a day.
+    const APPENDS_A_DAY: u64 = 6_480;
+    const STRIPES_AGE: u64 = APPENDS_A_DAY / 48;
+    let mut week = Week::load(140, 2_000, |_, _| false);
+    let (script, mut opened) = (&mut week.churn.script, BTreeMap::new());
+    week.appends.clear();
+    for time in 0..2 * APPENDS_A_DAY {
+        let loads = script.followed.loads(&script.state.settings).for_lots(1);
+        let lot = time * stints_a_day / APPENDS_A_DAY;
+        script.append(loads.choose(lot, script.followed.writable(&[], &[])).unwrap().id, 10, None);
+        let open = Vec::from_iter(script.followed.all_stripes().filter(|it| !it.is_sealed()).cloned());
+        for stripe in open {
+            if stripe.last == script.state.snapshot {
+                week.appends.push((time * 24 / APPENDS_A_DAY, stripe.id));
+            }
+            if stripe.closed || time - *opened.entry(stripe.id).or_insert(time) >= STRIPES_AGE {
+                script.run(Command::CloseStripe { stripe: stripe.id });
+                script.report(stripe.id, stripe.group, 0..14);
+            }
+        }
+    }
+    let stripes = std::collections::BTreeSet::from_iter(week.appends.iter().map(|(_, id)| id)).len();
+    let figures = (stripes, week.fullest(24..48), week.fullest(47..48));
+    println!("{stints_a_day} lots a day: {figures:.2?}");
+    figures
+}
+
+#[test]
+fn writers_with_one_lot_fill_their_stripes_and_spread_a_day() {
+    let full = 2 * 648;
+    let (stripes, day, _) = trickle(96);
+    assert!(stripes < full * 5 / 4 && day < 2.0, "{stripes} stripes, and {day:.2} times the mean");
+    assert!(trickle(6_480).0 > 2 * full);
+}
+
 #[test]
 fn homes_follow_the_data() {
     let homes = |stripes| Week::load(140, stripes, |_, _| false).homes();
