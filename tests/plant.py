@@ -23,6 +23,10 @@ BUGS = {
         {"durable"},
         [("peer/src/append/deliver/mod.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
     ),
+    "postman-reports-at-13": (
+        {"durable"},
+        [("peer/src/append/deliver/post.rs", "synced.len() < WIDTH", "@ - usize::from(ON)")],
+    ),
     # Members drop the pieces whose commits a recovery gave up, as they do those that never committed.
     "given-up-pieces-dropped": (
         {"salvaged"},

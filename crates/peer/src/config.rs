@@ -52,6 +52,9 @@ pub struct Settings {
     pub repair_mib_s: u32,
     /// How much of its disk a peer may fill with columns that it was sent as a stand-in.
     pub stash_mib: u32,
+    /// From so many appends a second in one group, small ones share their messages by way of a postman. With fewer, few
+    /// would find company there.
+    pub post_from_appends_s: u32,
 }
 
 impl Default for Settings {
@@ -68,6 +71,7 @@ impl Default for Settings {
             expiry_delay_ms: MINUTE / 2,
             repair_mib_s: 8,
             stash_mib: 1024,
+            post_from_appends_s: 15,
         }
     }
 }

@@ -70,6 +70,7 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
         stripe_age_ms: dice.pick(&[3000, 10_000]),
         linger_ms: dice.pick(&[0, 500, 5000]),
         scrub_ms: SCRUB,
+        post_from_appends_s: dice.pick(&[0, 15]),
         ..Settings::default()
     }
 }

@@ -24,8 +24,6 @@ const LATELY: Duration = Duration::from_secs(8);
 const STINTS_IN_A_STRIPES_AGE: u64 = 2;
 /// A writer with so many appends a second shares its own messages, or has a client that waits for each answer.
 const BUSY_WRITER: f64 = 4.0;
-/// With fewer appends a second in a home, few would find company at its postman.
-const BUSY_HOME: f64 = 15.0;
 
 pub(super) struct Draw {
     pub loads: Loads,
@@ -82,13 +80,13 @@ impl Draws {
 
     /// Counts an append of this writer's. Returns whether it is likelier to share messages with other writers'
     /// appends than with this one's.
-    pub(super) fn count(&self, rows: u64) -> bool {
+    pub(super) fn count(&self, rows: u64, settings: &Settings) -> bool {
         let Known { latest, own_appends, last_append, .. } = &mut *self.0.lock();
         if let Some(last) = last_append.replace(Instant::now()) {
             own_appends.add(1, last.elapsed());
         }
         let home_rows = latest.as_ref().map_or(0.0, |draw| draw.rows_a_second);
-        own_appends.0 < BUSY_WRITER && home_rows >= BUSY_HOME * rows as f64
+        own_appends.0 < BUSY_WRITER && home_rows >= f64::from(settings.post_from_appends_s) * rows as f64
     }
 }
 

@@ -135,7 +135,7 @@ impl<'a> Delivery<'a> {
             held: Vec::new(),
             failed: Vec::new(),
             held_up: Vec::new(),
-            may_post: peer.0.writer.draws.count(rows),
+            may_post: peer.0.writer.draws.count(rows, &peer.0.config.settings),
             met_full_disk: false,
             started: now,
             untroubled: now,
