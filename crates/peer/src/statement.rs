@@ -2,15 +2,18 @@
 //!
 //! The snapshot is read from the catalog after the statement has arrived, so it covers everything that any
 //! client was told before. Planning overlaps that read, and is done again if it saw a table that has changed.
+//! A query may also run meanwhile: see [`early`].
 //!
 //! That read takes nine voters. With seven a query still runs, but only so that it can fail with its unreadable ranges.
 
-use std::pin::pin;
+mod early;
+
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Outcome, Ticket, Undated, View};
-use futures::future::{Either, select};
+use futures::future::{Either, MaybeDone, maybe_done, select};
 use futures::{FutureExt, TryFutureExt};
 use layout::Snapshot;
 use query::{Halt, Report};
@@ -103,6 +106,21 @@ impl Answer {
     }
 }
 
+/// What the voters and the arbiters have said since a statement arrived. Its token holds in `view`.
+struct Confirmed {
+    told_first: Snapshot,
+    /// See [`Peer::asked_at`].
+    if_it_waited: Snapshot,
+    /// See [`Peer::with_all_definitions`].
+    latest: Snapshot,
+    view: Arc<View>,
+}
+
+async fn output_of<F: Future>(mut future: Pin<&mut MaybeDone<F>>) -> F::Output {
+    (&mut future).await;
+    future.take_output().expect("it is taken only here")
+}
+
 impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
@@ -168,20 +186,15 @@ impl Peer {
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &text, tables, now);
-        let planning = names::read_ahead(host, self.0.catalog.view(), plan.clone());
-        let unreadable = Box::pin(self.find_unreadable(permit, plan.clone(), options));
-        let latest = match select(pin!(self.0.catalog.latest()), unreadable).await {
-            Either::Left((Ok(latest), _)) => latest,
-            Either::Left((Err(error), unreadable)) => return Err(unreadable.await.unwrap_or(error.into())),
-            Either::Right((Some(error), _)) => return Err(error),
-            Either::Right((None, latest)) => latest.await?,
-        };
-        let (told_first, if_it_waited) = (latest, self.asked_at(arrival, latest));
-        let view = self.0.catalog.view_at(latest, None).await?;
-        self.confirm(permit)?;
-        let latest = self.with_all_definitions(&view, latest).await?;
+        let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
+        let mut confirming = pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, arrival)));
+        let early = self.answer_early(permit, options, planning.as_mut(), confirming.as_mut());
+        if let Some(answer) = Box::pin(early).await {
+            return answer.inspect(|_| self.note_answered(arrival));
+        }
+        let Confirmed { told_first, if_it_waited, latest, view } = output_of(confirming).await?;
         let snapshot = at.unwrap_or(latest);
-        let (mut statement, mut told) = planning.await;
+        let (mut statement, mut told) = output_of(planning).await;
         if !told.holds_in(&view, snapshot) {
             (statement, told) = names::read_at(host, &view, snapshot, plan).await;
         }
@@ -258,6 +271,27 @@ impl Peer {
                 Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         }
+    }
+
+    async fn read_confirmed(
+        &self,
+        permit: Permit,
+        plan: impl names::Read<Statement>,
+        options: &Options,
+        arrival: Arrival,
+    ) -> Result<Confirmed, Error> {
+        let unreadable = Box::pin(self.find_unreadable(permit, plan, options));
+        let told_first = match select(pin!(self.0.catalog.latest()), unreadable).await {
+            Either::Left((Ok(latest), _)) => latest,
+            Either::Left((Err(error), unreadable)) => return Err(unreadable.await.unwrap_or(error.into())),
+            Either::Right((Some(error), _)) => return Err(error),
+            Either::Right((None, latest)) => latest.await?,
+        };
+        let if_it_waited = self.asked_at(arrival, told_first);
+        let view = self.0.catalog.view_at(told_first, None).await?;
+        self.confirm(permit)?;
+        let latest = self.with_all_definitions(&view, told_first).await?;
+        Ok(Confirmed { told_first, if_it_waited, latest, view })
     }
 
     /// Whether no other request has shown this ticket.

@@ -135,7 +135,20 @@ impl Engine {
                 });
             )*};
         }
-        serve!(Round, Census, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
+        macro_rules! serve_steps {
+            ($($step:ty),*) => {$(
+                let serving = node.clone();
+                node.net.serve(move |lead, step: $step| {
+                    let node = serving.clone();
+                    async move {
+                        step.portion.await_news(&node).await;
+                        step.run(&node, lead).await
+                    }
+                });
+            )*};
+        }
+        serve_steps!(Trim, Filter, Number, Prepare, Fold);
+        serve!(Round, Census, Sum, Batch, Spent);
         serve!(Arrange, Classify, Forward, Piece);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));

@@ -6,25 +6,29 @@
 //! rest between calls: there are far more entries than a peer has use for, and each call is three packets.
 //!
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
-//! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
+//! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone. A query's
+//! members are sent the changes with its requests (see [`news`]), and need not pull at all while queries keep coming.
 //!
 //! A peer follows the cell that its newest view lists it in. That changes if it is removed and joins again, or if `recover`
 //! undoes as much. Its next view is then a whole one, of the other cell.
 
+mod news;
 mod pull;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use consensus::{Backoff, Link};
+use layout::Snapshot;
 use net::PeerId;
 use parking_lot::Mutex;
 use records::{CellId, Update};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::pull::Pull;
+pub(crate) use self::pull::Pull;
 use crate::machine::Seat;
 use crate::routes::Routes;
 use crate::views::Views;
@@ -35,6 +39,8 @@ const LONG_POLL: Duration = Duration::from_secs(3);
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 /// For each other cell. So all cells' feeders together call the voters no more often than a few cells' would.
 const FEEDERS_REST: Duration = Duration::from_millis(10);
+/// For so long after a query a feeder does not rest. Resting, it would have to pull before each round.
+const MORE_QUERIES: Duration = Duration::from_secs(10);
 
 /// Fetches this peer's changes, and serves those of its followers.
 pub(crate) struct Feed {
@@ -48,16 +54,24 @@ pub(crate) struct Feed {
     doubted: Notify,
     /// Held by the one who pulls for all who are waiting.
     pulling: tokio::sync::Mutex<()>,
+    /// What other peers of the cell had when they last said, or were last sent changes.
+    followers: Mutex<BTreeMap<PeerId, Snapshot>>,
+    /// When news last brought this peer's view forward.
+    told: Mutex<Option<Instant>>,
+    /// When a query last needed the latest view here.
+    queried: Mutex<Option<Instant>>,
+    roused: Notify,
 }
 
 impl Feed {
     pub fn new(link: Arc<Link>, seat: Arc<Seat>, views: Arc<Views>, routes: Arc<Routes>) -> Feed {
-        let (confirmed, doubted, pulling) = Default::default();
-        Feed { link, seat, views, routes, confirmed, doubted, pulling }
+        let (confirmed, doubted, pulling, followers, told, queried, roused) = Default::default();
+        Feed { link, seat, views, routes, confirmed, doubted, pulling, followers, told, queried, roused }
     }
 
     pub fn start(self: &Arc<Self>) {
         self.link.serve(self, Feed::answer_pull);
+        self.link.serve(self, Feed::take_news);
         self.link.spawn(self.clone().follow());
     }
 
@@ -118,11 +132,21 @@ impl Feed {
     /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.
     async fn rest(&self, is_fed: bool) {
         let other_cells = self.views.view().cells().len().saturating_sub(1) as u32;
+        let is_within =
+            |when: &Mutex<Option<Instant>>, span| when.lock().is_some_and(|it| it.elapsed() < span);
         if is_fed {
             sleep_until(self.link.host.next_tick()).await;
-        } else if other_cells > 0 && self.seat.voter().is_none() {
-            sleep(FEEDERS_REST * other_cells).await;
+            while is_within(&self.told, news::FRESH) {
+                sleep_until(self.link.host.next_tick()).await;
+            }
+        } else if other_cells > 0 && self.seat.voter().is_none() && !is_within(&self.queried, MORE_QUERIES) {
+            _ = timeout(FEEDERS_REST * other_cells, self.roused.notified()).await;
         }
+    }
+
+    pub fn expect_queries(&self) {
+        *self.queried.lock() = Some(Instant::now());
+        self.roused.notify_waiters();
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {

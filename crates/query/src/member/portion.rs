@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use aggregate::{Between, Job};
 use expr::Expr;
@@ -10,6 +11,7 @@ use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table};
 use net::PeerId;
 use pack::Selection;
 use rebuild::{Local, ReadError};
+use tokio::time::timeout;
 
 use super::pace::Pace;
 use super::source::Source;
@@ -20,7 +22,18 @@ use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
 
+/// About how long a relay takes to write to a whole cell.
+const NEWS_ON_THE_WAY: Duration = Duration::from_millis(10);
+
 impl Portion {
+    /// A lead's step may overtake the changes that the relay has sent to this peer. They come sooner than a pull's would.
+    pub async fn await_news(&self, node: &Node) {
+        let needed = self.share.scan.needed_view();
+        if node.catalog.view().snapshot() < needed && !self.origin.options.background {
+            _ = timeout(NEWS_ON_THE_WAY, node.catalog.heard_of(needed)).await;
+        }
+    }
+
     pub fn needs<'a>(&self, table: &'a Table) -> Needs<'a> {
         Needs { schema: &table.schema, hourly: self.hourly }
     }

@@ -6,6 +6,7 @@
 mod census;
 mod coded;
 mod dispatch;
+mod news;
 mod retained;
 mod rolled;
 mod scan;
@@ -87,6 +88,7 @@ impl Wanted {
 
 impl Round {
     pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
+        node.catalog.expect_queries();
         // Roots ask a cell's feeders one after another, and would wait for each that cannot catch up.
         if node.catalog.view().snapshot() < self.needed_view() && node.catalog.is_cut_off() {
             return Err(unable("the relay is cut off from the catalog"));
@@ -136,7 +138,7 @@ impl Round {
                     groups.insert(stripe.group);
                 }
             }
-            gathered.add(relay.answer(view, &stripes).await?, node).await?;
+            gathered.add(relay.with_news(view, &stripes, relay.answer(view, &stripes)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
             is_counted &= relay.uncounted.into_inner() == 0;
         }

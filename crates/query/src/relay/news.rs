@@ -1,0 +1,47 @@
+//! Sees to it that members have the appends that a round names, so that none has to ask for them.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+
+use catalog::View;
+use futures::FutureExt;
+use layout::{GroupId, Snapshot};
+use net::PeerId;
+
+use super::{Relay, Wanted};
+
+impl Relay<'_> {
+    /// Does `work`, whose calls each go out behind the changes that their member lacks.
+    pub(super) async fn with_news<T>(
+        &self,
+        view: &View,
+        wanted: &[Wanted],
+        work: impl Future<Output = T>,
+    ) -> T {
+        if self.round.earlier.is_some() || view.cell() != self.node.catalog.view().cell() {
+            return work.await;
+        }
+        tokio::select! {
+            biased;
+            never = self.node.catalog.send_news(self.needs(view, wanted)).then(|()| pending()) => never,
+            outcome = work => outcome,
+        }
+    }
+
+    /// How new each member's view must be.
+    fn needs(&self, view: &View, wanted: &[Wanted]) -> BTreeMap<PeerId, Snapshot> {
+        let mut by_group: BTreeMap<GroupId, Snapshot> = BTreeMap::new();
+        for stripe in wanted {
+            let needed = by_group.entry(stripe.group).or_insert(self.table.schema.altered());
+            *needed = stripe.since.max(*needed);
+        }
+        let mut by_member = BTreeMap::new();
+        for (group, needed) in by_group {
+            for peer in view.group(group).into_iter().flat_map(|group| group.members) {
+                let most = by_member.entry(peer).or_insert(needed);
+                *most = needed.max(*most);
+            }
+        }
+        by_member
+    }
+}
