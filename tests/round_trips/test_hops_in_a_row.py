@@ -1,0 +1,73 @@
+"""How many messages in a row a query waits for while appends run. Every link is given a delay that dwarfs all work."""
+import contextlib
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import eventually
+
+HOP_MS, ASKED = 60, 9
+FAMILIES = "FAMILY times (ts), FAMILY counts (k, v), FAMILY others (w)"
+ROWS = "ts,w,k,v\n" + "".join(f"2027-01-01 00:{minute:02}:00,1,{minute % 3},1\n" for minute in range(60))
+QUERIES = {
+    "coded": "SELECT sum(v) FROM t",
+    "one family": "SELECT k, sum(v) FROM t GROUP BY 1",
+    "ragged ends": "SELECT k, sum(v) FROM t WHERE ts >= '2027-01-01 00:10:30' AND ts < '2027-01-01 00:50:30' GROUP BY 1",
+}
+
+
+def calls(cluster, peer, name):
+    found = re.search(rf'request="{name}"}} (\d+)', cluster.request("/metrics", peer=peer))
+    return int(found[1]) if found else 0
+
+
+@contextlib.contextmanager
+def appending(cluster, writers):
+    stop = threading.Event()
+
+    def write(peer):
+        while not stop.is_set():
+            cluster.deliver("t", ROWS, peer=peer)
+
+    with ThreadPoolExecutor(len(writers)) as pool:
+        writing = [pool.submit(write, peer) for peer in writers]
+        try:
+            yield
+        finally:
+            stop.set()
+        for writer in writing:
+            writer.result()
+
+
+def hops_of(cluster):
+    """For each query, the hops of each time that it was asked, fewest first. And how often the peers pulled meanwhile."""
+    cluster.ask(f"CREATE TABLE t (ts TIMESTAMP, w INT, k INT, v INT, {FAMILIES})")
+    peers = range(len(cluster.peers))
+    for peer in peers:
+        cluster.deliver("t", ROWS, peer=peer)
+        cluster.ask(QUERIES["coded"], peer=peer)
+    # A peer that has never served a round or a read is neither a relay nor a voter, and has the longest way.
+    voters = {int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]}
+    root = min(set(peers) - voters, key=lambda peer: calls(cluster, peer, "catalog.exchange"))
+    for peer in peers:
+        cluster.drag(peer, round_trip_ms=HOP_MS)
+
+    def hops(sql):
+        return round(cluster.ask(sql, peer=root)["stats"]["elapsed_ms"] / HOP_MS, 1)
+
+    with appending(cluster, peers[::7]):
+        eventually(lambda: hops(QUERIES["coded"]) >= 4, "the links to be slow")
+        for sql in QUERIES.values():
+            hops(sql)
+        return {name: sorted(hops(sql) for _ in range(ASKED)) for name, sql in QUERIES.items()}
+
+
+@pytest.mark.own_cores(2)
+@pytest.mark.parametrize(("peers", "cell_size", "most"), [(42, 21, [8, 8, 10]), (70, 70, [4, 4, 6])], ids=["two-cells", "one-cell"])
+def test_a_query_waits_for_few_hops(start_cluster, peers, cell_size, most):
+    counted = hops_of(start_cluster(peers=peers, flags=["--cell-size", cell_size, "--drag", "--grace-seconds", 3600]))
+    print(counted)
+    medians = [hops[ASKED // 2] for hops in counted.values()]
+    assert all(median < limit + 1 for median, limit in zip(medians, most, strict=True)), counted
