@@ -12,8 +12,7 @@ use records::{Access, CellId, Command, Outcome, Proposal, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
-use crate::early::{EarlyReader, Unconfirmed};
-use crate::feed::Feed;
+use crate::feed::{Feed, Following};
 use crate::join::Joiner;
 use crate::latest::{Reader, Witnesses};
 use crate::machine::Seat;
@@ -43,7 +42,6 @@ struct Parts {
     arbiters: Arc<Arbiters>,
     reader: Arc<Reader>,
     feed: Arc<Feed>,
-    early: Arc<EarlyReader>,
     outbox: Arc<Outbox>,
     recovery: Arc<Recovery>,
 }
@@ -69,12 +67,6 @@ impl Catalog {
         let reader =
             Arc::new(Reader { link: link.clone(), routes: routes.clone(), arbiters: arbiters.clone() });
         let feed = Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone()));
-        let early = Arc::new(EarlyReader {
-            link: link.clone(),
-            routes: routes.clone(),
-            views: views.clone(),
-            feed: feed.clone(),
-        });
         let (outbox, proposals) = Outbox::new(link.clone(), seat.clone(), views.clone(), routes.clone());
         let steward = Arc::new(Steward {
             link: link.clone(),
@@ -112,7 +104,6 @@ impl Catalog {
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));
         arbiters.start();
         feed.start();
-        early.start();
         routes.start();
         outbox.start(proposals);
         joiner.start();
@@ -128,7 +119,6 @@ impl Catalog {
             arbiters,
             reader,
             feed,
-            early,
             outbox,
             recovery,
         })))
@@ -151,13 +141,6 @@ impl Catalog {
     /// a quorum of the arbiters, but no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
         self.read(Witnesses::Quorum).await
-    }
-
-    /// What [`Catalog::latest`] could return, but sooner and without the arbiters' word. As a rule the view then has it too.
-    /// It may take for ever, so run it beside that read.
-    pub async fn unconfirmed_latest(&self) -> Unconfirmed {
-        self.0.seat.caught_up().await;
-        Box::pin(self.0.early.read()).await
     }
 
     /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do for status.
@@ -239,9 +222,10 @@ impl Catalog {
         self.0.feed.send_news(needs).await;
     }
 
-    /// Has a feeder follow the voters closely for a while, so that its next rounds find their snapshots here.
-    pub fn expect_queries(&self) {
-        self.0.feed.expect_queries();
+    /// For a query that is about to need the latest view. This peer takes every change at once until the result is
+    /// dropped, and a feeder for a while longer.
+    pub fn follow_closely(&self) -> Following {
+        self.0.feed.follow_closely()
     }
 
     /// The view of any cell, at least as new as `snapshot`. Another cell's is fetched whole from a voter.

@@ -50,7 +50,7 @@ impl Request for ReadInstead {
 /// How long a read waits for the voters before it asks one of them to read instead, and then each time another.
 const GO_ROUND: Duration = Duration::from_millis(250);
 /// How long a read waits for one feeder before it asks another too.
-pub(crate) const HEDGE: Duration = Duration::from_millis(15);
+const HEDGE: Duration = Duration::from_millis(15);
 /// Long enough for a ping or a dial to be overdue.
 const WATCH: Duration = Duration::from_millis(500);
 

@@ -7,7 +7,6 @@
 //! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
-//! - `early` reads the snapshot without the arbiters, for work that begins while it is being confirmed.
 //! - `steward` is the leader's work, and `join` is a newcomer's.
 //! - `recovery` goes on from the best log that is left.
 //! - `handle` puts them together.
@@ -16,7 +15,6 @@
 
 mod arbiters;
 mod config;
-mod early;
 mod error;
 mod feed;
 mod handle;
@@ -32,8 +30,8 @@ mod views;
 
 pub use config::{Config, Founding};
 pub use consensus::VOTERS;
-pub use early::Unconfirmed;
 pub use error::CatalogError;
+pub use feed::Following;
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,

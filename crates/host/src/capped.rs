@@ -145,6 +145,10 @@ impl File for CappedFile {
         self.file.read(len, offset)
     }
 
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        self.file.read_cached(buffer, offset)
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.charge.grow_to(offset + bytes.len() as u64)?;
         self.file.write_at(bytes, offset)

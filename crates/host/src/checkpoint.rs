@@ -7,14 +7,14 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 
-use crate::{Account, Memory, Reservation};
+use crate::{Account, Memory, Reservation, haste};
 
 /// Work asks for room each time that it has made so much.
 const STRIDE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// The future that waited for the work has been dropped.
+    /// The future that waited for the work has been dropped, or the work was tried in haste and has had its time.
     Cancelled,
     NoRoom,
 }
@@ -50,7 +50,7 @@ impl Running {
 pub fn checkpoint(bytes: usize) -> Result<(), Stop> {
     RUNNING.with_borrow_mut(|running| {
         let Some(Running { awaited, memory, unasked }) = running else { return Ok(()) };
-        if awaited.strong_count() == 0 {
+        if awaited.strong_count() == 0 || !haste::may_go_on(0) {
             return Err(Stop::Cancelled);
         }
         *unasked = unasked.saturating_add(bytes);

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread, retry_on_intr};
@@ -36,6 +36,10 @@ pub trait File: Send + Sync + 'static {
     fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         self.read_at(&mut bytes, offset).map(|()| bytes)
+    }
+    /// Fills all of `buffer` if that needs no device, and says whether it has. It never blocks.
+    fn read_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
     }
     /// Writes all of `bytes`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
@@ -81,14 +85,14 @@ fn dir_of(name: &str) -> &str {
 
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(LocalFile(fs::File::open(self.root.join(name))?)))
+        Ok(Arc::new(LocalFile(fs::File::open(self.root.join(name))?, OnceLock::new())))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.made(dir_of(name))?;
         let file =
             fs::File::options().read(true).write(true).create(true).truncate(true).open(self.root.join(name));
-        Ok(Arc::new(LocalFile(file?)))
+        Ok(Arc::new(LocalFile(file?, OnceLock::new())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -123,7 +127,8 @@ impl Disk for LocalDisk {
     }
 }
 
-struct LocalFile(fs::File);
+/// With whether it is in memory, if its file system has proved unable to read without waiting.
+struct LocalFile(fs::File, OnceLock<bool>);
 
 impl File for LocalFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -141,6 +146,20 @@ impl File for LocalFile {
         }
         bytes.truncate(len);
         Ok(bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
+        use rustix::io::{ReadWriteFlags, preadv2};
+        if self.1.get().is_none() {
+            match preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
+                read => return read == Ok(buffer.len()),
+            }
+        }
+        let is_in_memory = || fstatfs(&self.0).is_ok_and(|system| system.filesystem_type() == TMPFS_MAGIC);
+        *self.1.get_or_init(is_in_memory) && self.read_at(buffer, offset).is_ok()
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

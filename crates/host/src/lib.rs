@@ -10,6 +10,7 @@ mod account;
 mod capped;
 mod checkpoint;
 mod disk;
+mod haste;
 mod machine;
 mod memory;
 mod network;
@@ -33,6 +34,7 @@ pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, reserve};
 pub use disk::{Disk, File, LocalDisk, is_shortage};
 pub use flow::{Priority, Tier, Timetable};
+pub use haste::{gives_up_haste, is_in_haste, lock_unless_in_haste};
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
@@ -50,6 +52,7 @@ pub struct Host {
     memory: Memory,
     permits: permits::Permits,
     read_waits: Arc<watched::Waits>,
+    allowance: Arc<haste::Allowance>,
     first_tick: Instant,
 }
 
@@ -64,6 +67,7 @@ impl Host {
             memory: Memory::unlimited(),
             permits: <_>::default(),
             read_waits,
+            allowance: Arc::default(),
             first_tick: Instant::now(),
         }
     }
@@ -186,6 +190,21 @@ impl Host {
         async move {
             let _waiting = (waiting, work);
             finished(outcome).await
+        }
+    }
+
+    /// Like [`Host::compute`] for urgent work that as a rule takes less time than waking another thread. It is first tried
+    /// on this one (see `haste`), so it may be run twice, and must change nothing but caches.
+    pub async fn compute_small<T, F>(&self, work: F) -> T
+    where
+        T: Send + 'static,
+        F: Fn() -> T + Send + 'static,
+    {
+        let (running, _waiting) = checkpoint::Running::new(self.memory.clone());
+        let attempt = || running.during(|| catch_unwind(AssertUnwindSafe(&work)));
+        match self.allowance.attempt(&self.machine, attempt) {
+            Some(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
+            None => self.compute(Priority::Urgent, work).await,
         }
     }
 }

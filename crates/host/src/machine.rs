@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::{Duration, SystemTime};
 
 use flow::{Priority, Tier};
+use nix::time::ClockId;
 
 use crate::pool::Pool;
 use crate::throttle::Throttle;
@@ -22,6 +23,16 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How long the oldest job of a tier has waited.
     fn queue_wait(&self, tier: Tier) -> Duration;
+
+    /// Whether small work may be done on the I/O thread now. It must not overtake other work that waits.
+    fn allows_haste(&self) -> bool {
+        self.queue_wait(Tier::Short).is_zero()
+    }
+
+    /// How long the calling thread has run.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// How many files and sockets the process may have open at once.
     fn most_files(&self) -> u64 {
@@ -74,6 +85,15 @@ impl Machine for LocalMachine {
 
     fn queue_wait(&self, tier: Tier) -> Duration {
         self.pool.wait(tier)
+    }
+
+    /// Only the pool can keep to a share of the processor.
+    fn allows_haste(&self) -> bool {
+        !self.pool.is_throttled() && self.queue_wait(Tier::Short).is_zero()
+    }
+
+    fn thread_time(&self) -> Duration {
+        ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
     }
 
     fn most_files(&self) -> u64 {

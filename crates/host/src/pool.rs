@@ -118,6 +118,10 @@ impl Pool {
         self.0.cores
     }
 
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.0.throttle.is_some()
+    }
+
     pub(crate) fn wait(&self, tier: Tier) -> Duration {
         self.0.state.lock().queue.wait(tier, Instant::now())
     }

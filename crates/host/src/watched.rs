@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::thread::{Thread, times_blocked};
-use crate::{Disk, File};
+use crate::{Disk, File, haste};
 
 /// A quicker read came from memory, or from a disk that is fast enough.
 const NOTICEABLE: Duration = Duration::from_millis(5);
@@ -86,11 +86,17 @@ impl Waits {
     }
 }
 
-/// A disk or a file whose reads are timed.
+/// Fails for work in haste, which is not to wait.
+fn may_wait() -> io::Result<()> {
+    if haste::gives_up_haste() { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+}
+
+/// A disk or a file whose reads are timed, unless they are known not to wait.
 pub(crate) struct Watched<T: ?Sized>(pub Arc<T>, pub Arc<Waits>);
 
 impl Disk for Watched<dyn Disk> {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        may_wait()?;
         Ok(Arc::new(Watched(self.0.open(name)?, self.1.clone())))
     }
 
@@ -121,10 +127,22 @@ impl Disk for Watched<dyn Disk> {
 
 impl File for Watched<dyn File> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if haste::may_go_on(buffer.len()) && self.0.read_cached(buffer, offset) {
+            return Ok(());
+        }
+        may_wait()?;
         self.1.time(|| self.0.read_at(buffer, offset))
     }
 
     fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
+        // Clearing a long buffer costs more than timing its read.
+        if haste::is_in_haste() && haste::may_go_on(len) {
+            let mut bytes = vec![0; len];
+            if self.0.read_cached(&mut bytes, offset) {
+                return Ok(bytes);
+            }
+        }
+        may_wait()?;
         self.1.time(|| self.0.read(len, offset))
     }
 

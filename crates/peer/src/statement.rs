@@ -18,6 +18,7 @@ use futures::{FutureExt, TryFutureExt};
 use layout::Snapshot;
 use query::{Halt, Report};
 use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tables};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::{Arrival, Error, Peer, Permit, Role, late, names};
@@ -187,8 +188,10 @@ impl Peer {
         let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &text, tables, now);
         let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
-        let mut confirming = pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, arrival)));
-        let early = self.answer_early(permit, options, planning.as_mut(), confirming.as_mut());
+        let (tell, preview) = oneshot::channel();
+        let mut confirming =
+            pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, arrival, tell)));
+        let early = self.answer_early(permit, options, preview, planning.as_mut(), confirming.as_mut());
         if let Some(answer) = Box::pin(early).await {
             return answer.inspect(|_| self.note_answered(arrival));
         }
@@ -279,9 +282,11 @@ impl Peer {
         plan: impl names::Read<Statement>,
         options: &Options,
         arrival: Arrival,
+        preview: oneshot::Sender<Snapshot>,
     ) -> Result<Confirmed, Error> {
         let unreadable = Box::pin(self.find_unreadable(permit, plan, options));
-        let told_first = match select(pin!(self.0.catalog.latest()), unreadable).await {
+        let latest = self.0.catalog.latest_with_preview(|early| _ = preview.send(early));
+        let told_first = match select(pin!(latest), unreadable).await {
             Either::Left((Ok(latest), _)) => latest,
             Either::Left((Err(error), unreadable)) => return Err(unreadable.await.unwrap_or(error.into())),
             Either::Right((Some(error), _)) => return Err(error),

@@ -2,7 +2,8 @@
 //!
 //! Each peer has all its calls for a round in one [`Ledger`], and its replies say where that stands. So a later reading
 //! replaces an earlier one. If some calls were cancelled, or passed on by those who served them, no reply tells of them. The
-//! relay then asks all members for their ledgers, which also have the calls that they served for peers that are now out.
+//! relay then asks the members of those groups for their ledgers, which also have the calls that they served for peers that are
+//! now out. A short round does not wait for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::protocol::Spent;
 
+/// One more round trip would be much of a shorter round, whose lost hedges have had no time to move much.
+pub(crate) const SHORT_ROUND: Duration = Duration::from_millis(50);
 /// A round waits for a slow member's ledger for one part in so many of its own time.
 const PATIENCE_PARTS: u32 = 8;
 
@@ -60,6 +63,8 @@ impl Node {
         let ask = async |peer| {
             let patience = match self.net.health(peer) {
                 health if health.is_silent() => return None,
+                // It has not even answered the ping that the round began with.
+                _ if self.net.unanswered(peer) > took / 2 => return None,
                 Health::Up => self.net.timeout().max(took / PATIENCE_PARTS),
                 _ => took / PATIENCE_PARTS,
             };

@@ -208,7 +208,7 @@ impl Fragment {
     ) -> Result<T> {
         let cache = &self.shared.caches.joined;
         let shared = kept.get_or_init(|| cache.get(open.generation).unwrap_or_default());
-        let mut joined = shared.lock();
+        let mut joined = host::lock_unless_in_haste(shared).ok_or(FragmentError::Missing)?;
         let before = joined.byte_len();
         open.join(&mut joined, self.name.appends as usize).inspect_err(|&why| self.condemn(why))?;
         if joined.byte_len() != before {
@@ -249,6 +249,10 @@ impl Store {
 impl Shared {
     /// Unless the error says nothing against the copy.
     pub(crate) fn condemn(&self, stripe: StripeId, generation: Generation, why: FragmentError) {
+        // A read in haste fails rather than wait. The work is done again, and then finds any real fault.
+        if host::gives_up_haste() {
+            return;
+        }
         if matches!(why, FragmentError::Corrupt | FragmentError::Unreadable) {
             self.index.lock().condemn(stripe, generation, why);
             self.caches.forget(generation);

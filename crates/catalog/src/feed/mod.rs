@@ -26,9 +26,9 @@ use net::PeerId;
 use parking_lot::Mutex;
 use records::{CellId, Update};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-pub(crate) use self::pull::Pull;
+use self::pull::Pull;
 use crate::machine::Seat;
 use crate::routes::Routes;
 use crate::views::Views;
@@ -41,6 +41,11 @@ const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 const FEEDERS_REST: Duration = Duration::from_millis(10);
 /// For so long after a query a feeder does not rest. Resting, it would have to pull before each round.
 const MORE_QUERIES: Duration = Duration::from_secs(10);
+
+/// While there is one, the feed does not rest.
+pub struct Following {
+    _counted: Arc<()>,
+}
 
 /// Fetches this peer's changes, and serves those of its followers.
 pub(crate) struct Feed {
@@ -60,13 +65,29 @@ pub(crate) struct Feed {
     told: Mutex<Option<Instant>>,
     /// When a query last needed the latest view here.
     queried: Mutex<Option<Instant>>,
+    /// Each [`Following`] holds a clone.
+    close_followers: Arc<()>,
     roused: Notify,
 }
 
 impl Feed {
     pub fn new(link: Arc<Link>, seat: Arc<Seat>, views: Arc<Views>, routes: Arc<Routes>) -> Feed {
-        let (confirmed, doubted, pulling, followers, told, queried, roused) = Default::default();
-        Feed { link, seat, views, routes, confirmed, doubted, pulling, followers, told, queried, roused }
+        let (confirmed, doubted, pulling, followers, told, queried, close_followers, roused) =
+            Default::default();
+        Feed {
+            link,
+            seat,
+            views,
+            routes,
+            confirmed,
+            doubted,
+            pulling,
+            followers,
+            told,
+            queried,
+            close_followers,
+            roused,
+        }
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -134,19 +155,34 @@ impl Feed {
         let other_cells = self.views.view().cells().len().saturating_sub(1) as u32;
         let is_within =
             |when: &Mutex<Option<Instant>>, span| when.lock().is_some_and(|it| it.elapsed() < span);
-        if is_fed {
-            sleep_until(self.link.host.next_tick()).await;
-            while is_within(&self.told, news::FRESH) {
+        let rest = async {
+            if is_fed {
                 sleep_until(self.link.host.next_tick()).await;
+                while is_within(&self.told, news::FRESH) {
+                    sleep_until(self.link.host.next_tick()).await;
+                }
+            } else if other_cells > 0
+                && self.seat.voter().is_none()
+                && !is_within(&self.queried, MORE_QUERIES)
+            {
+                sleep(FEEDERS_REST * other_cells).await;
             }
-        } else if other_cells > 0 && self.seat.voter().is_none() && !is_within(&self.queried, MORE_QUERIES) {
-            _ = timeout(FEEDERS_REST * other_cells, self.roused.notified()).await;
+        };
+        let roused = self.roused.notified();
+        if Arc::strong_count(&self.close_followers) == 1 {
+            tokio::select! {
+                biased;
+                () = rest => {}
+                () = roused => {}
+            }
         }
     }
 
-    pub fn expect_queries(&self) {
+    pub fn follow_closely(&self) -> Following {
+        let following = Following { _counted: self.close_followers.clone() };
         *self.queried.lock() = Some(Instant::now());
         self.roused.notify_waiters();
+        following
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {

@@ -38,7 +38,7 @@ pub(crate) struct Pull {
 
 impl Pull {
     /// Asks for what comes after `view`. Another cell's changes cannot be laid on it, so that takes a whole view.
-    pub fn next(view: &View, cell: CellId) -> Pull {
+    pub(super) fn next(view: &View, cell: CellId) -> Pull {
         let (snapshot, last) = (view.snapshot(), view.last());
         match view.cell() == cell {
             true => Pull { cell, since: snapshot, last, until: Snapshot(snapshot.0 + 1), urgent: false },
@@ -110,7 +110,7 @@ impl Feed {
         }
     }
 
-    pub async fn answer_pull(self: Arc<Self>, asker: PeerId, pull: Pull) -> Option<Update> {
+    pub(super) async fn answer_pull(self: Arc<Self>, asker: PeerId, pull: Pull) -> Option<Update> {
         let Pull { cell, since, last, until, urgent } = pull;
         self.views.check_unforked().ok()?;
         let voter = self.seat.voter();

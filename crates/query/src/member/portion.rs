@@ -22,6 +22,9 @@ use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
 
+/// A step of fewer rows and stripes than these is tried on the I/O thread.
+const FEW_ROWS: usize = 16_384;
+pub(super) const FEW_STRIPES: usize = 64;
 /// About how long a relay takes to write to a whole cell.
 const NEWS_ON_THE_WAY: Duration = Duration::from_millis(10);
 
@@ -124,6 +127,20 @@ impl Portion {
         }
     }
 
+    /// Does `work` ahead of the scans, and on this thread if the portion is small enough. It may be begun twice.
+    pub(super) async fn urgently<T: Send + 'static>(
+        &self,
+        node: &Node,
+        work: impl Fn() -> T + Send + 'static,
+    ) -> T {
+        if self.size == Size::Small && self.share.cuts.len() <= FEW_STRIPES && !self.origin.options.background
+        {
+            node.host.compute_small(work).await
+        } else {
+            node.host.compute(Priority::Urgent, work).await
+        }
+    }
+
     fn pace(&self, node: &Node) -> (Pace, impl Send + use<>) {
         Pace::new(self.share.cuts.len(), (!self.origin.options.background).then(|| node.rows_scanned.clone()))
     }
@@ -135,47 +152,56 @@ impl Portion {
         local: Local,
         columns: Vec<ColumnId>,
         wanted: &'static [Reach],
-        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+        work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
         let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
         let held = local.slice(self.slice, &columns);
         let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
+        let work = Arc::new(work);
+        let at_once = work.clone();
         let begin = move || {
             let rows = Arc::new(portion.derive(&local, wanted)?);
             let found = count(&rows);
             // A holder goes straight on with a small step, which takes less time than changing threads twice.
-            Ok::<_, Failure>(match source.filter(|_| portion.priority(found) == Priority::Urgent) {
-                Some(source) => (found, ControlFlow::Break(work(&source, rows)?)),
-                None => (found, ControlFlow::Continue((rows, work))),
+            let is_small =
+                portion.priority(found) == Priority::Urgent && (found < FEW_ROWS || !host::is_in_haste());
+            Ok::<_, Failure>(match source.as_ref().filter(|_| is_small) {
+                Some(source) => (found, ControlFlow::Break(at_once(source, rows)?)),
+                None => (found, ControlFlow::Continue(rows)),
             })
         };
-        let (found, next) = node.host.compute(Priority::Urgent, begin).await?;
+        let (found, next) = self.urgently(node, begin).await?;
         let mut done = match next {
             ControlFlow::Break(value) => Done { value, effort: Effort::default() },
-            ControlFlow::Continue((rows, work)) => {
-                self.with_columns(node, table, columns, rows, work).await?
+            ControlFlow::Continue(rows) => {
+                self.with_columns(node, table, columns, rows, move |source, rows| work(source, rows)).await?
             }
         };
         done.effort.rows = found as u64;
         Ok(done)
     }
 
-    /// Gets `columns` of `rows` within this peer's reach, and does `work` on them on the compute pool.
+    /// Gets `columns` of `rows` within this peer's reach, and does `work` on them. It may be begun twice.
     pub(super) async fn with_columns<T: Send + 'static>(
         &self,
         node: &Node,
         table: Arc<Table>,
         columns: Vec<ColumnId>,
         rows: Rows,
-        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+        work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
         let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
         let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
-        let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
+        let (found, (pace, _waiting)) = (count(&rows), self.pace(node));
         let source = Source { table, columns, data, pace };
-        let value = node.host.compute(priority, move || work(&source, rows)).await?;
+        let value = match self.priority(found) {
+            Priority::Urgent if found < FEW_ROWS => {
+                self.urgently(node, move || work(&source, rows.clone())).await
+            }
+            priority => node.host.compute(priority, move || work(&source, rows)).await,
+        }?;
         Ok(Done { value, effort })
     }
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use aggregate::{Accumulator, Batch, Grouper, Measure};
 use expr::Expr;
-use host::Priority;
 use layout::Table;
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
@@ -60,8 +59,8 @@ impl Trim {
                 lines.narrow(&unwanted);
                 lines.shed();
             }
-            let Some((portion, local)) = whole else { return Ok((rejected, 0)) };
-            let mut left = portion.derive(&local, LEFT)?;
+            let Some((portion, local)) = &whole else { return Ok((rejected, 0)) };
+            let mut left = portion.derive(local, LEFT)?;
             let found = count(&left) as u64;
             reject(&mut left, &rejected);
             Ok((left, found))
@@ -100,7 +99,8 @@ impl Filter {
         let Filter { portion, rows, test } = self;
         if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
             let local = node.reader.local(&portion.share.scan, asker).await?;
-            let value = node.host.compute(Priority::Urgent, move || portion.derive(&local, LEFT)).await?;
+            let whole = portion.clone();
+            let value = portion.urgently(node, move || whole.derive(&local, LEFT)).await?;
             return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
         }
         let table = node.table(&portion.share.scan, asker).await?;

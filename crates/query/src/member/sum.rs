@@ -7,6 +7,7 @@ use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use store::Fragment;
 
+use super::portion::FEW_STRIPES;
 use crate::Node;
 use crate::error::Failure;
 use crate::plan::{Grain, Reach, hour_of};
@@ -23,7 +24,13 @@ impl Sum {
         let (group, slot, digest) = (self.share.scan.group, local.slot, digest_of(&self));
         let body = match self.share.coded {
             Some(grain) => {
-                node.host.compute(host::Priority::Urgent, move || self.sum(&local.fragments, grain)).await?
+                let is_small = local.fragments.len() <= FEW_STRIPES;
+                let sum = move || self.sum(&local.fragments, grain);
+                if is_small {
+                    node.host.compute_small(sum).await?
+                } else {
+                    node.host.compute(host::Priority::Urgent, sum).await?
+                }
             }
             None => Vec::new(),
         };

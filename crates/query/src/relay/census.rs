@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use catalog::View;
 use code::{DATA, PARITY};
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use layout::GroupId;
 use net::PeerId;
 use tokio::time::Instant;
@@ -41,9 +42,17 @@ impl Count {
     }
 }
 
-impl Relay<'_> {
+/// The calls to members, each of which gives what its member was asked, and the groups that it has.
+pub(super) type Asked<'a> = FuturesUnordered<BoxFuture<'a, (PeerId, Vec<Arc<StripeList>>, Vec<GroupId>)>>;
+
+impl<'a> Relay<'a> {
     /// The ranges of the stripes that have too few fragments.
-    pub(super) async fn census(&self, view: &View, wanted: &[Wanted]) -> Result<Vec<LostRange>, Failure> {
+    pub(super) async fn census(
+        &self,
+        view: &View,
+        wanted: &[Wanted],
+        asked: &mut Asked<'a>,
+    ) -> Result<Vec<LostRange>, Failure> {
         let mut by_group: BTreeMap<GroupId, Vec<&Wanted>> = BTreeMap::new();
         for stripe in wanted {
             by_group.entry(stripe.group).or_default().push(stripe);
@@ -56,7 +65,7 @@ impl Relay<'_> {
             group(id).members.iter().for_each(|&peer| by_member.entry(peer).or_default().push(list.clone()));
         }
         let mut counts: BTreeMap<_, _> = by_group.keys().map(|&id| (id, Count::default())).collect();
-        self.node.net.within(PATIENCE, self.count(by_member, &mut counts)).await;
+        self.node.net.within(PATIENCE, self.count(by_member, &mut counts, asked)).await;
 
         let trusted = |id| {
             let awaited = group(id).members.into_iter().filter(|peer| !counts[&id].answered.contains(peer));
@@ -81,13 +90,15 @@ impl Relay<'_> {
         &self,
         by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>>,
         counts: &mut BTreeMap<GroupId, Count>,
+        replies: &mut Asked<'a>,
     ) {
-        let ask = async |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| {
-            let census = Census { table: self.table.id, lists: lists.clone() };
-            let reply = self.node.net.call(peer, census).await;
+        let (net, table) = (&self.node.net, self.table.id);
+        let ask = |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| async move {
+            let census = Census { table, lists: lists.clone() };
+            let reply = net.call(peer, census).await;
             (peer, lists, reply.ok().and_then(Result::ok).unwrap_or_default())
         };
-        let mut replies: FuturesUnordered<_> = by_member.into_iter().map(ask).collect();
+        replies.extend(by_member.into_iter().map(ask).map(FutureExt::boxed));
         while !counts.values().all(Count::is_settled)
             && let Some((peer, lists, held)) = replies.next().await
         {

@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -26,14 +25,14 @@ use super::{Relay, back_off};
 use crate::error::{Failure, unable};
 use crate::merge::Gathered;
 use crate::plan;
-use crate::protocol::{Batch, Finished, Size};
+use crate::protocol::{Batch, Finished, Portion, Size};
 
 /// How many times a task is asked again, after every peer that could lead it has failed.
 const RETRIES: u32 = 3;
 /// A task is cut into so many when it has proved long, or has failed more than once.
 const CHUNKS: usize = 8;
 /// One stand-in rebuilds a few rows of so many stripes sooner than four could be asked.
-const FEW_STRIPES: usize = 8;
+const FEW_STRIPES: usize = 64;
 /// How long a task waits for peers that are silent, if no other may take their place.
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -226,13 +225,18 @@ impl<'a> Dispatch<'a> {
                 }
             }
         };
-        let mut tasks: Vec<_> = tasks.iter().map(|pending| pending.task.clone()).collect();
-        tasks.iter_mut().for_each(|task| task.portion.origin = origin);
+        let mut sent: Vec<_> = tasks.iter().map(|pending| pending.task.clone()).collect();
+        sent.iter_mut().for_each(|task| task.portion.origin = origin);
+        let portions = || tasks.iter().map(|pending| &pending.task.portion);
 
         let (began, _open) = (Instant::now(), self.watch.open(needs.clone()));
-        self.relay.uncounted.fetch_add(1, Relaxed);
-        let batch =
-            Batch { job: round.job.clone(), ask: round.ask.clone(), tasks, leads: self.watch.members() };
+        portions().for_each(|it| *self.relay.uncounted.lock().entry(it.share.scan.group).or_default() += 1);
+        let batch = Batch {
+            job: round.job.clone(),
+            ask: round.ask.clone(),
+            tasks: sent,
+            leads: self.watch.members(),
+        };
         let reply = tokio::select! {
             biased;
             reply = node.net.call(lead, batch) => reply,
@@ -242,10 +246,22 @@ impl<'a> Dispatch<'a> {
         let mut finished = reply??;
         self.relay.traffic.lock().add(std::mem::take(&mut finished.traffic));
         // No reply tells of the steps of a task that failed, nor of the calls by which a stand-in served another peer.
-        if finished.undone.is_empty() && finished.gathered.avoided.is_empty() {
-            self.relay.uncounted.fetch_sub(1, Relaxed);
+        let is_told =
+            |it: &&Portion| !finished.gathered.avoided.contains_key(&it.key()) || !self.passes_calls_on(it);
+        for portion in portions().filter(|_| finished.undone.is_empty()).filter(is_told) {
+            self.relay.uncounted.lock().entry(portion.share.scan.group).and_modify(|tasks| *tasks -= 1);
         }
         Ok(finished)
+    }
+
+    /// Whether a stand-in may rebuild for another peer, or by way of other members. As a rule it does the step itself.
+    fn passes_calls_on(&self, portion: &Portion) -> bool {
+        let diagonal = self.relay.table.schema.diagonal();
+        let has_stand_in = |family| {
+            let mut slots = diagonal.parity_slots(family).into_iter();
+            slots.any(|slot| diagonal.may_decode(slot, family) && !portion.avoid.contains(slot))
+        };
+        self.relay.families(portion).any(|families| families.len() > 1 || !families.iter().all(has_stand_in))
     }
 
     fn needs_a_deleted_stripe(&self, Pending { task, .. }: &Pending) -> bool {

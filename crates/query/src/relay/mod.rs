@@ -13,10 +13,9 @@ mod scan;
 mod tasks;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use catalog::{Stripe, View};
@@ -27,6 +26,7 @@ use net::{PeerId, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::census::Asked;
 pub use self::coded::is_linear;
 pub(crate) use self::retained::horizon;
 use crate::Node;
@@ -35,7 +35,7 @@ use crate::merge::Gathered;
 use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits, overlaps};
 use crate::protocol::{Aim, Round};
 use crate::rollups::Candidate;
-use crate::traffic::Traffic;
+use crate::traffic::{SHORT_ROUND, Traffic};
 
 const BACKOFF: Duration = Duration::from_millis(25);
 
@@ -88,7 +88,7 @@ impl Wanted {
 
 impl Round {
     pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
-        node.catalog.expect_queries();
+        let _following = node.catalog.follow_closely();
         // Roots ask a cell's feeders one after another, and would wait for each that cannot catch up.
         if node.catalog.view().snapshot() < self.needed_view() && node.catalog.is_cut_off() {
             return Err(unable("the relay is cut off from the catalog"));
@@ -126,7 +126,7 @@ impl Round {
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
-        let (began, mut is_counted) = (Instant::now(), !self.is_repeated);
+        let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
         for part in self.retained(view, table)? {
             let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
             for stripe in view.stripes(table.id).filter(|stripe| stripe.summary.untimed || !part.untimed) {
@@ -140,17 +140,21 @@ impl Round {
             }
             gathered.add(relay.with_news(view, &stripes, relay.answer(view, &stripes)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
-            is_counted &= relay.uncounted.into_inner() == 0;
+            uncounted.extend(relay.uncounted.into_inner().into_iter().filter(|it| it.1 > 0).map(|it| it.0));
         }
-        let members =
-            groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
-        let mut members: BTreeSet<_> = members.collect();
-        let peers_asked = members.len() as u64;
+        let members_of = |groups: &BTreeSet<GroupId>| {
+            BTreeSet::from_iter(
+                groups.iter().filter_map(|&group| view.group(group)).flat_map(|it| it.members),
+            )
+        };
+        let peers_asked = members_of(&groups).len() as u64;
 
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
-        if !is_counted && gathered.lost.is_empty() && !self.origin.options.background {
+        let is_worth_asking = self.is_repeated || !uncounted.is_empty() && began.elapsed() >= SHORT_ROUND;
+        if is_worth_asking && gathered.lost.is_empty() && !self.origin.options.background {
+            let mut members = members_of(if self.is_repeated { &groups } else { &uncounted });
             members.insert(node.net.me());
             traffic.add(node.traffic_among(&members, began.elapsed()).await);
         }
@@ -181,8 +185,8 @@ pub(crate) struct Relay<'a> {
     steps: [Vec<Steps>; 2],
     began: Instant,
     traffic: Mutex<Traffic>,
-    /// How many batches have been sent whose replies have not told of all their traffic.
-    uncounted: AtomicUsize,
+    /// How many tasks of each group have been sent whose replies have not told of all their traffic.
+    uncounted: Mutex<BTreeMap<GroupId, usize>>,
 }
 
 impl<'a> Relay<'a> {
@@ -197,19 +201,24 @@ impl<'a> Relay<'a> {
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
             traffic: Mutex::default(),
-            uncounted: AtomicUsize::new(0),
+            uncounted: Mutex::default(),
         }
     }
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
     async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
         if self.round.aim != Aim::Read {
-            return Ok(Gathered { lost: self.census(view, wanted).await?, ..Gathered::default() });
+            return Ok(Gathered {
+                lost: self.census(view, wanted, &mut Asked::new()).await?,
+                ..Gathered::default()
+            });
         }
         if self.round.earlier.is_some() {
             return self.read(view, wanted).await;
         }
-        let (census, read) = (pin!(self.census(view, wanted)), pin!(self.read(view, wanted)));
+        // Calls that the census can do without are left open meanwhile. Cancelling one costs a packet.
+        let mut asked = Asked::new();
+        let (census, read) = (pin!(self.census(view, wanted, &mut asked)), pin!(self.read(view, wanted)));
         let (lost, read) = match select(census, read).await {
             Either::Left((lost, read)) => (lost?, Either::Left(read)),
             Either::Right((Err(failure), _)) if failure.ends_the_query() => return Err(failure),

@@ -108,6 +108,11 @@ impl File for SlowFile {
         self.file.read(len, offset)
     }
 
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let Slowness { seek_ms, disk_kib_s, .. } = self.drag.slowness();
+        (seek_ms, disk_kib_s) == (0, 0) && self.file.read_cached(buffer, offset)
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.await_write(bytes.len(), offset);
         self.file.write_at(bytes, offset)
