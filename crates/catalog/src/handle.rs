@@ -12,7 +12,7 @@ use records::{Access, CellId, Command, Outcome, Proposal, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
-use crate::feed::Feed;
+use crate::feed::{Feed, Following};
 use crate::join::Joiner;
 use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
@@ -234,6 +234,18 @@ impl Catalog {
             return Ok(view);
         }
         Ok(self.0.link.within(READ_LIMIT, self.0.feed.catch_up(snapshot, hint)).await?)
+    }
+
+    /// Sends peers of this one's cell the changes that they probably lack of the snapshots that they are about to need. Poll it
+    /// before the requests are made, and drop it when they are done.
+    pub async fn send_news(&self, needs: impl IntoIterator<Item = (PeerId, Snapshot)>) {
+        self.0.feed.send_news(needs).await;
+    }
+
+    /// For a query that is about to need the latest view. This peer takes every change at once until the result is
+    /// dropped, and a feeder for a while longer.
+    pub fn follow_closely(&self) -> Following {
+        self.0.feed.follow_closely()
     }
 
     /// The view of any cell, at least as new as `snapshot`. Another cell's is fetched whole from a voter.
