@@ -33,6 +33,10 @@ impl<T> Batcher<T> {
         Batcher { limits, items: Vec::new(), weight: 0, waiting: None, timetable, in_flight: 0 }
     }
 
+    pub fn set_delay(&mut self, delay: Duration) {
+        self.limits.delay = delay;
+    }
+
     /// Returns a batch that must leave now: a full one, or the item alone if it is that heavy by itself.
     pub fn push(&mut self, item: T, weight: usize, now: Instant) -> Option<Vec<T>> {
         if weight >= self.limits.size {

@@ -32,17 +32,22 @@ pub struct Loads {
     /// The homes that take appends, the fullest first. There are others only if the data or the cell has shrunk.
     in_use: Vec<GroupId>,
     largest_stripe: u64,
+    rows: u64,
+    /// Appends tell loads apart only by whole multiples of this.
+    grain: u64,
 }
 
 impl View {
     pub fn loads(&self, settings: &Settings) -> Loads {
         // An empty home counts a little, for what it will be given.
         let homes = self.homes().map(|home| (home.id, 1)).collect();
-        let mut loads = Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0 };
+        let mut loads =
+            Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0, rows: 0, grain: 1 };
         for Cohort { sample, tally, heaviest, .. } in self.cohorts() {
             let home = self.holdings.groups[&sample.moving_to.unwrap_or(sample.group)].home();
             *loads.homes.entry(home).or_default() += tally.weight * self.columns(sample);
             loads.largest_stripe = loads.largest_stripe.max(heaviest * self.columns(sample));
+            loads.rows += tally.rows;
         }
         for home in self.homes() {
             home.members
@@ -83,6 +88,9 @@ impl Loads {
     /// The lighter of two that `lot` draws from the best kind of `groups`. Always taking the lightest would give one home
     /// all the rows of some hours, and every query about those hours would wait for it.
     ///
+    /// A home that is not drawn changes nothing by being left out, so writers with one lot agree though they know of
+    /// different troubles.
+    ///
     /// A detour is second best, unless its home has fallen behind.
     pub fn choose<'a>(&self, lot: u64, groups: impl Iterator<Item = &'a Group>) -> Option<&'a Group> {
         let mut groups: Vec<&Group> = groups.collect();
@@ -91,10 +99,25 @@ impl Loads {
         let kind = |group: &Group| (!self.is_in_use(group), group.parent.is_some() && !self.is_behind(group));
         let best = groups.iter().map(|group| kind(group)).min()?;
         groups.retain(|group| kind(group) == best);
-        let draw = |seed| groups[xxh3_64_with_seed(&lot.to_le_bytes(), seed) as usize % groups.len()];
-        let burden =
-            |group: &&Group| MEMBER_FACTOR * self.fullest(group.members.iter()) + self.of(group.home());
-        [draw(0), draw(1)].into_iter().min_by_key(burden)
+        let draw = |lot: u64| {
+            groups.iter().copied().max_by_key(|it| xxh3_64_with_seed(&it.home().0.to_le_bytes(), lot))
+        };
+        let burden = |group: &&Group| {
+            (MEMBER_FACTOR * self.fullest(group.members.iter()) + self.of(group.home()))
+                / ((MEMBER_FACTOR + 1) * self.grain)
+        };
+        [draw(lot)?, draw(!lot)?].into_iter().min_by_key(burden)
+    }
+
+    /// For writers who share so many lots. With few, they stay with a home until it has filled a stripe, and so agree
+    /// though their views are of different ages.
+    pub fn for_lots(self, lots: u64) -> Loads {
+        Loads { grain: (self.largest_stripe / lots).max(1), ..self }
+    }
+
+    /// Of the whole cell.
+    pub fn rows(&self) -> u64 {
+        self.rows
     }
 
     /// Whether the group's home holds so much less than others that appends should no longer pass it by.
