@@ -82,6 +82,12 @@ fn hash_of(stretch: &[u8]) -> [u8; 16] {
 }
 
 impl Contents {
+    /// It is not if a failed save has replaced it all the same.
+    fn is_on(&self, disk: &dyn Disk) -> bool {
+        let file = files::open(disk, CHECKPOINT).ok().flatten();
+        file.is_some_and(|file| first_bytes(&*file).is_ok_and(|bytes| xxh3_64(&bytes) == self.name))
+    }
+
     fn steps_for(&self, record: &[u8]) -> Vec<Step> {
         let mut steps = Vec::new();
         for stretch in stretches(record) {
@@ -112,7 +118,7 @@ impl Saved {
             self.excess < self.base.len && self.patch.as_ref().is_none_or(|it| it.len < self.base.len / 2);
         room::lend(disk, |make_room| {
             let records = checkpoint.clone().records();
-            let saved = match self.contents.as_ref().filter(|_| is_worth_it) {
+            let saved = match self.contents.as_ref().filter(|base| is_worth_it && base.is_on(disk)) {
                 Some(base) => self.with_patch(disk, base, records, make_room),
                 None => Saved::whole(disk, files::header(Checkpoint::<S>::FILE), records, make_room),
             };

@@ -131,7 +131,9 @@ impl<S: StateMachine> Seat<S> {
         };
         let (checksum, image) = self.link.host.blocking(load).await;
         let found = image.as_ref().ok().and_then(Option::as_ref);
-        *self.copies.loaded.lock() = checksum.zip(found).map(|(sum, it)| (Instant::now(), sum, it.clone()));
+        // What seemed damaged may only have been unreadable, and is read again the next time.
+        *self.copies.loaded.lock() =
+            checksum.zip(found.filter(|it| !it.damaged)).map(|(sum, it)| (Instant::now(), sum, it.clone()));
         let mut stored = self.stored.lock();
         // The mark is on no disk.
         *stored = found.map(|it| Ledger { mark: stored.as_ref().and_then(|it| it.mark), ..it.ledger() });

@@ -45,6 +45,22 @@ impl Script {
 }
 
 #[test]
+fn a_state_is_the_same_when_its_parts_are_put_back() {
+    let mut script = Script::small(14);
+    for number in 0..5000 {
+        let Command::Commit(commit) = script.commit(script.home().id, number % 2, None) else { panic!() };
+        script.run(Command::Commit(Commit { producer: Some((format!("p{number}"), 1)), ..commit }));
+    }
+    for like in [None, Some(&script.state)] {
+        let (mut state, parts) = script.state.clone().split();
+        let parts = Vec::from_iter(parts.map(|part| format::encode(&part)));
+        assert!(parts.len() == 3 && format::encode(&state).len() < 5000);
+        parts.iter().for_each(|part| state.put_back(format::decode(part).unwrap(), like));
+        assert!(format::encode(&state) == format::encode(&script.state));
+    }
+}
+
+#[test]
 fn new_producers_are_refused_when_there_is_no_room_and_known_ones_go_on() {
     let mut script = tight();
     let first = script.produce("a", 1);
