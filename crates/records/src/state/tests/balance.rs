@@ -160,7 +160,7 @@ fn trickle(stints_a_day: u64) -> (usize, f64, f64) {
         let loads = script.followed.loads(&script.state.settings).for_lots(1);
         let lot = time * stints_a_day / APPENDS_A_DAY;
         script.append(loads.choose(lot, script.followed.writable(&[], &[])).unwrap().id, 10, None);
-        let open = Vec::from_iter(script.followed.all_stripes().filter(|it| !it.is_sealed()).cloned());
+        let open = Vec::from_iter(script.followed.unsealed_stripes().cloned());
         for stripe in open {
             if stripe.last == script.state.snapshot {
                 week.appends.push((time * 24 / APPENDS_A_DAY, stripe.id));
