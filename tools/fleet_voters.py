@@ -91,7 +91,7 @@ class Voters:
 
 def run(cluster: Cluster, arguments: argparse.Namespace) -> None:
     for table, rollups in ROLLUPS.items():
-        cluster.ask(f"CREATE TABLE {table} (ts TIMESTAMP NOT NULL, a INT, b INT, c INT, FAMILY one (a, b), FAMILY two (ts, c))")
+        cluster.ask(f"CREATE TABLE {table} (ts TIMESTAMP NOT NULL, a INT, b INT, c INT, FAMILY one (a, b), FAMILY two (ts), FAMILY three (c))")
         for number in range(rollups):
             cluster.ask(f"CREATE ROLLUP {table}_{number} AS SELECT date_trunc('hour', ts), sum(b + {number}) FROM {table} GROUP BY 1")
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
