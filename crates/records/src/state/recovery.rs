@@ -7,7 +7,6 @@
 //! Columns are numbered in order and do not leap, but a stripe has no column that was added after it began.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use layout::log::EntryId;
@@ -43,12 +42,6 @@ impl Stripe {
 }
 
 impl Holdings {
-    /// Notes that stripes with these `serials`, and no earlier ones, may have begun after the snapshot `kept`.
-    fn give_up_from(&mut self, kept: Snapshot, cell: CellId, serials: Range<u64>) {
-        self.first_lost.push((kept, StripeId(cell.id(serials.start))));
-        self.lost_serials.push(serials);
-    }
-
     /// Unfolds the stripes that may have grown after the snapshot `cut`.
     fn unfold_after(&mut self, cut: Snapshot) {
         let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -69,7 +62,8 @@ impl State {
                 before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
             self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
             let first_lost = self.last_stripe_serial(cell) + 1;
-            self.holdings[&cell].give_up_from(self.snapshot, cell, first_lost..self.serial + 1);
+            self.holdings[&cell].first_lost.push((self.snapshot, StripeId(cell.id(first_lost))));
+            self.holdings[&cell].lost_serials.push(first_lost..self.serial + 1);
             let open = before.stripes.open().map(|it| (it.name(), it.last));
             self.holdings[&cell].cut =
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
@@ -111,9 +105,9 @@ impl State {
                     holdings.stripes.update(stripe.id, |stripe| stripe.keeps_name = true);
                 }
             }
-            if let Some(first_lost) = first_lost {
-                holdings.give_up_from(cut, cell, first_lost..self.serial + 1);
-            }
+            holdings.lost_serials.extend(first_lost.map(|first_lost| first_lost..self.serial + 1));
+            // Not the first that was removed: a salvaged stripe has an id from before the kept ones.
+            holdings.first_lost.extend(noted.map(|id| (cut, id)));
         }
         self.common.salvage.get_or_insert_default();
         self.producers.forget_after(cut);

@@ -1,0 +1,89 @@
+# A year of stripes in a voter's memory
+
+## The problem
+
+A fleet of 9,000 peers makes about 70,000 stripes a day, which is 26 million in a year. Each cost every voter 279 bytes and more with its indexes, so a year took over 7 GB against a limit of 256 MiB.
+Every peer's view had its cell's 400,000, which is 100 MiB against a target of 10. The builds of five rollups listed each stripe's id again, at 8 bytes.
+
+## What each peer must know of an old stripe
+
+The first plan kept each stripe's details as a *card* on its 14 members, and only a digest of the cards in the catalog. Before building that, every use of a stripe's record was listed.
+
+| who | needs exactly | can do with a bound, or a guess |
+| --- | --- | --- |
+| a member that keeps or deletes | that the id is live, its group, its count of moves | |
+| a member that is asked for raw values | who has held which slot (`past`) | |
+| a relay | its group | its times, its weight, its first and last snapshots |
+| the detector | its group and past; the last minute of its times, to expire it on time | its rows and weight |
+| a builder | whether a build has it | its times and rows |
+
+The exact part is nearly the same for all stripes of a home, and the rest differs little from one stripe to the next. Only the name, a digest of the appends, cannot be compressed, and it does no work
+once all 14 have sealed the stripe, unless `recover` has cut it. So the record can stay in the catalog, if it is packed.
+
+## The options
+
+| | a voter's memory for a year | what it costs |
+| --- | --- | --- |
+| cards on the members (argued) | some 15 MiB | A new kind of file that must be written, handed over, mended and scrubbed. A relay fetches cards before it plans, and may fail to. Repair needs a card before it can begin. A lost end of the log may have deleted cards that a kept digest covers |
+| a volume that moves as one stripe (argued) | some 30 MiB | A second protocol for repair. Times are known only for the whole volume, some days of a home, so a query of an old hour opens a hundred times the stripes, and expiry frees them days late |
+| **the same records, packed** (built) | FOLDED MiB | It grows with the stripes, so the limit comes at about YEARS |
+
+The third has no new file, message or failure. Every question is still answered from the view, at once, and any command can unfold a stripe without asking anyone. So moves, repair, expiry, the trash and salvage run the code that they ran before.
+Cards remain the way to ten years.
+
+## The design
+
+`records::volumes` has what is kept of each field.
+
+- A **pile** is what some stripes of a table share: group, past, count of moves, and two flags. It has their totals, so it is a cohort for loads, lineage and status.
+- A **volume** has 1,024 stripes of one table in order of id, whatever their groups. A row is five differences from the row before in exponential Golomb codes (id, last minute, length, weight, rows), its pile, and a byte of its digest.
+  Volumes by home were dropped: one would span two months, so a window could skip none, and a move would split it.
+- **A cell counts its own stripe ids** from its first fold on. With one counter for 64 cells the gaps take about 8.5 bits a stripe, and with this about 2 (computed). Logs of catalog 22 have no fold, so they replay to the same ids.
+- **Builds list runs of ids.** A run is all of a table's stripes between two ids, so a build of any size has a few. What waits for a rollup is the gaps between the runs, which replaced an index of waiting stripes that would have had all 26 million for a new rollup.
+- **Times keep their last minute exactly.** Whole hours would save about 4 bits, but a busy cell folds stripes that are a minute old, and a query of five minutes would then open an hour's. The length is rounded up by at most a quarter.
+- A volume has up to three spans of time. With one, a sender with a wrong clock would make every query decode every volume.
+- The detector keeps a cell's newest 256 stripes loose. No clock is involved.
+
+`View::stripe` answers for a folded stripe as for any other, so there is no state in which it could be taken for gone.
+
+### Short names
+
+A folded stripe is named by its id and one byte of its digest, which a member matches only against a whole sealed file. That is sound if all sealed files with one id have the same appends. They do, since a stripe is sealed only once it is closed, with these exceptions:
+
+| | |
+| --- | --- |
+| it was open when `recover` cut the log, and some members sealed it with the lost appends | `keeps_name`: it is never folded. That is a few for each cell and recovery |
+| it was salvaged | the same |
+| it began before a `recover` under catalog 22, which marked nothing | it is never folded |
+| a second `recover` takes a log from the lost end, and no peer that answers has noted the first cut; or all voters are restored unannounced | only the byte notices, 255 times in 256 for each stripe. The full name always did |
+
+The byte is a quarter of a row, and serves only that last line. It was kept because its absence would turn a missing fragment into a wrong answer.
+
+## Measured
+
+MEASURED
+
+## The model, and what it found
+
+`state/tests/volumes.rs` gives the same random commands to two real state machines, of which one folds: appends, moves, successors, `HasHeld`, expiry, deletion, drops, `UNDROP`, purges, builds, salvage, `recover` from an earlier state,
+and a second `recover` that cuts back a checkpoint from the lost end. After each step they must agree on every outcome, on each stripe's place and past, and on what may be deleted or salvaged. A short name must belong to an id that has been closed
+with one name in all histories, and each run must list just the stripes that were rolled up. It is random, and not exhaustive.
+
+- **It found one bug, in its 22nd case.** Cutting back a checkpoint drops the stripes that began after the cut. A folded stripe has only its volume's first snapshot, so peers note the first lost id of each cut, and the first version used that for the stripes that it unfolded.
+  But a stripe that a move had unfolded earlier has that early snapshot too. It was kept, though its members had given it up, and every query of its times would have failed.
+- Reading found another. A former member that has only pieces cannot match a short name, and would have deleted them without asking whether the slot's member holds the fragment.
+
+SIMULATED
+
+## What it costs elsewhere
+
+- A stripe's start may be up to a quarter of its length early, so a narrow old window opens up to a quarter more stripes. A lost range may be that much wider, and a query beside it may fail.
+- A query at an old snapshot is sent the whole volume that the snapshot falls in, and a rollup that was built from folded stripes serves from their volume's last snapshot on.
+- The trash counts the rows of a dropped table exactly, unless some have expired. It counts folded expired rows to within 3%.
+- A second delivery of a commit that was overtaken, and is older than a folded stripe, is answered as unknown. It was already if its own stripe was sealed.
+- If no peer of a cell has noted the first cut, a second `recover` from the lost end keeps the lost stripes of the one volume that the cut falls in, as it keeps the lost appends of a sealed stripe.
+
+## Left
+
+- A pile is about 350 bytes, and each detour or move that gives stripes a past of their own makes one. Ten detours a day in each cell, for a year, would cost a voter 160 MiB (computed). Piles could share their pasts, and forget peers that have been removed.
+- A relay still makes a record for each stripe in a query's window.
