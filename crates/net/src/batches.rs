@@ -1,5 +1,7 @@
 //! Runs a [`Batcher`] on the clock.
 
+use std::time::Duration;
+
 use flow::{Batcher, Batching};
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -13,8 +15,20 @@ impl Net {
     /// Hands what comes from `items` to `send` in batches, until the channel is closed. Batches that are in flight end with it.
     pub async fn in_batches<T, F: Future<Output = ()>>(
         self,
+        items: mpsc::Receiver<T>,
+        limits: Batching,
+        weigh: impl Fn(&T) -> usize,
+        send: impl Fn(Vec<T>) -> F,
+    ) {
+        self.in_paced_batches(items, limits, || Duration::ZERO, weigh, send).await;
+    }
+
+    /// The same, but a batch waits `longer` for the answers to earlier ones.
+    pub async fn in_paced_batches<T, F: Future<Output = ()>>(
+        self,
         mut items: mpsc::Receiver<T>,
         limits: Batching,
+        longer: impl Fn() -> Duration,
         weigh: impl Fn(&T) -> usize,
         send: impl Fn(Vec<T>) -> F,
     ) {
@@ -28,6 +42,7 @@ impl Net {
                 Some(()) = in_flight.next() => batcher.done(),
                 first = items.recv() => {
                     let Some(first) = first else { return };
+                    batcher.set_delay(limits.delay + longer());
                     // What has come in the same turn of the runtime shares a batch.
                     for item in std::iter::once(first).chain(std::iter::from_fn(|| items.try_recv().ok())) {
                         let weight = weigh(&item);

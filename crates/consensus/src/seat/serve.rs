@@ -19,10 +19,7 @@ pub(super) fn all<S: StateMachine>(seat: &Arc<Seat<S>>, owner: &Arc<impl Owner<S
     link.serve(seat, Seat::answer_fetch);
     link.serve(seat, Seat::answer_fence);
     link.serve(seat, |seat, _, Seated| async move { seat.voter().map(drop) });
-    link.serve(seat, |seat, _, Exchange { roster, at_least }| async move {
-        seat.link.roster().filter(|own| own.index == roster && seat.link.is_at_home_in(own))?;
-        seat.voter()?.raise_mark(roster, at_least)
-    });
+    link.serve(seat, |seat, _, it: Exchange| async move { seat.exchange(it) });
     link.serve(&both, |(seat, owner), _, Barrier| async move { seat.commit_barrier(&*owner).await });
     link.serve(&both, |(seat, owner), _, check: CheckCommit| async move {
         seat.answer_check(&*owner, check).await
@@ -56,13 +53,9 @@ fn raft<S: StateMachine>(seat: &Arc<Seat<S>>) {
             voter.stop.cancel();
             return None;
         }
-        Some(voter.raft.append_entries(it).await.ok()?.map_err(Into::into))
+        Some(voter.append(it).await?.map_err(Into::into))
     });
-    seat.link.serve(seat, |seat, _, Canvass(it)| async move {
-        let voter = seat.voter()?;
-        voter.release().await;
-        voter.pre_vote(it).await
-    });
+    seat.link.serve(seat, |seat, _, Canvass(it)| async move { seat.voter()?.pre_vote(it).await });
     seat.link.serve(seat, |seat, _, Elect(it)| async move { seat.voter()?.vote_once(it).await });
     seat.link.serve(seat, |seat, _, HandOver(it)| async move {
         seat.voter()?.raft.handle_transfer_leader(it).await.ok()
