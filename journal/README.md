@@ -24,6 +24,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The trash, and clocks that jump](trash.md)
 - [An independent check of the trash and of the upgrade](trash-and-upgrade-checked.md)
 - [A simulated year](a-year.md)
+- [A year of stripes in a voter's memory](volumes.md)
 
 ## Appends
 

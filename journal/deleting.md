@@ -24,7 +24,7 @@ Condemning deletes nothing. A fragment that is damaged or unreadable keeps its f
 | where | what goes | why it is safe |
 | --- | --- | --- |
 | `Chore::Discard`, of a stripe that is gone | its file or pieces | A view of the stripe's own cell, no older than a fresh read from the voters, lacks the stripe and lists this peer. Ids are never used twice, not even after `recover`. If a lost entry may have made the stripe, it must have been salvaged and purged, or the salvage must have ended. The floors and the tables that are left are noted on this disk first, if that takes under 3 s |
-| `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too. Only one that is damaged or incomplete does not |
+| `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too, and so do pieces of a stripe that has been folded. Only one that is damaged or incomplete does not |
 | `upkeep::strays` | a fragment of a cell that the peer has left | The same, by a fresh view of that cell |
 | `Store::publish` | the file that a new one replaces | The new one matches the digest and is synced before it is renamed. A file under the stripe's other name goes only after the directory is synced |
 | `make_room_to_replace` | a rotten file, on a disk that has no room for its replacement beside it | It has failed a checksum, and the replacement is in memory and matches the digest, so ten others were sound just now |
@@ -42,6 +42,7 @@ Only the catalog deletes a stripe, and members follow as above.
 | `Purge`, by age | a table in the trash | Committed ticks have counted the whole period for this very stay in the trash, by monotonic clocks, and no recovery waits to be confirmed ([trash.md](trash.md)) |
 | `Purge`, for room | the oldest dropped table with stripes in the cell | An administrator dropped it, and so many peers have just said that their disks are full that the cell can take no append. A failing or silent disk does not count |
 | `DeleteExpired` | stripes under a table's floor | When the entry is applied, the floor must be at or under the horizon, and each stripe wholly under the floor. No rows may have come back since it was decided. The floor passes only rows that have been in the trash for the whole period, or, for room, rows that expired because time passed. [retention.md](retention.md) says what may move a horizon |
+| `Fold` | nothing but details of a record | A view still has the stripe, with its group, its past and the last minute of its times ([volumes.md](volumes.md)) |
 | the end of a move | nothing but the old members' seats | Each new member has reported a synced fragment for this very move. One that keeps its slot is not waited for if it is down or failing, but it gives nothing up |
 | `recover` | expired rows and tables in the trash that a lost entry had purged | A peer has noted the purge, in a history that has the last kept entry. Appends after the kept snapshot leave their tables for the trash ([salvage.md](salvage.md)) |
 | the end of a salvage | given-up rows that were not found or cannot be decoded, and spare attempts | An administrator has run `PURGE TRASH`, or has confirmed the recovery and the trash's period has passed. A full disk never ends it |
