@@ -46,6 +46,7 @@ pub struct Estimates<P> {
     own_lag: Duration,
     cell_lag: Option<(Duration, Instant)>,
     usual: Option<(Usual, Instant)>,
+    pruned: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,6 +93,11 @@ pub struct Usual {
 }
 
 impl Estimate {
+    /// Whether it is neither silent nor slow, whatever is usual.
+    pub fn is_prompt(&self) -> bool {
+        self.lag <= LEAST_TIMEOUT && self.load.disk.max(self.load.short) <= LEAST_SLOW_WAIT
+    }
+
     /// One that is known to be far away is given the time that it needs.
     pub fn is_silent(&self, usual: &Usual) -> bool {
         self.silence > usual.timeout.max((self.round_trip * 2).min(MOST_TIMEOUT))
@@ -112,7 +118,7 @@ impl Estimate {
 
 impl<P> Default for Estimates<P> {
     fn default() -> Self {
-        Self { peers: BTreeMap::new(), own_lag: Duration::ZERO, cell_lag: None, usual: None }
+        Self { peers: BTreeMap::new(), own_lag: Duration::ZERO, cell_lag: None, usual: None, pruned: None }
     }
 }
 
@@ -156,7 +162,7 @@ impl<P: Ord + Copy> Estimates<P> {
 
     /// Takes [`usual_of`] the lags of the cell's peers.
     pub fn hear_of_cell(&mut self, lag: Duration, now: Instant) {
-        self.cell_lag = Some((lag, now));
+        (self.cell_lag, self.usual) = (Some((lag, now)), None);
     }
 
     /// Its connection has ended, so no answer will come.
@@ -189,13 +195,17 @@ impl<P: Ord + Copy> Estimates<P> {
     }
 
     pub fn usual(&mut self, now: Instant) -> Usual {
-        if let Some((usual, _)) = self.usual.filter(|&(_, when)| now - when < REFRESH) {
+        if let Some((usual, _)) = self.usual.filter(|&(usual, when)| now - when < REFRESH.max(usual.lag / 4))
+        {
             return usual;
         }
         let is_within = |when: Instant, span| now - when < span;
-        self.peers.retain(|_, record| {
-            record.asked.is_some() || record.heard.is_some_and(|heard| is_within(heard, MEMORY))
-        });
+        if self.pruned.is_none_or(|pruned| !is_within(pruned, RECENT)) {
+            self.pruned = Some(now);
+            self.peers.retain(|_, record| {
+                record.asked.is_some() || record.heard.is_some_and(|heard| is_within(heard, MEMORY))
+            });
+        }
         let round_trip = |record: &Record| {
             let waited = record.asked.filter(|&(asked, _)| is_within(asked, RECENT));
             let slowest = record.slowest.filter(|slowest| is_within(slowest.when, MEMORY));

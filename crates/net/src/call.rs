@@ -134,7 +134,7 @@ impl Net {
     /// on a connection, a panic of the handler is the caller's.
     pub async fn replay(&self, from: PeerId, name: &str, payload: &[u8]) -> bool {
         let head = Head(Method::named(name), Account::default()).to_bytes();
-        self.clone().dispatch(from, Payload::of(&[&head, payload].concat())).await.is_ok()
+        self.clone().dispatch(from, Payload::of(&[&head[..], payload].concat())).await.is_ok()
     }
 
     /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent. The handler works

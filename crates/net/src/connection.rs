@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
@@ -33,21 +33,43 @@ struct State {
     last_call: CallId,
     calling: BTreeMap<CallId, oneshot::Sender<Result<Payload, NetError>>>,
     serving: BTreeMap<CallId, AbortHandle>,
-    /// Whether a call has started, either way, since the driver last asked.
-    used: bool,
+    unanswered_pings: u32,
+    ticks: Ticks,
     leaving: bool,
     said_goodbye: bool,
     heard_goodbye: bool,
     closed: bool,
 }
 
+/// Where the connection stands with `ticks`.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Ticks {
+    #[default]
+    Unwatched,
+    /// The driver must have it watched.
+    Wanted,
+    Watched,
+    Due,
+}
+
 impl State {
+    /// A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
+    fn needs_ticks(&self) -> bool {
+        self.is_busy() || self.unanswered_pings > 0 || self.leaving
+    }
+
     fn is_busy(&self) -> bool {
         !self.calling.is_empty() || !self.serving.is_empty() || !self.outbox.is_empty()
     }
 
     fn wake(&mut self) {
         self.driver.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn reply(&mut self, call: CallId, reply: Outcome) {
+        if let Err(why) = reply.and_then(|reply| self.outbox.message(Kind::Reply, call, reply)) {
+            self.outbox.signal(Kind::Refuse(why), call);
+        }
     }
 
     fn signal(&mut self, kind: Kind, call: CallId) {
@@ -74,13 +96,15 @@ impl Connection {
         state.outbox.message(Kind::Request, id, request).map_err(|why| NetError::refused(self.peer, why))?;
         let (done, reply) = oneshot::channel();
         state.calling.insert(id, done);
-        (state.last_call, state.used) = (id, true);
+        state.last_call = id;
         state.wake();
         Ok(Call { connection: self.clone(), id, reply })
     }
 
     pub(crate) fn ping(&self) {
-        self.state.lock().signal(Kind::Ping, CallId::default());
+        let mut state = self.state.lock();
+        state.unanswered_pings += 1;
+        state.signal(Kind::Ping, CallId::default());
     }
 
     pub(crate) fn say_alive(&self) {
@@ -94,18 +118,39 @@ impl Connection {
         state.wake();
     }
 
-    pub(crate) fn receive(self: &Arc<Self>, net: &Net, message: Message) -> Result<(), ProtocolError> {
+    /// The driver writes next, so nothing here need wake it. Says whether a handler has been left to run. Many wait for
+    /// nothing, and if they are begun `at_once` they need no task.
+    pub(crate) fn receive(
+        self: &Arc<Self>,
+        net: &Net,
+        message: Message,
+        at_once: bool,
+    ) -> Result<bool, ProtocolError> {
         let Message { kind, call, body } = message;
-        let mut state = self.state.lock();
+        let (mut state, mut has_spawned) = (self.state.lock(), false);
         match kind {
             Kind::Request if state.serving.contains_key(&call) => return Err(ProtocolError::Excess),
             Kind::Request if state.serving.len() == MAX_CALLS => {
-                state.signal(Kind::Refuse(Refusal::Overloaded), call)
+                state.outbox.signal(Kind::Refuse(Refusal::Overloaded), call)
             }
             Kind::Request => {
-                let task = tokio::spawn(self.clone().serve(net.clone(), call, body));
-                state.serving.insert(call, task.abort_handle());
-                state.used = true;
+                let work = AssertUnwindSafe(net.clone().dispatch(self.peer, body)).catch_unwind();
+                let mut work = Box::pin(work.map(|reply| reply.unwrap_or(Err(Refusal::Garbled))));
+                match MutexGuard::unlocked(&mut state, || {
+                    at_once.then(|| (&mut work).now_or_never()).flatten()
+                }) {
+                    _ if state.closed => {
+                        // The work may hold calls on this connection.
+                        drop(state);
+                        return Ok(false);
+                    }
+                    Some(reply) => state.reply(call, reply),
+                    None => {
+                        let task = tokio::spawn(self.clone().serve(call, work));
+                        state.serving.insert(call, task.abort_handle());
+                        has_spawned = true;
+                    }
+                }
             }
             Kind::Reply | Kind::Refuse(_) => {
                 let outcome = if let Kind::Refuse(why) = kind {
@@ -119,29 +164,26 @@ impl Connection {
             Kind::Cancel => {
                 state.serving.remove(&call).inspect(AbortHandle::abort);
                 if state.outbox.withdraw(Kind::Reply, call) {
-                    state.signal(Kind::Refuse(Refusal::Garbled), call);
+                    state.outbox.signal(Kind::Refuse(Refusal::Garbled), call);
                 }
             }
             Kind::Ping => {
                 state.outbox.signal_with(Kind::Pong, call, write_load(net.load()).as_flattened());
                 net.0.gauges.sample_soon();
-                state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,
-            Kind::Pong | Kind::Alive | Kind::RequestPart | Kind::ReplyPart => {}
+            Kind::Pong => state.unanswered_pings = state.unanswered_pings.saturating_sub(1),
+            Kind::Alive | Kind::RequestPart | Kind::ReplyPart => {}
         }
-        if state.outbox.is_flooded() { Err(ProtocolError::Excess) } else { Ok(()) }
+        if state.outbox.is_flooded() { Err(ProtocolError::Excess) } else { Ok(has_spawned) }
     }
 
-    async fn serve(self: Arc<Self>, net: Net, call: CallId, request: Payload) {
-        let reply = AssertUnwindSafe(net.dispatch(self.peer, request)).catch_unwind().await;
-        let reply = reply.unwrap_or(Err(Refusal::Garbled));
+    async fn serve(self: Arc<Self>, call: CallId, work: impl Future<Output = Outcome>) {
+        let reply = work.await;
         let mut state = self.state.lock();
         if state.serving.remove(&call).is_some() {
-            match reply.and_then(|reply| state.outbox.message(Kind::Reply, call, reply)) {
-                Ok(()) => state.wake(),
-                Err(why) => state.signal(Kind::Refuse(why), call),
-            }
+            state.reply(call, reply);
+            state.wake();
         }
     }
 
@@ -154,21 +196,37 @@ impl Connection {
         if state.closed || (state.said_goodbye && state.heard_goodbye && !state.is_busy()) {
             Poll::Ready(None)
         } else if state.outbox.is_empty() {
-            state.driver = Some(context.waker().clone());
+            state.driver.get_or_insert_with(|| context.waker().clone());
             Poll::Pending
         } else {
             Poll::Ready(Some(state.outbox.next_batch()))
         }
     }
 
-    /// Whether there has been any work since this was last asked.
-    pub(crate) fn take_used(&self) -> bool {
+    /// Wakes the driver if it has something to watch. Says whether to tick again.
+    pub(crate) fn tick(&self) -> bool {
         let mut state = self.state.lock();
-        std::mem::take(&mut state.used) || state.is_busy()
+        state.ticks = if state.needs_ticks() { Ticks::Due } else { Ticks::Unwatched };
+        if state.ticks == Ticks::Due {
+            state.wake();
+        }
+        state.ticks == Ticks::Due
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
-        self.state.lock().is_busy()
+    /// What the driver must do about ticks. From now on it is woken by whatever happens here.
+    pub(crate) fn poll_ticks(&self, context: &Context<'_>) -> Ticks {
+        let mut state = self.state.lock();
+        if state.driver.is_none() {
+            state.driver = Some(context.waker().clone());
+        }
+        match state.ticks {
+            Ticks::Unwatched if !state.needs_ticks() => Ticks::Unwatched,
+            Ticks::Unwatched => {
+                state.ticks = Ticks::Watched;
+                Ticks::Wanted
+            }
+            _ => std::mem::replace(&mut state.ticks, Ticks::Watched),
+        }
     }
 
     pub(crate) fn is_closed(&self) -> bool {

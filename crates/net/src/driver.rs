@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use host::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::Net;
 use crate::backlog::EachTick;
-use crate::connection::Connection;
-use crate::frame::{CHUNK_BYTES, Kind, Parser, read_load};
+use crate::connection::{Connection, Ticks};
+use crate::frame::{CHUNK_BYTES, Kind, Message, Parser, read_load};
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
@@ -40,7 +40,6 @@ pub(crate) struct Driver<'a> {
     written: usize,
     silent_ticks: u32,
     said_alive: EachTick,
-    dozing: bool,
     awaits_handlers: bool,
 }
 
@@ -69,13 +68,12 @@ impl<'a> Driver<'a> {
             written: 0,
             silent_ticks: 0,
             said_alive: EachTick::default(),
-            dozing: false,
             awaits_handlers: false,
         }
     }
 
     pub(crate) async fn run(mut self) -> io::Result<()> {
-        let mut timer = pin!(sleep_until(self.net.0.host.next_tick()));
+        let (mut idle, mut used) = (pin!(sleep(IDLE)), Instant::now());
         std::future::poll_fn(|context| {
             // A quick handler's reply should share a write with the answer to the ping that came with its request.
             let has_waited = std::mem::take(&mut self.awaits_handlers);
@@ -84,27 +82,58 @@ impl<'a> Driver<'a> {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            if self.dozing && self.connection.take_used() {
-                self.dozing = false;
-                timer.as_mut().reset(self.net.0.host.next_tick());
+            let ticks = self.connection.poll_ticks(context);
+            if ticks != Ticks::Unwatched {
+                used = Instant::now();
             }
-            while timer.as_mut().poll(context).is_ready() {
-                timer.as_mut().reset(self.tick()?);
+            if ticks == Ticks::Wanted {
+                self.silent_ticks = 0;
+                self.net.0.watched.add(self.connection.clone());
+            } else if ticks == Ticks::Due {
+                self.tick()?;
+            }
+            while idle.as_mut().poll(context).is_ready() {
+                if used.elapsed() >= IDLE {
+                    self.link.retire(self.net, self.connection);
+                    used = Instant::now();
+                }
+                idle.as_mut().reset(used + IDLE);
             }
             if self.connection.is_closed() { Poll::Ready(Ok(())) } else { self.write(context) }
         })
         .await
     }
 
-    /// Says whether a request has come.
+    /// Says whether a handler has been left to run.
     fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        let (mut messages, mut is_asked) = (Vec::new(), false);
+        let has_read_all = self.take_in(context, &mut messages);
+        // In a backlog, a request may be followed by word that nobody wants it any more.
+        let at_once = matches!(has_read_all, Ok(true)) && messages.iter().all(|it| it.kind != Kind::Cancel);
+        for message in messages {
+            match message.kind {
+                Kind::Goodbye => self.link.retire(self.net, self.connection),
+                Kind::Pong if self.link.uses(self.connection) => {
+                    self.link.answered(self.net, read_load(message.body.start()));
+                }
+                _ => {}
+            }
+            is_asked |= self.connection.receive(self.net, message, at_once).map_err(io::Error::other)?;
+        }
+        if !has_read_all? {
+            context.waker().wake_by_ref();
+        }
+        Ok(is_asked)
+    }
+
+    /// Says whether it has read all that has come.
+    fn take_in(&mut self, context: &mut Context<'_>, messages: &mut Vec<Message>) -> io::Result<bool> {
         // On the stack, so that a connection at rest holds no buffer.
         let mut space = [MaybeUninit::uninit(); 16 << 10];
-        let (mut messages, mut is_asked) = (Vec::new(), false);
         for turn in 0..TURN {
             let mut buffer = ReadBuf::uninit(&mut space);
             if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
-                return Ok(is_asked);
+                return Ok(true);
             }
             if buffer.filled().is_empty() {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -120,21 +149,9 @@ impl<'a> Driver<'a> {
                     self.connection.say_alive();
                 }
             }
-            self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
-            for message in messages.drain(..) {
-                match message.kind {
-                    Kind::Request => is_asked = true,
-                    Kind::Goodbye => self.link.retire(self.net, self.connection),
-                    Kind::Pong if self.link.uses(self.connection) => {
-                        self.link.answered(self.net, read_load(message.body.start()));
-                    }
-                    _ => {}
-                }
-                self.connection.receive(self.net, message).map_err(io::Error::other)?;
-            }
+            self.parser.feed(buffer.filled(), messages).map_err(io::Error::other)?;
         }
-        context.waker().wake_by_ref();
-        Ok(is_asked)
+        Ok(false)
     }
 
     /// Ready once the connection has ended in good order.
@@ -158,31 +175,20 @@ impl<'a> Driver<'a> {
         Poll::Pending
     }
 
-    /// Returns when to tick next.
-    fn tick(&mut self) -> io::Result<Instant> {
-        let retired = !self.link.uses(self.connection);
-        // A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
-        if retired || self.connection.is_busy() || self.link.awaits_answer(self.net) {
-            let borne = match self.net.is_link_full() {
-                true => host::TICK * DEAD_TICKS_OF_A_FULL_LINK,
-                false => self.net.stretched(host::TICK * DEAD_TICKS),
-            };
-            if host::TICK * self.silent_ticks >= borne {
-                return Err(ErrorKind::TimedOut.into());
-            } else if self.silent_ticks > 0 && retired {
-                self.connection.ping();
-            } else if self.silent_ticks > 0 {
-                self.link.ping(self.net, Duration::ZERO);
-            }
-            self.silent_ticks += 1;
-        } else if !self.connection.take_used() {
-            if !self.dozing {
-                self.dozing = true;
-                return Ok(self.net.0.host.next_tick() + IDLE);
-            }
-            self.link.retire(self.net, self.connection);
+    /// Something is under way.
+    fn tick(&mut self) -> io::Result<()> {
+        let borne = match self.net.is_link_full() {
+            true => host::TICK * DEAD_TICKS_OF_A_FULL_LINK,
+            false => self.net.stretched(host::TICK * DEAD_TICKS),
+        };
+        if host::TICK * self.silent_ticks >= borne {
+            return Err(ErrorKind::TimedOut.into());
+        } else if self.silent_ticks > 0 && !self.link.uses(self.connection) {
+            self.connection.ping();
+        } else if self.silent_ticks > 0 {
+            self.link.ping(self.net, Duration::ZERO);
         }
-        self.dozing = false;
-        Ok(self.net.0.host.next_tick())
+        self.silent_ticks += 1;
+        Ok(())
     }
 }

@@ -51,9 +51,12 @@ pub(crate) struct Head(pub Method, pub Account);
 impl Head {
     pub(crate) const BYTES: usize = 16;
 
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        let Head(Method(method), Account { query, round }) = self;
-        [&method[..], &query.to_le_bytes(), &round.to_le_bytes()].concat()
+    pub(crate) fn to_bytes(&self) -> [u8; Head::BYTES] {
+        let (Head(Method(method), Account { query, round }), mut bytes) = (self, [0; Head::BYTES]);
+        bytes[..4].copy_from_slice(method);
+        bytes[4..12].copy_from_slice(&query.to_le_bytes());
+        bytes[12..].copy_from_slice(&round.to_le_bytes());
+        bytes
     }
 
     pub(crate) fn read(message: &[u8]) -> Option<Head> {

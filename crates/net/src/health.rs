@@ -42,9 +42,13 @@ pub(crate) fn now() -> std::time::Instant {
 impl Net {
     /// From what is known here, without waiting. A peer never tried is Up.
     pub fn health(&self, peer: PeerId) -> Health {
-        let (estimate, usual) = (self.estimate(peer), self.usual());
+        let (estimate, is_down) = (self.estimate(peer), self.is_down(peer));
+        if !is_down && estimate.is_prompt() {
+            return Health::Up;
+        }
+        let usual = self.usual();
         let health = match () {
-            () if self.is_down(peer) => Health::Down,
+            () if is_down => Health::Down,
             () if estimate.is_silent(&usual) => Health::Suspect,
             () if estimate.has_slow_link(&usual) || estimate.has_slow_machine(&usual) => Health::Late,
             () => return Health::Up,

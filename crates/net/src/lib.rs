@@ -21,6 +21,7 @@ mod load;
 mod outbox;
 mod payload;
 mod read_ahead;
+mod ticks;
 mod twin;
 mod witnesses;
 
@@ -90,6 +91,7 @@ struct Shared {
     /// Locked last, if a link is too.
     estimates: Mutex<flow::Estimates<PeerId>>,
     gauges: load::Gauges,
+    watched: ticks::Watched,
     backlog: Mutex<backlog::Backlog>,
     stopped: watch::Sender<bool>,
     /// The address of another process that has taken this one's place.
@@ -122,6 +124,7 @@ impl Net {
             observer: RwLock::default(),
             estimates: Mutex::default(),
             gauges: Default::default(),
+            watched: Default::default(),
             backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
             twin: watch::Sender::default(),
@@ -134,6 +137,7 @@ impl Net {
         }));
         net.spawn(host::vital(net.clone().accept(listener)));
         net.spawn(host::vital(net.clone().keep_sampling_lag()));
+        net.spawn(host::vital(net.clone().keep_ticking()));
         Ok(net)
     }
 

@@ -12,11 +12,25 @@ pub(crate) struct ReadAhead {
     stream: Box<dyn Stream>,
     surplus: Vec<u8>,
     taken: usize,
+    /// Whether the last read filled the caller's buffer.
+    has_more: bool,
 }
 
 impl ReadAhead {
     pub(crate) fn new(stream: Box<dyn Stream>) -> Self {
-        Self { stream, surplus: Vec::new(), taken: 0 }
+        Self { stream, surplus: Vec::new(), taken: 0, has_more: false }
+    }
+
+    /// Not inlined, since a function touches every page of its stack frame, and most reads are of a few hundred bytes.
+    #[inline(never)]
+    fn gulp(&mut self, context: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let mut space = [MaybeUninit::uninit(); 64 << 10];
+        let mut gulp = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut gulp))?;
+        let (now, later) = gulp.filled().split_at(gulp.filled().len().min(out.remaining()));
+        out.put_slice(now);
+        (self.surplus, self.taken, self.has_more) = (later.to_vec(), 0, out.remaining() == 0);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -27,13 +41,11 @@ impl AsyncRead for ReadAhead {
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        if this.surplus.is_empty() {
-            let mut space = [MaybeUninit::uninit(); 64 << 10];
-            let mut gulp = ReadBuf::uninit(&mut space);
-            ready!(Pin::new(&mut this.stream).poll_read(context, &mut gulp))?;
-            let (now, later) = gulp.filled().split_at(gulp.filled().len().min(out.remaining()));
-            out.put_slice(now);
-            (this.surplus, this.taken) = (later.to_vec(), 0);
+        if this.surplus.is_empty() && this.has_more {
+            return this.gulp(context, out);
+        } else if this.surplus.is_empty() {
+            ready!(Pin::new(&mut this.stream).poll_read(context, out))?;
+            this.has_more = out.remaining() == 0;
         } else {
             let end = this.surplus.len().min(this.taken + out.remaining());
             out.put_slice(&this.surplus[this.taken..end]);
