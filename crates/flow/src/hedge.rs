@@ -48,7 +48,7 @@ pub fn look_again_after(age: Duration) -> Duration {
 /// How long after a peer's answer it is pinged again, while a round waits for so many `peers`. When all are slow to
 /// answer, pinging often would only slow them more.
 pub fn ping_gap(age: Duration, peers: usize, usual: &Usual) -> Duration {
-    (FOR_A_PING * peers as u32).max(look_again_after(age)).max(usual.timeout / 2)
+    (FOR_A_PING * peers as u32).max(look_again_after(age)).max(usual.timeout / 2 + usual.lag * 2)
 }
 
 pub struct Hedge<P> {

@@ -29,6 +29,8 @@ pub enum Priority {
     Scan(Claim),
     /// Work that nobody waits for.
     Background,
+    /// Nobody waits for it either, but it must go on while other programs keep the machine busy.
+    Repair,
 }
 
 /// A scan's place in the queue. Clocks differ, so it has an age and not a time.
@@ -46,6 +48,7 @@ pub enum Tier {
     Short,
     Long,
     Background,
+    Repair,
 }
 
 /// What a peer says of itself when it answers a ping.
@@ -68,12 +71,13 @@ impl Priority {
             Priority::Urgent => Tier::Short,
             Priority::Normal | Priority::Scan(_) => Tier::Long,
             Priority::Background => Tier::Background,
+            Priority::Repair => Tier::Repair,
         }
     }
 }
 
 impl Tier {
-    pub const ALL: [Tier; 3] = [Tier::Short, Tier::Long, Tier::Background];
+    pub const ALL: [Tier; 4] = [Tier::Short, Tier::Long, Tier::Background, Tier::Repair];
 }
 
 /// Jobs in order of arrival, each with when it came.
@@ -81,7 +85,7 @@ type Jobs<T> = VecDeque<(Instant, T)>;
 
 pub struct Queue<T> {
     /// By tier: all but the scans.
-    plain: [Jobs<T>; 3],
+    plain: [Jobs<T>; Tier::ALL.len()],
     scans: BTreeMap<u64, Account<T>>,
 }
 

@@ -15,14 +15,16 @@ use crate::throttle::Throttle;
 
 const TIERS: usize = Tier::ALL.len();
 /// By tier. When the machine is full, the threads that answer pings and appends must still run at once, also
-/// other peers': one that is kept waiting looks frozen, and hedging it costs ten times the work.
-const NICENESS: [i32; TIERS] = [3, 10, 13];
+/// other peers': one that is kept waiting looks frozen, and hedging it costs ten times the work. Repair gives way to
+/// this peer's queries by its share, since at a low priority it would all but stop beside busy programs (bug 427).
+const NICENESS: [i32; TIERS] = [3, 10, 13, 3];
 /// Short work reads the disk too. If that is slow, planning and merging must not find every thread waiting for it.
 const SHORT_THREADS: usize = 8;
 const LINGER: Duration = Duration::from_secs(10);
-/// However busy the peer is, background work may have one thread for one part in this many of the time.
-/// Otherwise a long query would stop repair, while more peers die.
+/// However busy the peer is, background work may have one thread for one part in this many of the time, and so
+/// may repair. Otherwise a long query would stop it, while more peers die. It outranks scans, so it needs less time.
 const BACKGROUND_SHARE: u32 = 4;
+const REPAIR_SHARE: u32 = 8;
 /// For how long a share that is not used can be saved up.
 const SAVINGS: Duration = Duration::from_secs(1);
 /// Planning recurses over the SQL. Only the pages that are touched cost memory.
@@ -47,8 +49,8 @@ struct State {
     queue: Queue<Job>,
     running: [usize; TIERS],
     threads: [usize; TIERS],
-    /// The time up to which background work has had its share.
-    share_spent_to: Option<Instant>,
+    /// The time up to which background work, or repair, has had its share.
+    share_spent_to: [Option<Instant>; TIERS],
 }
 
 /// The scan that a thread is running.
@@ -87,24 +89,28 @@ pub fn give_way() -> Duration {
 impl State {
     /// Whether this tier has a job, and may start it.
     fn is_ready(&self, tier: Tier, cores: usize) -> bool {
-        let [short, long, background] = self.running;
+        let [short, long, background, repair] = self.running;
         let is_allowed = match tier {
             Tier::Short => true,
             // Background work never holds the only core against a query.
-            Tier::Long => long < cores && long + background < cores.max(2),
-            Tier::Background => {
-                let has_core = short + long + background < cores && self.queue.len(Tier::Long) == 0;
-                let is_owed = || self.share_spent_to.is_none_or(|time| time <= Instant::now());
-                has_core && background < cores.div_ceil(2) || background == 0 && is_owed()
+            Tier::Long => long < cores && long + background.max(repair) < cores.max(2),
+            Tier::Background | Tier::Repair => {
+                // Repair does not wait for background work, which may be starved.
+                let own = self.running[tier as usize];
+                let has_core = short + long + own.max(repair) < cores && self.queue.len(Tier::Long) == 0;
+                let is_owed = || self.share_spent_to[tier as usize].is_none_or(|time| time <= Instant::now());
+                has_core && own < cores.div_ceil(2) || own == 0 && is_owed()
             }
         };
         is_allowed && self.queue.len(tier) > 0
     }
 
     /// Work on idle cores is charged too, so the debt is capped.
-    fn charge_background(&mut self, began: Instant) {
-        let from = self.share_spent_to.unwrap_or(began).max(began.checked_sub(SAVINGS).unwrap_or(began));
-        self.share_spent_to = Some(from.min(began) + began.elapsed() * BACKGROUND_SHARE);
+    fn charge(&mut self, tier: Tier, began: Instant) {
+        let share = if tier == Tier::Repair { REPAIR_SHARE } else { BACKGROUND_SHARE };
+        let spent_to = &mut self.share_spent_to[tier as usize];
+        let from = spent_to.unwrap_or(began).max(began.checked_sub(SAVINGS).unwrap_or(began));
+        *spent_to = Some(from.min(began) + began.elapsed() * share);
     }
 }
 
@@ -178,8 +184,8 @@ impl Shared {
         MutexGuard::unlocked(state, job);
         if let Some(scan) = SCAN.take() {
             state.queue.charge(scan.query, scan.charged_to.elapsed(), Instant::now());
-        } else if tier == Tier::Background {
-            state.charge_background(began);
+        } else if matches!(tier, Tier::Background | Tier::Repair) {
+            state.charge(tier, began);
         }
     }
 
@@ -245,17 +251,24 @@ mod tests {
         assert_eq!(host.compute(Priority::Background, || 7).await, 7);
     }
 
+    #[tokio::test]
+    async fn repair_waits_neither_for_long_work_nor_for_background_work() {
+        let host = one_core();
+        let _busy = [Priority::Background, Priority::Normal].map(|priority| occupy(&host, priority));
+        assert_eq!(host.compute(Priority::Repair, || 7).await, 7);
+    }
+
     #[test]
     fn background_work_that_has_had_its_share_waits_for_a_free_core() {
-        let share_spent_to = Some(Instant::now() + Duration::from_secs(3600));
-        let mut state = State { running: [0, 1, 0], share_spent_to, ..State::default() };
+        let share_spent_to = [Some(Instant::now() + Duration::from_secs(3600)); TIERS];
+        let mut state = State { running: [0, 1, 0, 0], share_spent_to, ..State::default() };
         for priority in [Priority::Normal, Priority::Background] {
             state.queue.push(priority, Box::new(|| ()), Instant::now());
         }
         let ready =
             |state: &State| Vec::from_iter(Tier::ALL.into_iter().filter(|&tier| state.is_ready(tier, 1)));
         assert_eq!(ready(&state), []);
-        state.running = [0; 3];
+        state.running = [0; TIERS];
         assert_eq!(ready(&state), [Tier::Long]);
         state.queue.pop(Tier::Long);
         assert_eq!(ready(&state), [Tier::Background]);

@@ -23,7 +23,9 @@ use crate::{Net, PeerId, Request};
 const NEEDED: usize = 4;
 /// For how long a witness's word counts. It runs from the asking, so a reply that has lain in a paused process is worth nothing.
 const VALID: Duration = Duration::from_secs(30);
-const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// And up to [`SPREAD_MS`] later, or all peers that started together would ask together for ever.
+const RENEW_EVERY: Duration = Duration::from_secs(12);
+const SPREAD_MS: u64 = 6_000;
 /// A call waits so long for the next witness, as after a start or a pause.
 const HOLD: Duration = Duration::from_secs(1);
 /// For so long after this peer's link was full, answers may still be stuck in it.
@@ -130,7 +132,10 @@ impl Net {
             self.0.witnesses.changed.notify_waiters();
             match in_vain {
                 Some(since) => sleep((since.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await,
-                None => sleep_until(began + RENEW_EVERY).await,
+                None => {
+                    let spread = Duration::from_millis(self.0.host.random() % SPREAD_MS);
+                    sleep_until(began + RENEW_EVERY + spread).await
+                }
             }
         }
     }

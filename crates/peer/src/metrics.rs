@@ -106,6 +106,7 @@ impl Peer {
             ("memory_cached_bytes", "The part of that which makes way for work", memory.cached as f64),
             ("stash_bytes", "What is kept on disk for standing in", self.0.reader.stash_bytes() as f64),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
+            ("peer_lag_seconds", "How long peers wait for a core", self.0.net.usual().lag.as_secs_f64()),
             (
                 "peer_patience_seconds",
                 "How long a ping may go unanswered",

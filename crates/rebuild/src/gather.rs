@@ -37,7 +37,7 @@ pub(crate) enum Purpose {
 impl Purpose {
     /// A query waits longest for what is rebuilt, and only a few short batches are under way at once.
     pub fn priority(self) -> host::Priority {
-        if self == Purpose::Query { host::Priority::Urgent } else { host::Priority::Background }
+        if self == Purpose::Query { host::Priority::Urgent } else { host::Priority::Repair }
     }
 }
 

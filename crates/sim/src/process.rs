@@ -154,7 +154,10 @@ impl host::Machine for Machine {
             queued.lock().remove(place.expect("each job has an entry"));
             job();
         };
-        self.run_within(if priority == Priority::Background { 60 } else { 4 }, Box::new(job));
+        self.run_within(
+            if matches!(priority, Priority::Background | Priority::Repair) { 60 } else { 4 },
+            Box::new(job),
+        );
     }
 
     fn queue_wait(&self, tier: Tier) -> Duration {

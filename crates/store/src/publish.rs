@@ -131,7 +131,7 @@ impl Store {
                 sealed::encode(&whole)
             })
         };
-        let bytes = self.0.host.compute(Priority::Background, encode).await.ok_or(StoreError::WrongDigest)?;
+        let bytes = self.0.host.compute(Priority::Repair, encode).await.ok_or(StoreError::WrongDigest)?;
         self.publish(name, bytes, Purpose::Repair).await
     }
 

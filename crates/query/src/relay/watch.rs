@@ -110,10 +110,12 @@ impl<'a> Watch<'a> {
         let answered = |peer| self.net.answered(peer);
         let mut pings: FuturesUnordered<_> = self.members.iter().copied().map(answered).collect();
         loop {
+            // On crowded cores nobody is done without so soon, and each look takes from the work.
+            let lag = self.net.usual().lag;
             tokio::select! {
                 biased;
-                Some(()) = pings.next() => {}
-                () = sleep(flow::look_again_after(self.began.elapsed())) => {}
+                Some(()) = pings.next(), if lag < flow::CROWDED => {}
+                () = sleep(flow::look_again_after(self.began.elapsed()).max(lag)) => {}
             }
             // Answers that lie unread must not count as missing.
             tokio::task::yield_now().await;
