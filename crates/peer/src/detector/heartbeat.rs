@@ -132,3 +132,33 @@ impl Heartbeats {
         answers.keys().copied().chain(excused).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn half_of_a_large_cell_rests_in_each_round_and_all_hear_its_lag() {
+        let nets = Net::loopback(&host::Host::real("unused"), SMALL_CELL as u32 + 1).await.unwrap();
+        let (cell, lag) = (Vec::from_iter(nets.iter().map(Net::me)), Duration::from_secs(1));
+        for net in &nets {
+            let served = net.clone();
+            net.serve(move |_, heartbeat: Heartbeat| {
+                served.hear_of_cell(heartbeat.lag);
+                let (timings, lap, is_full, debts, call) = Default::default();
+                std::future::ready(Answer { timings, lag, clock: SystemTime::UNIX_EPOCH, lap, is_full, debts, call })
+            });
+        }
+        let (mut heartbeats, mut calls) = (Heartbeats::default(), Vec::new());
+        for _ in 0..3 {
+            let answers = heartbeats.call(&nets[0], &cell, Instant::now() + Duration::from_secs(60)).await;
+            assert_eq!(answers.len(), SMALL_CELL);
+            calls.push(nets[0].calls()[Heartbeat::NAME]);
+            // However long this machine has taken.
+            let just_now = Some((Instant::now(), Instant::now()));
+            heartbeats.resting.values_mut().for_each(|answer| answer.call = just_now);
+        }
+        assert_eq!(calls, [64, 96, 128]);
+        assert!(nets.iter().all(|net| net.usual().lag >= lag));
+    }
+}
