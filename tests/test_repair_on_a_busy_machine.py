@@ -8,7 +8,6 @@ import pytest
 
 from cluster import PATIENCE, eventually
 from installation import within
-from known_issues import open_bug
 
 STRIPES, ROWS, COLUMNS, BUSY_PROGRAMS = 180, 1000, 48, 12
 LONGEST_REPAIR = 90  # seconds, from when the peer answers again
@@ -40,7 +39,6 @@ def busy_program(core):
 
 
 @pytest.mark.own_cores(2)
-@open_bug(427, every_time=False)
 def test_an_emptied_peer_is_refilled_in_time_beside_busy_programs(start_cluster):
     # One thread is what a peer takes on a machine of one core.
     cluster = start_cluster(flags=["--stripe-rows", ROWS, "--threads", 1])

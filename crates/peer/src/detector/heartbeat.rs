@@ -146,7 +146,15 @@ mod tests {
             net.serve(move |_, heartbeat: Heartbeat| {
                 served.hear_of_cell(heartbeat.lag);
                 let (timings, lap, is_full, debts, call) = Default::default();
-                std::future::ready(Answer { timings, lag, clock: SystemTime::UNIX_EPOCH, lap, is_full, debts, call })
+                std::future::ready(Answer {
+                    timings,
+                    lag,
+                    clock: SystemTime::UNIX_EPOCH,
+                    lap,
+                    is_full,
+                    debts,
+                    call,
+                })
             });
         }
         let (mut heartbeats, mut calls) = (Heartbeats::default(), Vec::new());

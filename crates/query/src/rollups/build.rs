@@ -24,13 +24,18 @@ use crate::plan::Span;
 use crate::protocol::{Aim, Origin, Round};
 use crate::quorum::{Quorum, first_ten};
 use crate::relay::{Relay, Wanted};
-use crate::{Node, Options};
+use crate::{Node, Options, memory};
 
 /// A new build may have so many rows even if each is a cell by itself. That bounds the builder's memory.
 const BUILD_ROWS: u64 = 2_000_000;
 /// It may have up to this many, if the last build shows that they will make no more than [`NEW_LINES`].
 const MOST_BUILD_ROWS: u64 = 16_000_000;
 const NEW_LINES: u64 = 80_000;
+/// Those sizes are for this budget, of which a builder needs so much for all else. With less, builds shrink in step.
+const USUAL_BUDGET: usize = 192 << 20;
+const OTHER_USES: usize = 32 << 20;
+/// Making sheets of a reply takes so many times its bytes.
+const ENCODING_COPIES: usize = 3;
 /// Each bucket is a line at least, so stripes that may have more between them are not built together.
 const BUILD_BUCKETS: u64 = 250_000;
 /// The most lines in a merged build, which bounds a member's.
@@ -118,6 +123,11 @@ impl Chain<'_> {
     async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<StripeId>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
         let (summary, are_several) = (total(stripes.iter().map(|stripe| stripe.summary)), stripes.len() > 1);
+        if are_several
+            && summary.rows > within(self.node.host.memory().usage().budget, next_rows(self.builds()))
+        {
+            return Err(Failure::NoMemory);
+        }
         let unfit = move |error| match error {
             rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
             // These quote no value, so status may show them.
@@ -153,6 +163,7 @@ impl Chain<'_> {
             Err(lost) => return Ok(lost),
         };
 
+        let room = memory::to_go_on(self.node, reply.bytes() * ENCODING_COPIES).await?;
         let encode = move || {
             let known = match known {
                 Some(quorum) => decode(&quorum)?.into_iter().map(|cells| cells.names).collect(),
@@ -166,6 +177,7 @@ impl Chain<'_> {
             ))
         };
         let (names, coded) = self.node.host.compute(Priority::Background, encode).await?;
+        drop(room);
 
         let id = BuildId(self.node.host.random());
         let put = |slot: Slot| {
@@ -345,6 +357,12 @@ fn next_rows(chain: &[Arc<Build>]) -> u64 {
     let last = chain.last().filter(|build| lines_of(build) <= NEW_LINES);
     let rows = last.map_or(0, |build| build.summary.rows.saturating_mul(NEW_LINES) / lines_of(build).max(1));
     rows.clamp(BUILD_ROWS, MOST_BUILD_ROWS)
+}
+
+/// How many of those `rows` a builder with this `budget` of memory takes on.
+fn within(budget: usize, rows: u64) -> u64 {
+    let spare = |budget: usize| budget.saturating_sub(OTHER_USES) as u64;
+    rows * spare(budget.min(USUAL_BUDGET)) / spare(USUAL_BUDGET)
 }
 
 /// Where the builds that should be merged begin. Each is no larger than all after it together, so a
