@@ -31,6 +31,7 @@ mod views;
 pub use config::{Config, Founding};
 pub use consensus::VOTERS;
 pub use error::CatalogError;
+pub use feed::Following;
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
