@@ -1,6 +1,6 @@
 # 427. Repair is very slow on a starved machine
 
-**Open.**
+**Fixed.**
 
 **How it showed.** Found by the check of promises. With ten or more times as many runnable threads as cores, `long-queries`, `floods` and `producers` were not whole again within their 90 s (promise 25).
 Repair never stalled, but did as little as one stripe a second. Nothing was lost.
@@ -18,6 +18,10 @@ The rest is plain want of processor time. Repair does two stripes at a time, in 
 With two columns, one of them strings, and four threads to a peer, little ran at niceness 13, and niceness 0 gained little or nothing: 72 s against 73, and 23 s against 31, in one run each beside 16 busy programs.
 So a higher priority alone would not end this bug.
 
-**Why it is open.** No fix was tried. Those threads give way so that peers answer pings in time, and a peer is a guest on its switch.
+**Fix.** Repair has threads of its own, at the niceness of short work (3), and no longer shares those of rollups and other background work. It gives way to the peer's own
+scans by its share of the time, an eighth, and not by its priority. A background job that is starved does not hold its place either.
+With that, and [cheaper calls](../cost-of-a-call.md), the whole test took 42 s, loading included (one run). Niceness 0 was not tried: repair would then outrank a dashboard's steps.
 
-**Tests.** `test_repair_on_a_busy_machine.py` is the table's second row, and is expected to fail. It did in every run, but a core that is two or three times as fast could pass it, so a pass is allowed.
+**What it costs.** While it repairs, a peer takes nine times the share of a busy machine that it did. Seals and rollups are as they were. Repair's many small calls remain.
+
+**Tests.** `test_repair_on_a_busy_machine.py` is the table's second row.

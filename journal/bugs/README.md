@@ -208,7 +208,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
 | [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | Fixed |
-| [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
+| [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | Fixed |
 | [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |

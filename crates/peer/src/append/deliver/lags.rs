@@ -14,6 +14,8 @@ use tokio::time::Instant;
 pub(super) const HARMLESS: Duration = Duration::from_millis(100);
 /// A member lags if it takes so many times as long as the others.
 pub(super) const SLOWER: u32 = 4;
+/// A piece waits for a core at its member's I/O thread, at the disk's, and on its way back, and some wait twice as long.
+const TURNS: u32 = 6;
 /// A member that is passed by cannot show that it is well again, so after this long it is given another try.
 const MEMORY: Duration = Duration::from_secs(4);
 
@@ -55,12 +57,13 @@ impl Lags {
         self.0.retain(|&member, _| is_known(member));
     }
 
-    /// At most [`PARITY`]. When more are slow the cause is load, and going round them would add to it.
-    pub fn laggards(&self, now: Instant) -> Vec<PeerId> {
+    /// At most [`PARITY`]. When more are slow the cause is load, and going round them would add to it. Nor does one lag
+    /// that may just be waiting for a core, as the cell's peers do for up to `crowding`.
+    pub fn laggards(&self, now: Instant, crowding: Duration) -> Vec<PeerId> {
         let lags = self.0.iter().map(|(&member, calls)| (calls.lag(now), member));
         let mut lags: Vec<_> = lags.filter(|&(lag, _)| lag > HARMLESS / SLOWER).collect();
         lags.sort_unstable_by(|a, b| b.cmp(a));
-        let limit = lags.get(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER);
+        let limit = lags.get(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER) + crowding * TURNS;
         lags.into_iter().take_while(|&(lag, _)| lag > limit).map(|(_, member)| member).collect()
     }
 }
@@ -83,12 +86,20 @@ mod tests {
     fn a_member_lags_while_it_owes_a_receipt_and_for_a_while_after_two_slow_ones() {
         let mut lags = Lags::default();
         let now = round(&mut lags, Instant::now(), 1, 5);
-        assert_eq!(lags.laggards(now), []);
+        assert_eq!(lags.laggards(now, Duration::ZERO), []);
         let now = round(&mut lags, now, 1, 5);
-        assert_eq!(lags.laggards(now), [PeerId(0)]);
+        assert_eq!(lags.laggards(now, Duration::ZERO), [PeerId(0)]);
         lags.called(PeerId(7), now + MEMORY);
-        assert_eq!(lags.laggards(now + MEMORY + HARMLESS), []);
-        assert_eq!(lags.laggards(now + MEMORY + HARMLESS * 2), [PeerId(7)]);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS, Duration::ZERO), []);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS * 2, Duration::ZERO), [PeerId(7)]);
+    }
+
+    #[test]
+    fn on_crowded_cores_it_takes_longer_to_lag() {
+        let mut lags = Lags::default();
+        let now = round(&mut lags, Instant::now(), 1, 5);
+        let now = round(&mut lags, now, 1, 5);
+        assert_eq!([10, 20].map(|ms| lags.laggards(now, Duration::from_millis(ms)).len()), [1, 0]);
     }
 
     #[test]
@@ -97,7 +108,7 @@ mod tests {
             let mut lags = Lags::default();
             let now = round(&mut lags, Instant::now(), slow, usual);
             let now = round(&mut lags, now, slow, usual);
-            assert_eq!(lags.laggards(now).len(), expected);
+            assert_eq!(lags.laggards(now, Duration::ZERO).len(), expected);
         }
     }
 }

@@ -136,7 +136,8 @@ impl<C: Cargo> Sender<C> {
     }
 
     pub(super) fn laggards(&self) -> Vec<PeerId> {
-        self.lags.lock().laggards(Instant::now())
+        let crowding = self.net.usual().lag;
+        self.lags.lock().laggards(Instant::now(), crowding)
     }
 }
 
