@@ -1,4 +1,4 @@
-//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet|cells]`.
+//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet|cells|larchmont]`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -52,8 +52,12 @@ fn cpu(of: UsageWho) -> Duration {
     Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
 }
 
-/// Commits at `rate` a second and reads at 200, in an open loop, at the peers that are not voters.
 async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
+    load_with_reads(name, peers, table, rate, 200).await;
+}
+
+/// Commits and reads at these rates a second, in an open loop, at the peers that are not voters.
+async fn load_with_reads(name: &str, peers: Vec<Peer>, table: TableId, rate: usize, read_rate: usize) {
     static SEQUENCE: AtomicU64 = AtomicU64::new(1);
     let (commits, reads) = (Waits::default(), Waits::default());
     let (mut ticks, mut turns, mut tasks) =
@@ -61,7 +65,7 @@ async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
     let before = cpu(UsageWho::RUSAGE_SELF);
     for tick in 0..5000 {
         ticks.tick().await;
-        for peer in turns.by_ref().take(rate / 1000) {
+        for peer in turns.by_ref().take((tick + 1) * rate / 1000 - tick * rate / 1000) {
             // Each comes round again after about as long as a run lasts.
             let sequence = SEQUENCE.fetch_add(1, Relaxed);
             let (peer, producer) =
@@ -70,7 +74,7 @@ async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
                 commits.clone().time(async move { peer.append_as(table, producer).await }),
             ));
         }
-        if tick % 5 == 0 {
+        if tick % (1000 / read_rate) == 0 {
             let (peer, reads) = (peers[tick / 5 % peers.len()].clone(), reads.clone());
             let read = |catalog: Catalog| async move {
                 reads.time(async { catalog.view_at(catalog.latest().await?, None).await }).await;
@@ -151,7 +155,7 @@ async fn fleet() {
 }
 
 /// As many cells as 9,000 peers make, each of 14 that run. So the voters hear from as many as they would then.
-async fn cells() {
+async fn cells(rates: &[usize], read_rate: usize) {
     const RUNNING: u32 = 64 * 14;
     let cluster = Cluster::start(RUNNING, Settings { cell_size: 14, ..Settings::default() }).await;
     let voters = cluster.voters().await;
@@ -164,9 +168,9 @@ async fn cells() {
         view.peers_of(cell).map(|peer| peer.id).find(is_plain)
     });
     let peers: Vec<_> = senders.map(|peer| cluster.peer(peer.0)).collect();
-    for rate in [2_000, 2_000, 10_000, 20_000, 30_000, 40_000, 60_000] {
+    for &rate in rates {
         let before = join_all(voters.iter().map(|&id| spent(id))).await;
-        load("64 cells", peers.clone(), cluster.table, rate).await;
+        load_with_reads("64 cells", peers.clone(), cluster.table, rate, read_rate).await;
         let after = join_all(voters.iter().map(|&id| spent(id))).await;
         let mut times: Vec<_> = after.into_iter().zip(before).map(|(after, before)| after - before).collect();
         times.sort();
@@ -185,7 +189,10 @@ async fn main() {
         faults().await;
     }
     if wanted("cells") {
-        cells().await;
+        cells(&[2_000, 2_000, 10_000, 20_000, 30_000, 40_000, 60_000], 200).await;
+    }
+    if wanted("larchmont") {
+        cells(&[3_600; 4], 6).await;
     }
     if wanted("fleet") {
         fleet().await;

@@ -45,6 +45,7 @@ impl Witnesses {
 pub(crate) enum Way {
     /// If there are any. They are connected to the voters already.
     ThroughFeeders,
+    /// Through the feeders too if that takes long, since only this peer's links to the voters may be broken.
     Direct,
 }
 
@@ -126,23 +127,26 @@ impl Reader {
         request: R,
         itself: impl Future<Output = R::Reply>,
     ) -> R::Reply {
-        if way == Way::Direct {
-            return itself.await;
-        }
         let itself = async {
-            while !self.routes.go_betweens().is_empty() {
+            while way == Way::ThroughFeeders && !self.routes.go_betweens().is_empty() {
                 sleep(self.link.hedge_after(RETRY)).await;
                 // Nobody is known to be silent unless somebody watches.
                 let stalls =
                     self.routes.go_betweens().into_iter().map(|feeder| self.link.net.stalled(feeder));
-                _ = timeout(WATCH.max(self.link.net.timeout() * 2), join_all(stalls)).await;
+                _ = timeout(self.link.net.usual().sure_after(WATCH), join_all(stalls)).await;
             }
             itself.await
+        };
+        let by_a_feeder = async {
+            if way == Way::Direct {
+                self.link.net.outlast(GO_ROUND).await;
+            }
+            self.link.hedged(|| self.routes.go_betweens(), self.link.hedge_after(HEDGE), request).await
         };
         tokio::select! {
             biased;
             reply = itself => reply,
-            reply = self.link.hedged(|| self.routes.go_betweens(), self.link.hedge_after(HEDGE), request) => reply,
+            reply = by_a_feeder => reply,
             never = self.routes.doubt_feeders() => never,
         }
     }

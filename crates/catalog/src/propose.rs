@@ -26,7 +26,10 @@ use crate::views::Views;
 
 const MOST_WAITING: usize = 16_384;
 /// By [`Pending::weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
-const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay: Duration::from_millis(20) };
+/// A feeder holds hardly any back: they would miss the entry that its last batch is waiting for, and wait for the next as well.
+const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay: Duration::from_millis(2) };
+/// Added to that delay at a writer, and at a voter that passes on those of several cells. Each may have thousands in a second.
+const HELD_BACK: Duration = Duration::from_millis(18);
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
@@ -169,8 +172,12 @@ impl Outbox {
             self.deliver(batch, is_own).await;
             *unanswered_since.lock() = None;
         };
-        let longer =
-            || unanswered_since.lock().map_or(Duration::ZERO, |it| it.elapsed().min(HOLD_LIMIT) / SLOWING);
+        let longer = || {
+            let is_feeder = !is_own && (!self.seat.is_member() || self.views.view().cells().len() <= 1);
+            let unanswered = unanswered_since.lock().map_or(Duration::ZERO, |it| it.elapsed());
+            let slowed = unanswered.min(HOLD_LIMIT).saturating_sub(UNWATCHED) / SLOWING;
+            if is_feeder { slowed } else { slowed + HELD_BACK }
+        };
         self.link.net.clone().in_paced_batches(waiting, PROPOSALS, longer, Pending::weight, deliver).await;
     }
 

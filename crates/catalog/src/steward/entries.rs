@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use records::{Command, Proposal};
 use tokio::sync::mpsc;
@@ -29,27 +28,29 @@ const FOLLOWING: Duration = Duration::from_secs(1);
 const ENTRIES: Batching =
     Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
 
-/// How far apart a busy leader's entries are. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size
+/// How far apart a busy leader's entries are, on average. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size
 /// of the panel. This is 25 ms for a cell of 140, and nothing beyond the period of [`ENTRIES`] in a small cluster.
 fn gap(peers: usize) -> Duration {
     let gap = (Duration::from_micros(180) * peers as u32).min(Duration::from_millis(50));
     if gap > ENTRIES.period { gap } else { Duration::ZERO }
 }
 
-/// Tells many clients, whose proposals would share entries if those were fewer, from one that waits for each answer.
-/// Only trying shows which it is, since evenly spaced proposals never meet by themselves.
-#[derive(Default)]
+/// When the next entry may be written. After a pause two may follow each other at once, for the stragglers of a burst.
 struct Pace {
+    next: Instant,
     lone_entries: usize,
 }
 
 impl Pace {
-    /// So many lone entries in a row keep the gap, out of each so many.
-    const TRIALS: (usize, usize) = (4, 64);
+    /// One client that waits for each answer gains nothing by the gap. But evenly spaced proposals of many never meet without
+    /// it, so only trying tells the two apart. So many lone entries in a row keep the gap, out of each so many.
+    const TRIALS: (usize, usize) = (6, 96);
 
-    fn keeps_gap_after(&mut self, proposals: usize) -> bool {
+    fn after_entry(&mut self, proposals: usize, gap: Duration, now: Instant) -> Instant {
         self.lone_entries = if proposals > 1 { 0 } else { self.lone_entries + 1 };
-        self.lone_entries % Self::TRIALS.1 <= Self::TRIALS.0
+        let keeps_gap = self.lone_entries % Self::TRIALS.1 <= Self::TRIALS.0;
+        self.next = if keeps_gap { (self.next + gap).clamp(now, now + gap) } else { now };
+        self.next
     }
 }
 
@@ -59,12 +60,15 @@ fn is_join(proposal: &Proposal) -> bool {
 
 impl Steward {
     pub(super) async fn write_entries(self: Arc<Self>, voter: Arc<Voter>, waiting: mpsc::Receiver<Pending>) {
-        let (last_confirmed, pace) = (Mutex::default(), Mutex::<Pace>::default());
+        let (last_confirmed, pace) =
+            (Mutex::default(), Mutex::new(Pace { next: Instant::now(), lone_entries: 0 }));
         let gap = || gap(voter.replica.read(|state| state.common.peers.len()));
         let commit = async |batch: Vec<Pending>| {
-            let next = pace.lock().keeps_gap_after(batch.len()).then(|| Instant::now() + gap());
+            let next = pace.lock().after_entry(batch.len(), gap(), Instant::now());
             self.commit(&voter, batch, &last_confirmed).await;
-            OptionFuture::from(next.filter(|&next| next > Instant::now()).map(sleep_until)).await;
+            if next > Instant::now() {
+                sleep_until(next).await;
+            }
         };
         self.link.net.clone().in_paced_batches(waiting, ENTRIES, gap, Pending::weight, commit).await;
     }
@@ -112,13 +116,29 @@ impl Steward {
 mod tests {
     use super::*;
 
+    /// The entries and the mean wait in ms, for 1,000 proposals of which the next comes at `next(came, was answered)`.
+    fn play(next: impl Fn(u64, u64) -> u64) -> (usize, u64) {
+        const COMMIT_MS: u64 = 5;
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut pace = Pace { next: start, lone_entries: 0 };
+        let (mut comes, mut free, mut entries, mut waits) = (0, 0, 0, Vec::new());
+        while waits.len() < 1000 {
+            let (now, before) = (comes.max(free), waits.len());
+            while comes <= now {
+                waits.push(now - comes);
+                comes = next(comes, now + COMMIT_MS);
+            }
+            let next = pace.after_entry(waits.len() - before, gap(140), start + ms(now));
+            (free, entries) = ((now + COMMIT_MS).max((next - start).as_millis() as u64), entries + 1);
+        }
+        (entries, waits.iter().sum::<u64>() / 1000)
+    }
+
     #[test]
-    fn a_lone_client_seldom_waits_and_entries_that_are_often_shared_keep_the_gap() {
-        let gaps = |sizes: &[usize]| {
-            let mut pace = Pace::default();
-            sizes.iter().cycle().take(640).filter(|&&size| pace.keeps_gap_after(size)).count()
-        };
-        assert_eq!([gaps(&[1]), gaps(&[1, 1, 1, 2]), gaps(&[90])], [50, 640, 640]);
+    fn evenly_spaced_proposals_share_entries_and_a_lone_client_hardly_waits() {
+        let (entries, wait) = play(|came, _| came + 18);
+        assert!(entries < 750 && wait <= 13, "{entries} entries, {wait} ms");
+        assert_eq!(play(|_, answered| answered), (1000, 1));
         assert_eq!([28, 140, 9000].map(|peers| gap(peers).as_millis()), [0, 25, 50]);
     }
 }
