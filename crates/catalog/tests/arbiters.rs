@@ -13,10 +13,17 @@ use tokio::time::timeout;
 /// So many that the voters are under half.
 const PEERS: u32 = 40;
 
+/// At first the panel is the 14 seeds, of whom just one is no voter. So only the whole panel has several voters call others.
 async fn cluster() -> Cluster {
     let cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
-    let spare = |it: shardcount_catalog::Catalog| async move { Ok(it.has_arbiters_to_spare(false).await) };
-    eventually(async || cluster.bystander().run(spare).await.ok().filter(|&it| it)).await;
+    let has_whole_panel = async || {
+        let before = calls_to_arbiters(&cluster);
+        cluster.bystander().count().await.ok()?;
+        let callers =
+            calls_to_arbiters(&cluster).into_iter().zip(before).filter(|(after, before)| after > before);
+        (callers.count() >= 7).then_some(())
+    };
+    eventually(has_whole_panel).await;
     cluster
 }
 
