@@ -233,7 +233,8 @@ impl Catalog {
         if view.snapshot() >= snapshot {
             return Ok(view);
         }
-        Ok(self.0.link.within(READ_LIMIT, self.0.feed.catch_up(snapshot, hint)).await?)
+        // Every step of a query passes here, and would have to carry the kilobytes of this rare wait.
+        Ok(Box::pin(self.0.link.within(READ_LIMIT, self.0.feed.catch_up(snapshot, hint))).await?)
     }
 
     /// Sends peers of this one's cell the changes that they probably lack of the snapshots that they are about to need. Poll it
@@ -254,9 +255,7 @@ impl Catalog {
         if own.cell() == cell {
             return Ok(own);
         }
-        self.0
-            .link
-            .within(READ_LIMIT, self.0.feed.fetch_view(cell, snapshot))
+        Box::pin(self.0.link.within(READ_LIMIT, self.0.feed.fetch_view(cell, snapshot)))
             .await?
             .ok_or(CatalogError::NoQuorum)
     }

@@ -14,6 +14,8 @@ use crate::{Disk, File, haste};
 const NOTICEABLE: Duration = Duration::from_millis(5);
 /// One read counts for no more, since the whole process may have been frozen meanwhile.
 const MOST_FOR_ONE: Duration = Duration::from_millis(50);
+/// Clearing the buffer of a longer read costs more than timing it.
+const SHORT_READ: usize = 16 << 10;
 const HALF_LIFE: Duration = Duration::from_secs(2);
 /// A read that is under way, and not known to be asleep, may only be waiting for a core for up to about this long.
 const HANGING: Duration = Duration::from_millis(500);
@@ -135,8 +137,7 @@ impl File for Watched<dyn File> {
     }
 
     fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
-        // Clearing a long buffer costs more than timing its read.
-        if haste::is_in_haste() && haste::may_go_on(len) {
+        if (len <= SHORT_READ || haste::is_in_haste()) && haste::may_go_on(len) {
             let mut bytes = vec![0; len];
             if self.0.read_cached(&mut bytes, offset) {
                 return Ok(bytes);

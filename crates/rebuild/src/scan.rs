@@ -11,10 +11,35 @@ pub struct Scan {
     pub table: TableId,
     pub group: GroupId,
     pub members: Members,
+    #[serde(with = "by_gaps")]
     pub stripes: Vec<StripeName>,
     pub snapshot: Snapshot,
     /// See [`layout::Schema::altered`]. A column may be newer than all the rows that are read.
     pub altered: Snapshot,
+}
+
+/// An id has its cell in its high bits, and is near the one before it. So only the difference travels.
+mod by_gaps {
+    use layout::{StripeId, StripeName};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(names: &[StripeName], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut last = 0;
+        let gap = |name: &StripeName| StripeName {
+            id: StripeId(name.id.0.wrapping_sub(std::mem::replace(&mut last, name.id.0))),
+            ..*name
+        };
+        serializer.collect_seq(names.iter().map(gap))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<StripeName>, D::Error> {
+        let (mut names, mut last) = (Vec::<StripeName>::deserialize(deserializer)?, 0u64);
+        for name in &mut names {
+            last = last.wrapping_add(name.id.0);
+            name.id = StripeId(last);
+        }
+        Ok(names)
+    }
 }
 
 impl Scan {

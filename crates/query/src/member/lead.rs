@@ -56,7 +56,7 @@ impl Task {
                 }
                 lead.partial(&steps, ask).await?
             } else if relay == node.net.me() {
-                lead.assemble(&steps).await?
+                Box::pin(lead.assemble(&steps)).await?
             } else {
                 return Err(unable("a lead was given a task that it is blind to"));
             };
@@ -153,7 +153,8 @@ impl<'a> Lead<'a> {
     /// The rows that pass the job's whole filter.
     pub async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
         let Portion { share, size, .. } = &self.task.portion;
-        let is_ragged = share.cuts.iter().any(|cut| cut.ragged);
+        let is_ragged =
+            share.cuts.iter().any(|cut| cut.ragged) && (*size != Size::Small || self.may_have_edges().await);
         let safe = async {
             // Only a member has the directories, and a test over several families may go outside.
             let first = steps.safe.first().filter(|test| test.families.len() <= 1);
@@ -185,6 +186,15 @@ impl<'a> Lead<'a> {
             rows = self.filter(Some(rows), test).await?;
         }
         Ok(rows)
+    }
+
+    /// Whether the time's holder may have anything to say. A stripe's bounds often cross an end of the window that none of
+    /// its zones does, or none with a row of this slice.
+    async fn may_have_edges(&self) -> bool {
+        let (portion, me) = (&self.task.portion, self.node.net.me());
+        let Ok(local) = self.node.reader.local(&portion.share.scan, me).await else { return true };
+        let asked = portion.clone();
+        portion.urgently(self.node, move || asked.may_have_edges(&local)).await
     }
 
     /// Whether the times of some of `rows` may have to be looked at.

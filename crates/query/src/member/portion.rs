@@ -7,7 +7,7 @@ use std::time::Duration;
 use aggregate::{Between, Job};
 use expr::Expr;
 use host::Priority;
-use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table};
+use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table, Zone};
 use net::PeerId;
 use pack::Selection;
 use rebuild::{Local, ReadError};
@@ -17,7 +17,7 @@ use super::pace::Pace;
 use super::source::Source;
 use super::steps::count;
 use crate::error::{Failure, unable};
-use crate::plan::{Needs, Reach, SMALL_STEP, fits};
+use crate::plan::{Needs, Reach, SMALL_STEP, STRIPE_ROWS, fits};
 use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
@@ -105,6 +105,17 @@ impl Portion {
         local.fragments.iter().enumerate().map(lines).collect()
     }
 
+    /// Whether [`Portion::derive`] would find a line at an edge, or fail.
+    pub(super) fn may_have_edges(&self, local: &Local) -> bool {
+        let has_edge = |(stripe, fragment): (usize, &store::Fragment)| {
+            let zones =
+                |directory: Arc<_>| self.share.zones(stripe, &directory, fragment.zones(), &[Reach::Edge]);
+            let has_row = |zones: Vec<Zone>| zones.iter().any(|zone| !zone.lines_of(self.slice).is_empty());
+            self.share.cuts[stripe].ragged && fragment.directory().map(zones).map_or(true, has_row)
+        };
+        local.fragments.iter().enumerate().any(has_edge)
+    }
+
     /// Every other stand-in would wait as long for the absent members, only to find the same.
     fn failure(&self, node: &Node, error: ReadError) -> Failure {
         let scan = &self.share.scan;
@@ -120,9 +131,10 @@ impl Portion {
     }
 
     fn priority(&self, rows: usize) -> Priority {
+        let rows = rows as u64 + STRIPE_ROWS * self.share.cuts.len() as u64;
         match () {
             () if self.origin.options.background => Priority::Background,
-            () if (rows as u64) < SMALL_STEP && self.size != Size::Costly => Priority::Urgent,
+            () if rows < SMALL_STEP && self.size != Size::Costly => Priority::Urgent,
             () => Priority::Scan(self.origin.claim),
         }
     }

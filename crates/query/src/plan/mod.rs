@@ -12,3 +12,5 @@ pub(crate) use steps::{KeySet, Needs, Steps, Tally, Test, fits};
 
 /// Steps over fewer rows than this do not queue behind scans.
 pub(crate) const SMALL_STEP: u64 = 100_000;
+/// Towards that, each stripe counts as so many rows more. Opening it takes longer than scanning those.
+pub(crate) const STRIPE_ROWS: u64 = 128;

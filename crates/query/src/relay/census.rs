@@ -17,7 +17,7 @@ use layout::GroupId;
 use net::PeerId;
 use tokio::time::Instant;
 
-use super::{Relay, Wanted};
+use super::{Relay, Sought, Wanted};
 use crate::error::{Failure, LostRange};
 use crate::merge::Gathered;
 use crate::protocol::{Aim, Census, StripeList};
@@ -48,6 +48,22 @@ pub(super) type Asked<'a> = FuturesUnordered<BoxFuture<'a, (PeerId, Vec<Arc<Stri
 impl<'a> Relay<'a> {
     /// The ranges of the stripes that have too few fragments.
     pub(super) async fn census(
+        &self,
+        view: &View,
+        sought: &Sought<'_>,
+        asked: &mut Asked<'a>,
+    ) -> Result<Vec<LostRange>, Failure> {
+        let mut lost = Vec::new();
+        for wave in sought.waves() {
+            // Late answers to the last wave say nothing of this one.
+            asked.clear();
+            lost.extend(self.census_of_wave(view, &wave, asked).await?);
+            lost = LostRange::coalesce(lost);
+        }
+        Ok(lost)
+    }
+
+    pub(super) async fn census_of_wave(
         &self,
         view: &View,
         wanted: &[Wanted],

@@ -10,12 +10,14 @@ mod news;
 mod retained;
 mod rolled;
 mod scan;
+mod sought;
 mod tasks;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use catalog::{Stripe, View};
@@ -29,6 +31,7 @@ use tokio::time::Instant;
 use self::census::Asked;
 pub use self::coded::is_linear;
 pub(crate) use self::retained::horizon;
+pub(crate) use self::sought::Sought;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
@@ -128,18 +131,10 @@ impl Round {
             (Gathered::default(), BTreeSet::new(), Traffic::default());
         let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
         for part in self.retained(view, table)? {
-            let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
-            let in_window = match relay.bounds.time {
-                Some(window) => view.stripes_within(table.id, window),
-                None => view.stripes(table.id),
-            };
-            for stripe in in_window.filter(|stripe| stripe.summary.untimed || !part.untimed) {
-                if let Some(wanted) = Wanted::at(stripe, self.snapshot) {
-                    stripes.push(wanted);
-                    groups.insert(stripe.group);
-                }
-            }
-            gathered.add(relay.with_news(view, &stripes, relay.answer(view, &stripes)).await?, node).await?;
+            let relay = Relay::new(node, &part.round, view, table);
+            let sought = Sought::new(view, table.id, self.snapshot, relay.bounds.time, part.untimed);
+            groups.extend(sought.groups.keys());
+            gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
             uncounted.extend(relay.uncounted.into_inner().into_iter().filter(|it| it.1 > 0).map(|it| it.0));
         }
@@ -185,6 +180,8 @@ pub(crate) struct Relay<'a> {
     /// Without and with [`Needs::hourly`].
     steps: [Vec<Steps>; 2],
     began: Instant,
+    /// A wave of its stripes has been read, so it is not to be refused as new work.
+    is_under_way: AtomicBool,
     traffic: Mutex<Traffic>,
     /// How many tasks of each group have been sent whose replies have not told of all their traffic.
     uncounted: Mutex<BTreeMap<GroupId, usize>>,
@@ -201,25 +198,26 @@ impl<'a> Relay<'a> {
             steps: [false, true]
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
+            is_under_way: AtomicBool::new(false),
             traffic: Mutex::default(),
             uncounted: Mutex::default(),
         }
     }
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
-    async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
+    async fn answer(&self, view: &View, sought: &Sought<'_>) -> Result<Gathered, Failure> {
         if self.round.aim != Aim::Read {
             return Ok(Gathered {
-                lost: self.census(view, wanted, &mut Asked::new()).await?,
+                lost: self.census(view, sought, &mut Asked::new()).await?,
                 ..Gathered::default()
             });
         }
         if self.round.earlier.is_some() {
-            return self.read(view, wanted).await;
+            return self.read(view, sought).await;
         }
         // Calls that the census can do without are left open meanwhile. Cancelling one costs a packet.
         let mut asked = Asked::new();
-        let (census, read) = (pin!(self.census(view, wanted, &mut asked)), pin!(self.read(view, wanted)));
+        let (census, read) = (pin!(self.census(view, sought, &mut asked)), pin!(self.read(view, sought)));
         let (lost, read) = match select(census, read).await {
             Either::Left((lost, read)) => (lost?, Either::Left(read)),
             Either::Right((Err(failure), _)) if failure.ends_the_query() => return Err(failure),

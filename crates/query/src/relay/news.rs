@@ -5,17 +5,17 @@ use std::future::pending;
 
 use catalog::View;
 use futures::FutureExt;
-use layout::{GroupId, Snapshot};
+use layout::Snapshot;
 use net::PeerId;
 
-use super::{Relay, Wanted};
+use super::{Relay, Sought};
 
 impl Relay<'_> {
     /// Does `work`, whose calls each go out behind the changes that their member lacks.
     pub(super) async fn with_news<T>(
         &self,
         view: &View,
-        wanted: &[Wanted],
+        sought: &Sought<'_>,
         work: impl Future<Output = T>,
     ) -> T {
         if self.round.earlier.is_some() || view.cell() != self.node.catalog.view().cell() {
@@ -23,20 +23,16 @@ impl Relay<'_> {
         }
         tokio::select! {
             biased;
-            never = self.node.catalog.send_news(self.needs(view, wanted)).then(|()| pending()) => never,
+            never = self.node.catalog.send_news(self.needs(view, sought)).then(|()| pending()) => never,
             outcome = work => outcome,
         }
     }
 
     /// How new each member's view must be.
-    fn needs(&self, view: &View, wanted: &[Wanted]) -> BTreeMap<PeerId, Snapshot> {
-        let mut by_group: BTreeMap<GroupId, Snapshot> = BTreeMap::new();
-        for stripe in wanted {
-            let needed = by_group.entry(stripe.group).or_insert(self.table.schema.altered());
-            *needed = stripe.since.max(*needed);
-        }
+    fn needs(&self, view: &View, sought: &Sought<'_>) -> BTreeMap<PeerId, Snapshot> {
         let mut by_member = BTreeMap::new();
-        for (group, needed) in by_group {
+        for (&group, &needed) in &sought.groups {
+            let needed = needed.max(self.table.schema.altered());
             for peer in view.group(group).into_iter().flat_map(|group| group.members) {
                 let most = by_member.entry(peer).or_insert(needed);
                 *most = needed.max(*most);

@@ -1,38 +1,57 @@
 //! Reads a rollup for what it covers, and the stripes for the rest.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use catalog::View;
 use layout::GroupId;
 
-use super::{Relay, Wanted};
+use super::census::Asked;
+use super::sought::{Stripes, in_waves};
+use super::{Relay, Sought, Wanted};
 use crate::error::Failure;
 use crate::merge::Gathered;
 use crate::rollups::Cover;
 
 impl Relay<'_> {
     /// If a rollup cannot be read, it begins again without that one.
-    pub(super) async fn read(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
+    pub(super) async fn read(&self, view: &View, sought: &Sought<'_>) -> Result<Gathered, Failure> {
         let mut unreadable = Vec::new();
-        while let Some(cover) = Cover::best(self, view, wanted, &unreadable) {
+        while let Some(cover) = Cover::best(self, view, sought, &unreadable) {
             let known = unreadable.len();
             let read = async { cover.read(self).await.inspect_err(|_| unreadable.push(cover.rollup())) };
-            match tokio::try_join!(read, self.scan(view, rest(wanted, &cover))) {
+            match tokio::try_join!(read, self.scan_waves(view, rest(sought, &cover))) {
                 Ok((mut gathered, rest)) => return gathered.add(rest, self.node).await.map(|()| gathered),
                 Err(failure) if failure.ends_the_query() || unreadable.len() == known => return Err(failure),
                 Err(_) => {}
             }
         }
-        self.scan(view, wanted.to_vec()).await
+        self.scan_waves(view, Box::new(sought.waves().map(Cow::into_owned))).await
+    }
+
+    /// Once rows are lost, the later waves are only searched for more of those.
+    async fn scan_waves(&self, view: &View, waves: Stripes<'_, Vec<Wanted>>) -> Result<Gathered, Failure> {
+        let mut gathered = Gathered::default();
+        for wave in waves {
+            if gathered.lost.is_empty() {
+                gathered.add(self.scan(view, wave).await?, self.node).await?;
+                self.is_under_way.store(true, Relaxed);
+            } else {
+                gathered.lost.extend(self.census_of_wave(view, &wave, &mut Asked::new()).await?);
+            }
+        }
+        Ok(gathered)
     }
 }
 
 /// What `cover` leaves to the stripes.
-fn rest(wanted: &[Wanted], cover: &Cover) -> Vec<Wanted> {
-    let mut by_group: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
-    for stripe in wanted.iter().filter_map(|stripe| cover.rest_of(stripe)) {
-        by_group.entry(stripe.group).or_default().push(stripe);
-    }
-    by_group.values_mut().for_each(|stripes| Wanted::leave_few_to_tasks(stripes));
-    by_group.into_values().flatten().collect()
+fn rest<'a>(sought: &'a Sought, cover: &'a Cover) -> Stripes<'a, Vec<Wanted>> {
+    let arrange = |wave: Vec<Wanted>| {
+        let mut by_group: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        wave.into_iter().for_each(|stripe| by_group.entry(stripe.group).or_default().push(stripe));
+        by_group.values_mut().for_each(|stripes| Wanted::leave_few_to_tasks(stripes));
+        by_group.into_values().flatten().collect()
+    };
+    Box::new(in_waves(sought.iter().filter_map(|stripe| cover.rest_of(&stripe))).map(arrange))
 }

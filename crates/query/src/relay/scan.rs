@@ -4,6 +4,7 @@
 //! then asked what they have.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::{Group, View};
@@ -50,7 +51,7 @@ impl Relay<'_> {
             tasks.add(self, group, &wanted, linear);
             groups.push((group, wanted, linear));
         }
-        let watch = Watch::begin(&node.net, round, &tasks)?;
+        let watch = Watch::begin(&node.net, round, &tasks, self.is_under_way.load(Relaxed))?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
         // Set when the tasks have ended, to whether they succeeded.

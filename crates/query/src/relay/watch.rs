@@ -28,6 +28,7 @@ pub(super) struct Watch<'a> {
     members: Vec<PeerId>,
     /// Whether any task is large enough to queue with the scans.
     has_scans: bool,
+    is_under_way: bool,
     hedge: Mutex<Hedge<PeerId>>,
     /// Every call of the round so far, with the peers that it relies on while it is open.
     calls: Mutex<Vec<Option<Arc<[PeerId]>>>>,
@@ -45,7 +46,12 @@ impl Drop for Open<'_> {
 
 impl<'a> Watch<'a> {
     /// Fails if a new query should not begin.
-    pub fn begin(net: &'a Net, round: &'a Round, Tasks { work, pending }: &Tasks) -> Result<Self, Failure> {
+    pub fn begin(
+        net: &'a Net,
+        round: &'a Round,
+        Tasks { work, pending }: &Tasks,
+        is_under_way: bool,
+    ) -> Result<Self, Failure> {
         let has_scans = pending.iter().any(|it| it.task.portion.size != Size::Small);
         let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
         let hedge = Mutex::new(Hedge::new(work.clone(), began.into_std()));
@@ -55,6 +61,7 @@ impl<'a> Watch<'a> {
             began,
             members,
             has_scans,
+            is_under_way,
             hedge,
             calls: Mutex::default(),
             out: <_>::default(),
@@ -134,7 +141,7 @@ impl<'a> Watch<'a> {
     /// A query that has been let in is not given up halfway.
     fn admit(&self) -> Result<(), Failure> {
         let origin = &self.round.origin;
-        let is_new = origin.round == 0 && !origin.options.background;
+        let is_new = origin.round == 0 && !self.is_under_way && !origin.options.background;
         if is_new && !self.net.usual().load.admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
     }
 

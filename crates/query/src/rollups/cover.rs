@@ -18,7 +18,7 @@ use crate::partials;
 use crate::plan::{Span, contains, overlaps, share_of};
 use crate::protocol::{Done, Effort, Round};
 use crate::quorum::{Quorum, digest_of, first_ten};
-use crate::relay::{Relay, Wanted};
+use crate::relay::{Relay, Sought, Wanted};
 use crate::report::{Decoding, Report, Route};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
@@ -67,13 +67,13 @@ impl<'a> Cover<'a> {
     pub fn best(
         relay: &'a Relay,
         view: &'a View,
-        wanted: &[Wanted],
+        sought: &Sought,
         unreadable: &[RollupId],
     ) -> Option<Cover<'a>> {
         let candidates = relay.rollups.iter().filter(|candidate| !unreadable.contains(&candidate.id));
         let covers = candidates.filter_map(|candidate| Cover::new(relay, view, candidate));
         let worth = covers.filter_map(|cover| {
-            let rows: u64 = wanted.iter().map(|stripe| cover.rows_of(stripe)).sum();
+            let rows: u64 = sought.iter().map(|stripe| cover.rows_of(&stripe)).sum();
             let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
             (rows > 0).then_some((saved, cover))
         });
