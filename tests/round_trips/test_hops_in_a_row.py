@@ -72,6 +72,7 @@ def hops_of(cluster):
 def test_a_query_waits_for_few_hops(start_cluster, peers, cell_size, most):
     counted = hops_of(start_cluster(peers=peers, flags=["--cell-size", cell_size, "--drag", "--grace-seconds", 3600]))
     print(counted)
-    # An entry that commits while the marks are read costs a round trip more. Over such links that is common.
-    usual = [hops[ASKED // 4] for hops in counted.values()]
-    assert all(hops < limit + 1.5 for hops, limit in zip(usual, most, strict=True)), counted
+    # An entry that commits while the marks are read costs a round trip more. Over such links that is common, so the
+    # fewest count. Some member's view is always behind, so a pull or a confirmation on the path would add two to every one.
+    fewest = [hops[0] for hops in counted.values()]
+    assert all(hops < limit + 1.5 for hops, limit in zip(fewest, most, strict=True)), counted
