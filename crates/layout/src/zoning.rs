@@ -1,19 +1,23 @@
 //! Sorts an append's rows, cuts them into zones, and deals them into slices.
 //!
 //! Zones stay within an hour where that costs little padding, as a zone that a query's range or
-//! buckets do not cut is summed without reading its times.
+//! buckets do not cut is summed without reading its times. An hour with many rows is cut further, between
+//! minutes, so that an end of a query's range cuts few rows, which lie side by side.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use code::DATA;
 
 use crate::balance::Weights;
-use crate::{Directory, Error, HOUR, MAX_ZONE_LINES, Values};
+use crate::{Directory, Error, HOUR, MAX_ZONE_LINES, MINUTE, Values};
 
 /// An append may always spend this many lines on keeping its hours apart, or a quarter more if larger.
 const SPARE_LINES: usize = 4;
 /// With this many rows, a zone's padding is under a quarter.
 const WIDE_ZONE_ROWS: usize = 4 * DATA;
+/// An hour is cut after the minute that brings so many rows. Padding and the directory then add under 1%.
+const SPELL_ROWS: usize = 128 * DATA;
 /// An append is never split among stripes, and its rollups take memory for each hour. This is every hour of 28 years.
 pub(crate) const MOST_HOURS: usize = 250_000;
 
@@ -33,20 +37,28 @@ impl Zoning {
         weights: &Weights,
     ) -> Result<Zoning, Error> {
         let time_of = |row: u32| time.and_then(|time| time.word(row as usize));
-        let hours: Vec<_> =
-            (0..rows as u32).map(|row| time_of(row).map(|time| time.div_euclid(HOUR))).collect();
-        let keys: Vec<&[i64]> = index.iter().chain(time).map(Values::words).collect();
+        let minutes: Vec<_> =
+            (0..rows as u32).map(|row| time_of(row).map(|time| time.div_euclid(MINUTE))).collect();
+        let minute_of = |row: u32| minutes[row as usize];
+        let hour_of = |row: u32| minute_of(row).map(|minute| minute.div_euclid(HOUR / MINUTE));
         let mut order: Vec<u32> = (0..rows as u32).collect();
-        order.sort_by(|&a, &b| {
-            let (a, b) = (a as usize, b as usize);
-            keys.iter().fold(hours[a].cmp(&hours[b]), |so_far, key| so_far.then_with(|| key[a].cmp(&key[b])))
-        });
-
-        let runs = order.chunk_by(|&a, &b| hours[a as usize] == hours[b as usize]);
-        if runs.clone().count() > MOST_HOURS {
+        order.sort_by_key(|&row| minute_of(row));
+        if order.chunk_by(|&a, &b| hour_of(a) == hour_of(b)).count() > MOST_HOURS {
             return Err(Error::TooManyHours);
         }
-        let runs = widen(runs.map(|run| (hours[run[0] as usize].is_some(), run.len())).collect());
+
+        let (keys, mut runs) = (Vec::from_iter(index.iter().chain(time).map(Values::words)), Vec::new());
+        for mut hour in order.chunk_by_mut(|&a, &b| hour_of(a) == hour_of(b)) {
+            while !hour.is_empty() {
+                let spell = hour.split_off_mut(..first_spell(hour, minute_of)).expect("it is a part");
+                spell.sort_by(|&a, &b| {
+                    let by_key = keys.iter().map(|key| key[a as usize].cmp(&key[b as usize]));
+                    by_key.fold(Ordering::Equal, Ordering::then)
+                });
+                runs.push((minute_of(spell[0]).is_some(), spell.len()));
+            }
+        }
+        let runs = widen(runs);
         let (mut zones, mut start) = (Vec::new(), 0);
         for (_, rows) in runs {
             let (end, most) = (start + rows, MAX_ZONE_LINES * DATA);
@@ -81,7 +93,14 @@ impl Zoning {
     }
 }
 
-/// Takes each hour's `(has a time, rows)`, and joins small neighbours if they would pad too much.
+/// How many of an hour's rows, which are in order of minute, are sorted together: whole minutes, and all if few would be left.
+fn first_spell(hour: &[u32], minute_of: impl Fn(u32) -> Option<i64>) -> usize {
+    let Some(&last) = hour.get(SPELL_ROWS - 1) else { return hour.len() };
+    let rows = hour.partition_point(|&row| minute_of(row) <= minute_of(last));
+    if hour.len() - rows < SPELL_ROWS / 2 { hour.len() } else { rows }
+}
+
+/// Takes each spell's `(has a time, rows)`, and joins small neighbours if they would pad too much.
 fn widen(hours: Vec<(bool, usize)>) -> Vec<(bool, usize)> {
     let lines: usize = hours.iter().map(|(_, rows)| rows.div_ceil(DATA)).sum();
     let fewest = hours.iter().map(|(_, rows)| rows).sum::<usize>().div_ceil(DATA);

@@ -301,6 +301,18 @@ fn hours_stay_apart_unless_that_pads_too_much() {
 }
 
 #[test]
+fn a_full_hour_is_cut_between_minutes_and_late_rows_are_strays() {
+    let (table, mut rows) = (table(&TYPES), plain(48_000, HOUR / 48_000, |_| "".into()));
+    rows.extend(plain(200, -HOUR / 20, |_| "".into()).into_iter().skip(1));
+    let directory = encode(&table, batch(&table, &rows)).unwrap().pieces[0].directory.clone();
+    let (late, timely): (Vec<_>, Vec<_>) = directory.zones().partition(|zone| zone.time.unwrap().0 < 0);
+    let spells = (0..30).map(|spell| Some((2 * spell * MINUTE, 2 * (spell + 1) * MINUTE - 1)));
+    assert!(timely.iter().map(|zone| zone.time).eq(spells));
+    assert_eq!(late.len(), 10);
+    assert!(directory.strays().ones().eq(late.into_iter().flat_map(|zone| zone.lines)));
+}
+
+#[test]
 fn a_string_keeps_one_key_when_it_becomes_a_label() {
     let mut labels = Labels::default();
     let early = Texts::from_strings([Some("tcp")], labels.of(TEXT)).unwrap();

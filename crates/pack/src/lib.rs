@@ -17,6 +17,7 @@ mod packed;
 mod plan;
 mod plane;
 mod presence;
+mod scatter;
 mod selection;
 mod selection_codec;
 mod text;

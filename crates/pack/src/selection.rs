@@ -69,6 +69,12 @@ impl Selection {
         self.count() == self.len
     }
 
+    /// Whether every line of `other` is selected here too. They may differ in length.
+    pub fn covers(&self, other: &Selection) -> bool {
+        let (shared, beyond) = other.words.split_at(self.words.len().min(other.words.len()));
+        shared.iter().zip(&self.words).all(|(theirs, mine)| theirs & !mine == 0) && is_clear(beyond)
+    }
+
     #[inline]
     pub fn contains(&self, line: usize) -> bool {
         self.words.get(line / 64).is_some_and(|word| word >> (line % 64) & 1 == 1)

@@ -14,6 +14,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use crate::index::Generation;
 use crate::open::Joined;
 use crate::sealed::SealedFile;
+use crate::strays::Strays;
 
 /// Or half of the process's descriptors, if that is less: sockets need them too.
 const FILES: u64 = 2048;
@@ -22,6 +23,8 @@ const DIRECTORY_BYTES: u64 = 128 << 20;
 const JOINED_BYTES: u64 = 32 << 20;
 /// Enough for a column of a week's 11 million lines, even if no stripe repeats a value.
 const PRESENCE_BYTES: u64 = 16 << 20;
+/// Enough for a dozen columns of a week's late rows, if those are one in a hundred.
+const STRAY_BYTES: u64 = 12 << 20;
 
 #[derive(Clone)]
 struct AsGiven;
@@ -83,6 +86,7 @@ pub struct Caches {
     pub directories: Arc<Bounded<Directory>>,
     pub joined: Arc<Bounded<Mutex<Joined>>>,
     pub presences: Arc<Bounded<Surveys>>,
+    pub strays: Arc<Bounded<Strays>>,
 }
 
 impl Caches {
@@ -93,6 +97,7 @@ impl Caches {
             directories: Bounded::within(memory, DIRECTORY_BYTES),
             joined: Bounded::within(memory, JOINED_BYTES),
             presences: Bounded::within(memory, PRESENCE_BYTES),
+            strays: Bounded::within(memory, STRAY_BYTES),
         }
     }
 
@@ -100,6 +105,7 @@ impl Caches {
         self.directories.0.clear();
         self.joined.0.clear();
         self.presences.0.clear();
+        self.strays.0.clear();
     }
 
     pub fn forget(&self, generation: Generation) {
@@ -107,5 +113,6 @@ impl Caches {
         self.directories.0.remove(&generation);
         self.joined.0.remove(&generation);
         self.presences.0.remove(&generation);
+        self.strays.0.remove(&generation);
     }
 }

@@ -111,9 +111,7 @@ impl Fragment {
     pub fn excerpts(&self, lanes: &[Lane], lines: &Selection) -> Result<Vec<Packed>> {
         match &self.source {
             Source::Open(..) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
-            Source::Sealed(sealed) => self.shared.read(sealed, |file| {
-                lanes.iter().map(|&lane| Ok(file.lane(lane, Some(lines))?.unwrap_or_default())).collect()
-            }),
+            Source::Sealed(sealed) => self.shared.excerpts(sealed, lanes, lines),
         }
     }
 
@@ -270,7 +268,7 @@ impl Shared {
         Some(SealedFile::read(file)?).filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
     }
 
-    fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
+    pub(crate) fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
         let file = self.caches.files.get(sealed.generation).map(Ok).unwrap_or_else(|| {
             let file = Arc::new(self.open_file(sealed, false)?);
             self.caches.files.keep(sealed.generation, &file, 1);
@@ -280,7 +278,7 @@ impl Shared {
         outcome.inspect_err(|&why| self.condemn(sealed.name.id, sealed.generation, why))
     }
 
-    fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
+    pub(crate) fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
         self.caches.directories.get(sealed.generation).map(Ok).unwrap_or_else(|| {
             let directory = Arc::new(self.read(sealed, SealedFile::directory)?);
             self.caches.directories.keep(sealed.generation, &directory, directory.byte_len() + 256);

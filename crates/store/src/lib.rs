@@ -23,6 +23,7 @@ mod sealed;
 mod segment;
 mod spent;
 mod staging;
+mod strays;
 mod verify;
 mod whole;
 

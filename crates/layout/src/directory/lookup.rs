@@ -13,6 +13,11 @@ use super::{Directory, HOUR, Zone};
 use crate::ColumnId;
 use crate::summary::hull;
 
+/// An hour's rows are strays if they take no more than one line in so many.
+const STRAY_HOUR: usize = 64;
+/// All strays together take no more than one line in so many.
+const ALL_STRAYS: usize = 8;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lookups {
     filled: Box<[OnceLock<Selection>; DATA]>,
@@ -109,6 +114,23 @@ impl Directory {
         times
             .iter()
             .map(|(time, own)| Period { time: *time, zones: &zones[own.start as usize..own.end as usize] })
+    }
+
+    /// The lines of the hours in which the stripe has only a few rows. As a rule those are its late rows.
+    pub fn strays(&self) -> Selection {
+        let lines_of = |&zone: &u32| self.lines_before(zone as usize)..self.lines_before(zone as usize + 1);
+        let size = |period: &Period| period.zones.iter().map(|zone| lines_of(zone).len()).sum::<usize>();
+        let mut periods: Vec<_> = self.periods().map(|period| (size(&period), period.zones)).collect();
+        periods.sort_unstable();
+        let (mut strays, mut count) = (Selection::none(self.lines()), 0);
+        for (lines, zones) in periods {
+            count += lines;
+            if lines > strays.len() / STRAY_HOUR || count > strays.len() / ALL_STRAYS {
+                break;
+            }
+            zones.iter().for_each(|zone| strays.set_range(lines_of(zone)));
+        }
+        strays
     }
 
     /// A bit for each zone: whether its [`Directory::bounds`] on `column` overlap `lo..=hi`.

@@ -156,13 +156,13 @@ impl Share {
         self.reach(stripe, directory.time(number), settled)
     }
 
-    /// Whether all or none of a period's zones are `wanted`, if its times are enough to tell.
+    /// Whether all or none of a period's zones are `wanted`, if its times are enough to tell. An index may still rule some out.
     fn verdict(&self, stripe: usize, period: &Period, wanted: &[Reach]) -> Option<bool> {
         match self.reach(stripe, period.time, true) {
             None => Some(false),
             Some(Reach::Edge) => None,
             Some(_) if wanted == [Reach::Edge] => Some(false),
-            Some(_) if !self.bounds.index.is_empty() => None,
+            Some(_) if !self.bounds.index.is_empty() && self.coded.is_some() => None,
             // Its zones begin and end in the same hours as it does, so they are coded just if it would be.
             Some(reach) => Some(wanted.contains(&reach)),
         }
@@ -207,7 +207,10 @@ impl Share {
         let (len, visible) =
             (directory.lines_before(zones), directory.zones_at(self.scan.snapshot).min(zones));
         let mut lines = Selection::none(len);
-        if !self.bounds.index.is_empty() {
+        let ruled_out = self.ruled_out(directory);
+        let is_judged_by_index =
+            self.coded.is_some() || wanted == [Reach::Edge] || ruled_out.count() > directory.len() / 2;
+        if !self.bounds.index.is_empty() && is_judged_by_index {
             self.zones(stripe, directory, zones, wanted)
                 .iter()
                 .for_each(|zone| lines.set_range(zone.lines_of(slice)));
@@ -246,8 +249,25 @@ impl Share {
         for odd in odd.into_iter().map(lines_of).collect::<Vec<_>>() {
             if most_are_wanted { lines.clear_range(odd) } else { lines.set_range(odd) }
         }
+        for number in ruled_out.ones().take_while(|&number| number < zones) {
+            lines.clear_range(directory.lines_before(number)..directory.lines_before(number + 1));
+        }
         lines.clear_range(0..directory.lines_before(directory.hidden_zones().min(zones)));
         lines
+    }
+
+    /// A bit for each zone: whether its bounds on an index column leave it no row.
+    fn ruled_out(&self, directory: &Directory) -> Selection {
+        let outside = |range: &Between| {
+            let mut zones = Selection::all(directory.len());
+            zones.and_not(&directory.zones_overlapping(range.column, range.lo, range.hi));
+            zones
+        };
+        let either = |mut zones: Selection, more: Selection| {
+            zones.or(&more);
+            zones
+        };
+        self.bounds.index.iter().map(outside).reduce(either).unwrap_or_default()
     }
 }
 
