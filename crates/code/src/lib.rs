@@ -9,6 +9,7 @@
 
 mod decoder;
 mod recipe;
+mod sieve;
 
 use std::fmt;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use decoder::Decoder;
 pub use recipe::Recipe;
+pub use sieve::{Modulus, Sieve, Term};
 
 /// Data symbols in a codeword.
 pub const DATA: usize = 10;

@@ -3,6 +3,9 @@
 //! It is made large enough for a vector with no repeats, and then folded in half for as long as it stays sparse, so
 //! its size follows the number of distinct values without anyone counting them.
 
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 use crate::Packed;
 use crate::block::BLOCK;
 
@@ -47,6 +50,24 @@ impl Presence {
 
     pub fn byte_len(&self) -> usize {
         size_of_val(&*self.0)
+    }
+}
+
+impl Serialize for Presence {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer
+            .serialize_bytes(Vec::from_iter(self.0.iter().map(|word| word.to_le_bytes())).as_flattened())
+    }
+}
+
+impl<'de> Deserialize<'de> for Presence {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Presence, D::Error> {
+        match Bytes::deserialize(deserializer)?.as_chunks() {
+            (words, []) if words.len().is_power_of_two() => {
+                Ok(Presence(words.iter().copied().map(u64::from_le_bytes).collect()))
+            }
+            _ => Err(serde::de::Error::custom(crate::Malformed)),
+        }
     }
 }
 

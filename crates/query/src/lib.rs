@@ -151,6 +151,7 @@ impl Engine {
     /// Forgets the rollups and the look-up tables that were read.
     pub fn shed_cache(&self) {
         self.0.rollups.shed_cache();
+        self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
     }
 

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use layout::{ColumnId, Position, StripeName, Symbols};
+use pack::Selection;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
@@ -21,14 +22,35 @@ const IDLE: Duration = Duration::from_secs(10);
 const EXPIRY: Duration = Duration::from_secs(60);
 
 pub(crate) type Key = (StripeName, Position, ColumnId);
-type Flight = AsyncMutex<Option<Symbols>>;
+type Flight = AsyncMutex<Option<Rebuilt>>;
+
+#[derive(Clone)]
+struct Rebuilt {
+    symbols: Symbols,
+    /// The lines that it has, unless that is all.
+    rows: Option<Selection>,
+}
+
+impl Rebuilt {
+    /// The symbols, if they have these `rows`, or all.
+    fn covering(&self, rows: Option<&Selection>) -> Option<Symbols> {
+        let covers = self.rows.as_ref().is_none_or(|own| rows.is_some_and(|rows| own.covers(rows)));
+        covers.then(|| self.symbols.clone())
+    }
+
+    fn cost(&self) -> usize {
+        self.symbols.byte_len()
+            + self.rows.as_ref().map_or(0, |rows| size_of_val(rows.words()))
+            + ENTRY_OVERHEAD
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Cache(Mutex<Entries>);
 
 #[derive(Default)]
 struct Entries {
-    kept: BTreeMap<Key, (Symbols, Instant)>,
+    kept: BTreeMap<Key, (Rebuilt, Instant)>,
     bytes: usize,
     made_way: Option<Instant>,
     sweeping: bool,
@@ -38,31 +60,31 @@ struct Entries {
 impl Entries {
     fn drop_unused(&mut self, time: Duration) {
         self.kept.retain(|_, (_, used)| used.elapsed() < time);
-        self.bytes = self.kept.values().map(|(symbols, _)| cost(symbols)).sum();
+        self.bytes = self.kept.values().map(|(rebuilt, _)| rebuilt.cost()).sum();
     }
-}
-
-fn cost(symbols: &Symbols) -> usize {
-    symbols.byte_len() + ENTRY_OVERHEAD
 }
 
 /// The sole right to rebuild a column. If it is dropped unfulfilled, the next in line gets it.
 pub(crate) struct Claim {
     cache: Arc<Cache>,
     key: Key,
-    flight: Option<OwnedMutexGuard<Option<Symbols>>>,
+    flight: Option<OwnedMutexGuard<Option<Rebuilt>>>,
 }
 
 impl Cache {
-    pub fn get(&self, key: &Key) -> Option<Symbols> {
+    /// The column, with at least `rows`, or whole.
+    pub fn get(&self, key: &Key, rows: Option<&Selection>) -> Option<Symbols> {
         let mut entries = self.0.lock();
-        let (symbols, used) = entries.kept.get_mut(key)?;
-        *used = Instant::now();
-        Some(symbols.clone())
+        let (rebuilt, used) = entries.kept.get_mut(key)?;
+        rebuilt.covering(rows).inspect(|_| *used = Instant::now())
     }
 
     /// Waits for whoever is rebuilding the column. Take claims in order of key, or two may deadlock.
-    pub async fn get_or_claim(self: &Arc<Self>, key: Key) -> Result<Symbols, Claim> {
+    pub async fn get_or_claim(
+        self: &Arc<Self>,
+        key: Key,
+        rows: Option<&Selection>,
+    ) -> Result<Symbols, Claim> {
         let flight = {
             let mut entries = self.0.lock();
             let flight = entries.flights.get(&key).and_then(Weak::upgrade).unwrap_or_default();
@@ -71,19 +93,22 @@ impl Cache {
         };
         // Made before the wait, so that a waiter that is cancelled tidies up too.
         let mut claim = Claim { cache: self.clone(), key, flight: None };
-        let flown = claim.flight.insert(flight.lock_owned().await).clone();
-        flown.or_else(|| self.get(&key)).ok_or(claim)
+        let flown = claim.flight.insert(flight.lock_owned().await).as_ref().and_then(|it| it.covering(rows));
+        flown.or_else(|| self.get(&key, rows)).ok_or(claim)
     }
 
-    fn keep(self: &Arc<Self>, key: Key, symbols: &Symbols) {
+    /// It takes the place of what had too few of the rows.
+    fn keep(self: &Arc<Self>, key: Key, rebuilt: &Rebuilt) {
         let (mut entries, now) = (self.0.lock(), Instant::now());
-        let is_full = |entries: &Entries| entries.bytes + cost(symbols) > BUDGET;
+        entries.bytes -= entries.kept.remove(&key).map_or(0, |(old, _)| old.cost());
+        let is_full = |entries: &Entries| entries.bytes + rebuilt.cost() > BUDGET;
         if is_full(&entries) && entries.made_way.is_none_or(|last| last.elapsed() > IDLE / 10) {
             entries.drop_unused(IDLE);
             entries.made_way = Some(now);
         }
-        if !is_full(&entries) && entries.kept.insert(key, (symbols.clone(), now)).is_none() {
-            entries.bytes += cost(symbols);
+        if !is_full(&entries) {
+            entries.kept.insert(key, (rebuilt.clone(), now));
+            entries.bytes += rebuilt.cost();
             if !std::mem::replace(&mut entries.sweeping, true) {
                 tokio::spawn(self.clone().sweep());
             }
@@ -115,18 +140,19 @@ impl host::Cache for Cache {
         by_use.sort_unstable();
         for (_, key) in by_use {
             if entries.bytes > bytes
-                && let Some((symbols, _)) = entries.kept.remove(&key)
+                && let Some((rebuilt, _)) = entries.kept.remove(&key)
             {
-                entries.bytes -= cost(&symbols);
+                entries.bytes -= rebuilt.cost();
             }
         }
     }
 }
 
 impl Claim {
-    pub fn fulfil(mut self, symbols: &Symbols) {
-        self.cache.keep(self.key, symbols);
-        self.flight.iter_mut().for_each(|flight| **flight = Some(symbols.clone()));
+    pub fn fulfil(mut self, symbols: &Symbols, rows: Option<&Selection>) {
+        let rebuilt = Rebuilt { symbols: symbols.clone(), rows: rows.cloned() };
+        self.cache.keep(self.key, &rebuilt);
+        self.flight.iter_mut().for_each(|flight| **flight = Some(rebuilt.clone()));
     }
 }
 
@@ -157,14 +183,14 @@ mod tests {
         let noise: Vec<_> = (0..1 << 17).map(|word| Digest::EMPTY.mix(word).0 as i64).collect();
         let megabyte = Symbols { low: Packed::encode(&noise), ..Symbols::default() };
         for stripe in 0..100 {
-            cache.get_or_claim(key(stripe)).await.unwrap_err().fulfil(&megabyte);
+            cache.get_or_claim(key(stripe), None).await.unwrap_err().fulfil(&megabyte, None);
         }
         assert!(cache.0.lock().bytes <= BUDGET && cache.0.lock().flights.is_empty());
-        assert!(cache.get(&key(0)).is_some() && cache.get(&key(99)).is_none());
+        assert!(cache.get(&key(0), None).is_some() && cache.get(&key(99), None).is_none());
 
         sleep(IDLE * 2).await;
-        cache.get_or_claim(key(99)).await.unwrap_err().fulfil(&megabyte);
-        assert!(cache.get(&key(0)).is_none() && cache.get(&key(99)).is_some());
+        cache.get_or_claim(key(99), None).await.unwrap_err().fulfil(&megabyte, None);
+        assert!(cache.get(&key(0), None).is_none() && cache.get(&key(99), None).is_some());
 
         sleep(EXPIRY + IDLE * 2).await;
         assert!(cache.0.lock().bytes == 0 && !cache.0.lock().sweeping);

@@ -3,20 +3,21 @@
 //! Each stripe is decoded from its own first ten like replies, so members that lack different stripes
 //! can still cover for each other.
 
-use std::sync::Arc;
-
 use code::{DATA, Decoder, Recipe};
-use layout::{Family, Part, Position, Slice, Slot, Symbols};
+use layout::{Family, Part, Position, Slice, Slot, Symbols, Type};
 use pack::Packed;
 
 use crate::describe::Shape;
+use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
-use crate::lanes::{Lanes, Pick, Want, Width};
+use crate::lanes::{Lanes, Pick, Strings, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::{Context, ReadError, Reader, Result};
 
 /// Symbols decoded at a time: ten inputs of this many fit a core's cache.
 const CHUNK: usize = 2048;
+/// If the ten replies take less, three more cost less than a wait for the slowest of the ten.
+const ASK_ALL_BYTES: usize = 256 << 10;
 
 /// One member's symbols of one stripe, by column.
 type Input = (Position, Vec<Symbols>);
@@ -37,6 +38,14 @@ impl Order {
         let of_stripe = |(want, shape): (&Want, &Shape)| {
             let lines = want.rows.as_ref().map_or(shape.lines(), |rows| rows.count());
             lines * Width::guess(&self.context.table.schema, &want.columns).bytes
+        };
+        DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
+    }
+
+    /// How many symbols the ten replies have, besides heaps.
+    fn symbols(&self) -> usize {
+        let of_stripe = |(want, shape): (&Want, &Shape)| {
+            want.rows.as_ref().map_or(shape.lines(), |rows| rows.count()) * want.columns.len()
         };
         DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
     }
@@ -63,10 +72,37 @@ impl Order {
 
 impl Reader {
     /// By stripe, then by column. Lines that were not wanted may be zero.
-    pub(crate) async fn decode(&self, order: Order, errand: &Errand) -> Result<Vec<Vec<Symbols>>> {
+    ///
+    /// Most strings have no bytes on the heap, whose zones would have to travel whole. So a few rows' tags come first.
+    pub(crate) async fn decode(&self, mut order: Order, errand: &Errand) -> Result<Vec<Vec<Symbols>>> {
+        let schema = &order.context.table.schema;
+        let has_strings = |want: &Want| want.columns.iter().any(|&id| schema.column(id).ty == Type::Varchar);
+        let mut doubtful = Vec::new();
+        for (stripe, want) in order.wants.iter_mut().enumerate() {
+            if want.rows.is_some() && has_strings(want) {
+                doubtful.push((stripe, order.shapes[stripe].clone(), want.clone()));
+                want.strings = Strings::OnlyTags;
+            }
+        }
+        let (context, family, target) = (order.context.clone(), order.family, order.target);
+        let (mut rebuilt, lack_bytes) = self.decode_once(order, errand).await?;
+        doubtful.retain(|(stripe, ..)| lack_bytes[*stripe]);
+        if !doubtful.is_empty() {
+            let (stripes, shapes, wants): (Vec<_>, _, _) = doubtful.into_iter().collect();
+            let order = Order { context: context.of_stripes(stripes.clone()), family, target, shapes, wants };
+            let (whole, _) = self.decode_once(order, errand).await?;
+            stripes.into_iter().zip(whole).for_each(|(stripe, columns)| rebuilt[stripe] = columns);
+        }
+        Ok(rebuilt)
+    }
+
+    /// Also says of each stripe whether its tags name bytes that were left out.
+    async fn decode_once(&self, order: Order, errand: &Errand) -> Result<(Vec<Vec<Symbols>>, Vec<bool>)> {
+        let is_small = order.symbols() * size_of::<u32>() + order.bytes_of_long_strings() < ASK_ALL_BYTES;
+        let errand = &Errand { asks_all: is_small && errand.purpose == Purpose::Query, ..errand.clone() };
         let slots = order.sources(order.context.scan.slot_of(self.net.me()));
         let Order { context: Context { scan, table, view }, family, target, shapes, wants } = order;
-        let request = Lanes { scan, wants: Arc::new(wants), purpose: errand.purpose };
+        let request = Lanes { scan, wants: Encoded::new(wants), purpose: errand.purpose };
         let (scan, asked) = (&request.scan, digest_of(&request));
 
         let mut inputs: Vec<Vec<Input>> = shapes.iter().map(|_| Vec::new()).collect();
@@ -96,10 +132,12 @@ impl Reader {
             errand.purpose != Purpose::Repair && self.stash.is_on(),
         );
         let decode = move || {
-            let (mut rebuilt, mut lasting) = (Vec::new(), Vec::new());
+            let (mut rebuilt, mut lack_bytes, mut lasting) = (Vec::new(), Vec::new(), Vec::new());
+            let solved = &mut Solved::default();
             for (stripe, inputs) in inputs.iter().enumerate() {
                 let (name, shape, want) = (names[stripe], &shapes[stripe], &wants[stripe]);
-                let decoded = decode_stripe(inputs, target, shape, want)?;
+                let decoded = decode_stripe(inputs, target, shape, want, solved)?;
+                lack_bytes.push(lacks_bytes(&decoded, shape, want)?);
                 let is_final = view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name);
                 if may_stash && is_final && want.rows.is_none() {
                     for position in Slice::all().map(Slice::position) {
@@ -107,14 +145,14 @@ impl Reader {
                             _ if position == target => decoded.clone(),
                             Some((_, symbols)) => symbols.clone(),
                             // Parity came in its place. Its holder is late, and so the likeliest to be out next.
-                            None => decode_stripe(&inputs[..DATA], position, shape, want)?,
+                            None => decode_stripe(&inputs[..DATA], position, shape, want, solved)?,
                         };
                         lasting.extend(want.columns.iter().map(|&id| (name, position, id)).zip(symbols));
                     }
                 }
                 rebuilt.push(decoded);
             }
-            Ok::<_, ReadError>((rebuilt, lasting))
+            Ok::<_, ReadError>(((rebuilt, lack_bytes), lasting))
         };
         let (rebuilt, lasting) = self.host.compute(errand.purpose.priority(), decode).await?;
         self.stash.offer(lasting);
@@ -122,11 +160,41 @@ impl Reader {
     }
 }
 
-fn decode_stripe(inputs: &[Input], target: Position, shape: &Shape, want: &Want) -> Result<Vec<Symbols>> {
-    let decoder = Decoder::new(std::array::from_fn(|input| inputs[input].0));
+/// The last positions that the code was solved for. The stripes of a batch nearly always have the same.
+#[derive(Default)]
+struct Solved(Option<([Position; DATA], Decoder)>);
+
+impl Solved {
+    fn decoder(&mut self, from: [Position; DATA]) -> &Decoder {
+        self.0.take_if(|(known, _)| *known != from);
+        &self.0.get_or_insert_with(|| (from, Decoder::new(from))).1
+    }
+}
+
+fn lacks_bytes(decoded: &[Symbols], shape: &Shape, want: &Want) -> Result<bool> {
+    let (Some(rows), Strings::OnlyTags) = (&want.rows, want.strings) else { return Ok(false) };
+    let directory = shape.directory()?;
+    let lacks = |(symbols, &column): (&Symbols, _)| {
+        directory.has_heap(column) && !symbols.low.is_zero() && {
+            let mut on_heap = rows.clone();
+            symbols.low.retain_between(i64::MIN, -1, &mut on_heap);
+            !on_heap.is_empty()
+        }
+    };
+    Ok(decoded.iter().zip(&want.columns).any(lacks))
+}
+
+fn decode_stripe(
+    inputs: &[Input],
+    target: Position,
+    shape: &Shape,
+    want: &Want,
+    solved: &mut Solved,
+) -> Result<Vec<Symbols>> {
+    let decoder = solved.decoder(std::array::from_fn(|input| inputs[input].0));
     let (recipe, directory) = (decoder.recipe(target), shape.directory()?);
     let column = |(place, &column)| {
-        let picks = Pick::of(column, &directory, shape.zones(), want.rows.as_ref());
+        let picks = Pick::of(column, &directory, shape.zones(), want.rows.as_ref(), want.strings);
         let mut lanes: [Packed; 3] = Default::default();
         for ((lane, pick), part) in lanes.iter_mut().zip(picks).zip(Part::ALL) {
             let of = |input: usize| -> &Packed { Symbols::part(&inputs[input].1[place], part) };

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
-use layout::{Slot, SlotSet};
+use layout::{Family, Slice, Slot, SlotSet};
 use net::{Health, Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Reader, Scan};
+use crate::{Context, Reader, Scan};
 
 /// How long a silent member is waited for, when nobody is left to take its place.
 const GRACE: Duration = Duration::from_secs(1);
 /// How long a member that answers pings is waited for. Its disk may hang.
-const LONGEST_CALL: Duration = Duration::from_secs(60);
+pub(crate) const LONGEST_CALL: Duration = Duration::from_secs(60);
 
 /// What the asker knows.
 #[derive(Clone, Default)]
@@ -24,6 +24,8 @@ pub(crate) struct Errand {
     /// Members that are thought to be out. They are asked last.
     pub avoid: SlotSet,
     pub purpose: Purpose,
+    /// Replies are so small that all members who are not thought to be out are asked at once, and the first ones used.
+    pub asks_all: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,19 @@ impl Reader {
         peer != self.net.me() && (errand.avoid.contains(slot) || self.net.health(peer) != Health::Up)
     }
 
+    /// This peer's slot, if it would rebuild that slice of the family by itself, rather than ask its holder.
+    pub(crate) fn standing_in(
+        &self,
+        context: &Context,
+        errand: &Errand,
+        family: Family,
+        slice: Slice,
+    ) -> Option<Slot> {
+        let (scan, diagonal) = (&context.scan, context.table.schema.diagonal());
+        let slot = scan.slot_of(self.net.me()).filter(|&slot| diagonal.may_decode(slot, family))?;
+        self.doubts(scan, errand, diagonal.holder(family, slice)).then_some(slot)
+    }
+
     /// Sends `request` to `slots` in order, `needed` at first. `accept` takes each reply, and says how
     /// many more are needed. Returns once that is none, or when nobody is left to ask.
     pub(crate) async fn gather<R: Request + Clone>(
@@ -64,11 +79,14 @@ impl Reader {
         mut accept: impl FnMut(Slot, R::Reply) -> usize,
     ) {
         slots.sort_by_cached_key(|&slot| self.doubts(scan, errand, slot));
+        let undoubted = slots.iter().take_while(|&&slot| errand.asks_all && !self.doubts(scan, errand, slot));
+        let mut at_first = Some(undoubted.count().max(needed));
         let (mut unasked, mut calls) = (slots.into_iter(), SelectAll::new());
         let (started, half) = (Instant::now(), needed / 2);
         let (mut awaited, mut lagging_at) = (SlotSet::EMPTY, None);
         while needed > 0 {
-            for slot in unasked.by_ref().take(needed.saturating_sub(awaited.len())) {
+            for slot in unasked.by_ref().take(at_first.take().unwrap_or(needed.saturating_sub(awaited.len())))
+            {
                 awaited.insert(slot);
                 let events = watched_call(&self.net, scan.member(slot), request.clone());
                 calls.push(events.map(move |event| (slot, event)));

@@ -9,7 +9,7 @@ use pack::Selection;
 use serde::{Deserialize, Serialize};
 
 use crate::gather::patient_call;
-use crate::lanes::picked;
+use crate::lanes::{Strings, picked};
 use crate::ring::Mask;
 use crate::scan::{Stamp, digest_of};
 use crate::{Context, Reader, Result, Scan};
@@ -157,7 +157,7 @@ impl Reader {
         let (lap, (recipe, width)) = (lap.clone(), lap.recipe(&context));
         let weight = i128::from(recipe.weight(place));
         let read = move || {
-            let symbols = picked(&fragment, lap.column, lap.rows.as_ref())?;
+            let symbols = picked(&fragment, lap.column, lap.rows.as_ref(), Strings::WithBytes)?;
             let (lane, mut own) = (symbols.part(lap.part), Vec::new());
             if lane.is_zero() {
                 own.resize(lap.symbols.len(), 0);

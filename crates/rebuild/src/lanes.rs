@@ -2,14 +2,13 @@
 //!
 //! Every member must send the same lines, so each works out the same [`Pick`] from the same directory.
 
-use std::sync::Arc;
-
 use layout::{ColumnId, Directory, Lane, Part, Schema, Symbols, Type};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 use store::Fragment;
 
+use crate::encoded::Encoded;
 use crate::gather::Purpose;
 use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
 use crate::{Reader, Scan};
@@ -20,6 +19,16 @@ pub(crate) struct Want {
     pub columns: Vec<ColumnId>,
     /// `None` for every line.
     pub rows: Option<Selection>,
+    pub strings: Strings,
+}
+
+/// What travels of a column with a heap, when only some of its rows are wanted.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Strings {
+    /// A string's bytes can be found only from the tags before it in its zone, so whole zones do.
+    WithBytes,
+    /// That is enough if none of the rows has any bytes.
+    OnlyTags,
 }
 
 /// What one line of some columns takes at one member.
@@ -46,12 +55,20 @@ pub(crate) enum Pick {
 }
 
 impl Pick {
-    /// For a column's three lanes, over the first `zones` zones. A string's bytes can be found only
-    /// from the tags before it in its zone, so a column with a heap travels by whole zones.
-    pub fn of(column: ColumnId, directory: &Directory, zones: usize, rows: Option<&Selection>) -> [Pick; 3] {
+    /// For a column's three lanes, over the first `zones` zones.
+    pub fn of(
+        column: ColumnId,
+        directory: &Directory,
+        zones: usize,
+        rows: Option<&Selection>,
+        strings: Strings,
+    ) -> [Pick; 3] {
         let lanes = Lane::of(column);
         let len = |lane| directory.span(lane, 0..zones).len();
         let Some(rows) = rows else { return lanes.map(|lane| Pick::First(len(lane))) };
+        if strings == Strings::OnlyTags && directory.has_heap(column) {
+            return [Pick::Only(rows.clone()), Pick::First(0), Pick::Only(rows.clone())];
+        }
         lanes.map(|lane| {
             if lane.part == Part::Null || !directory.has_heap(column) {
                 return Pick::Only(rows.clone());
@@ -91,24 +108,33 @@ impl Pick {
 
     /// Undoes [`Pick::take`], with zeros for what was left out.
     pub fn spread(&self, symbols: &[i64]) -> Packed {
-        let Pick::Only(picked) = self else { return Packed::encode(symbols) };
-        let mut lane = vec![0; picked.len()];
-        picked.ones().zip(symbols).for_each(|(place, &symbol)| lane[place] = symbol);
-        Packed::encode(&lane)
+        match self {
+            Pick::First(_) => Packed::encode(symbols),
+            Pick::Only(picked) => Packed::scatter(picked, symbols),
+        }
     }
 }
 
 /// The picked symbols of a fragment's column, or `None` if they cannot be read.
-pub(crate) fn picked(fragment: &Fragment, column: ColumnId, rows: Option<&Selection>) -> Option<Symbols> {
+pub(crate) fn picked(
+    fragment: &Fragment,
+    column: ColumnId,
+    rows: Option<&Selection>,
+    strings: Strings,
+) -> Option<Symbols> {
     if rows.is_some_and(|rows| rows.len() != fragment.lines()) {
         return None;
     }
     let directory = fragment.directory().ok()?;
     let symbols = match rows {
+        Some(rows) if strings == Strings::OnlyTags && directory.has_heap(column) => {
+            fragment.tags_of(column, rows)
+        }
         Some(rows) => fragment.symbols_of(column, rows, directory.has_heap(column)),
         None => fragment.symbols(column),
     };
-    let (symbols, [low, high, null]) = (symbols.ok()?, Pick::of(column, &directory, fragment.zones(), rows));
+    let (symbols, [low, high, null]) =
+        (symbols.ok()?, Pick::of(column, &directory, fragment.zones(), rows, strings));
     Some(Symbols::new([low.take(&symbols.low), high.take(&symbols.high), null.take(&symbols.null)]))
 }
 
@@ -116,7 +142,7 @@ pub(crate) fn picked(fragment: &Fragment, column: ColumnId, rows: Option<&Select
 pub(crate) struct Lanes {
     pub scan: Scan,
     /// One for each stripe.
-    pub wants: Arc<Vec<Want>>,
+    pub wants: Encoded<Vec<Want>>,
     pub purpose: Purpose,
 }
 
@@ -129,11 +155,12 @@ impl Request for Lanes {
 impl Reader {
     pub(crate) async fn serve_lanes(self, from: PeerId, request: Lanes) -> ByStripe<Vec<Symbols>> {
         let context = self.context(&request.scan, Some(from)).await?;
-        let (diagonal, mine) = (context.table.schema.diagonal(), context.scan.slot_of(self.net.me()));
+        let mine = context.scan.slot_of(self.net.me());
         let columns: Vec<_> = request.wants.iter().flat_map(|want| want.columns.iter().copied()).collect();
         let families = context.families_of(&columns)?;
-        let may_decode = |slot| families.iter().all(|family| diagonal.may_decode(slot, family));
-        context.check_seat(from, |seat| seat.is_some_and(|slot| seat == mine || may_decode(slot)))?;
+        context.check_seat(from, |seat| {
+            seat.is_some_and(|slot| seat == mine || context.may_decode(slot, families))
+        })?;
 
         let fragments: Vec<_> = self.own_fragments(&context).collect();
         let bytes = |(stripe, (fragment, want)): (usize, (&Option<Fragment>, &Want))| {
@@ -146,8 +173,10 @@ impl Reader {
             let asked = digest_of(&request);
             let part = |(fragment, want): (Option<Fragment>, &Want)| {
                 let fragment = fragment?;
-                let columns =
-                    want.columns.iter().map(|&column| picked(&fragment, column, want.rows.as_ref()));
+                let columns = want
+                    .columns
+                    .iter()
+                    .map(|&column| picked(&fragment, column, want.rows.as_ref(), want.strings));
                 let stamp = Stamp::of(request.scan.group, asked, &fragment);
                 Some(Stamped::new(stamp, columns.collect::<Option<_>>()?))
             };

@@ -11,6 +11,7 @@
 mod cache;
 mod decode;
 mod describe;
+mod encoded;
 mod gather;
 mod hop;
 mod lanes;
@@ -19,10 +20,12 @@ mod ring;
 mod room;
 mod scan;
 mod show;
+mod sift;
 mod sight;
 mod slice;
 mod stand_in;
 mod stash;
+mod summaries;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -100,6 +103,7 @@ pub struct Local {
     pub slot: Slot,
     /// One for each stripe.
     pub fragments: Vec<Fragment>,
+    summaries: Arc<summaries::Summaries>,
 }
 
 #[derive(Clone)]
@@ -110,6 +114,7 @@ pub struct Reader {
     store: Store,
     cache: Arc<cache::Cache>,
     stash: Arc<stash::Stash>,
+    summaries: Arc<summaries::Summaries>,
     masks: Arc<ring::Masks>,
     batches: Arc<Semaphore>,
 }
@@ -135,19 +140,28 @@ impl Reader {
         let (batches, stash) =
             (Arc::new(Semaphore::new(BATCHES_AT_ONCE)), stash::Stash::start(host.clone(), stash_bytes));
         let cache = host.memory().enrol(cache::Cache::default());
-        let reader = Reader { host, net, catalog, store, cache, stash, masks: Arc::default(), batches };
+        let (summaries, masks) = (host.memory().enrol(summaries::Summaries::default()), Arc::default());
+        let reader = Reader { host, net, catalog, store, cache, stash, summaries, masks, batches };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
+        reader.serve(Reader::serve_residues);
+        reader.serve(Reader::serve_summary);
+        tokio::spawn(reader.clone().send_summaries());
         reader
     }
 
     /// What this peer keeps on its disk as a stand-in.
     pub fn stash_bytes(&self) -> u64 {
         self.stash.bytes()
+    }
+
+    /// Forgets what holders have told of their values.
+    pub fn shed_cache(&self) {
+        self.summaries.forget();
     }
 
     fn serve<R: Request, F>(&self, handler: fn(Reader, PeerId, R) -> F)
@@ -169,7 +183,9 @@ impl Reader {
             }
         }
         match scan.slot_of(self.net.me()) {
-            Some(slot) if missing.is_empty() => Ok(Local { table: context.table, slot, fragments }),
+            Some(slot) if missing.is_empty() => {
+                Ok(Local { table: context.table, slot, fragments, summaries: self.summaries.clone() })
+            }
             _ => Err(ReadError::Missing(missing)),
         }
     }

@@ -14,8 +14,9 @@ use store::Whole;
 
 use crate::decode::Order;
 use crate::describe::{Description, Shape};
+use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
-use crate::lanes::{Lanes, Want};
+use crate::lanes::{Lanes, Strings, Want};
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::show::{Show, Shown};
 use crate::{Context, ReadError, Reader, Result, Scan};
@@ -100,7 +101,7 @@ impl Reader {
         column: ColumnId,
     ) -> Result<Symbols> {
         let (scan, schema) = (&context.scan, &context.table.schema);
-        let wants = vec![Want { columns: vec![column], rows: None }];
+        let wants = vec![Want { columns: vec![column], rows: None, strings: Strings::WithBytes }];
         if let Some(copy) = self.copy(scan, errand, shape, slot, wants.clone()).await {
             return Ok(copy);
         }
@@ -111,7 +112,7 @@ impl Reader {
             let order = Order { context: context.clone(), family, target, shapes, wants };
             return self.rebuild(order, errand, false).await?.concat().pop().ok_or(ReadError::Inconsistent);
         };
-        let (columns, rows, avoid) = (vec![column], Arc::new(vec![None]), errand.avoid);
+        let (columns, rows, avoid) = (vec![column], Encoded::new(vec![None]), errand.avoid);
         let request = Show {
             scan: scan.clone(),
             slice,
@@ -138,7 +139,7 @@ impl Reader {
         if scan.member(slot) == self.net.me() || self.doubts(scan, errand, slot) {
             return None;
         }
-        let request = Lanes { scan: scan.clone(), wants: Arc::new(wants), purpose: errand.purpose };
+        let request = Lanes { scan: scan.clone(), wants: Encoded::new(wants), purpose: errand.purpose };
         let expected = Stamp::new(scan.group, slot, digest_of(&request), &scan.stripes[0], shape.lines());
         let reply: ByStripe<_> = crate::gather::patient_call(&self.net, scan.member(slot), request).await?;
         reply.ok()?.pop()??.open(|_| expected)?.pop()

@@ -26,7 +26,7 @@ use crate::decode::Order;
 use crate::describe::Shape;
 use crate::gather::Errand;
 use crate::hop::{Break, Hop, LAP_SYMBOLS, Lap};
-use crate::lanes::Pick;
+use crate::lanes::{Pick, Strings};
 use crate::scan::{Stamp, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
@@ -107,7 +107,7 @@ impl Ring<'_> {
             _ => true,
         };
         let (mut lanes, mut failed): ([Packed; 3], _) = (Default::default(), SlotSet::EMPTY);
-        let picks = Pick::of(column, &directory, shape.zones(), rows);
+        let picks = Pick::of(column, &directory, shape.zones(), rows, Strings::WithBytes);
         for ((lane, pick), part) in lanes.iter_mut().zip(picks).zip(Part::ALL) {
             let (len, mut symbols) = (if possible(part) { pick.count() } else { 0 }, Vec::new());
             while symbols.len() < len {

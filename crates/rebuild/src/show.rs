@@ -1,19 +1,18 @@
 //! Shows a peer one family of one slice: its holder does, or else a stand-in that rebuilds it.
 
-use std::sync::Arc;
-
 use layout::{ColumnId, Digest, Slice, Slot, StripeId, Symbols, Values};
 use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
 
 use crate::describe::Shape;
+use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
-use crate::lanes::picked;
+use crate::lanes::{Strings, picked};
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
-/// From one line in this many, whole lanes travel as they are stored, and are worth keeping.
+/// From one line in this many, a holder sends whole lanes as they are stored, and what is rebuilt is worth keeping.
 const DENSE: usize = 4;
 /// Strings on a heap can only be rebuilt by whole zones, so far fewer of them need nearly all of a lane.
 const DENSE_STRINGS: usize = 16;
@@ -33,6 +32,11 @@ pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
     rows.count() * if has_strings { DENSE_STRINGS } else { DENSE } >= rows.len()
 }
 
+/// Whether ten whole lanes are cheaper than picking these rows out of each. Picked symbols are packed less tightly.
+pub(crate) fn is_rebuilt_whole(rows: &Selection, has_heap: bool) -> bool {
+    rows.count() * 5 >= rows.len() * 3 || has_heap && is_dense(rows, true)
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Show {
     pub scan: Scan,
@@ -40,7 +44,7 @@ pub(crate) struct Show {
     /// Of one family.
     pub columns: Vec<ColumnId>,
     /// One for each stripe: `None` for whole lanes.
-    pub rows: Arc<Vec<Option<Selection>>>,
+    pub rows: Encoded<Vec<Option<Selection>>>,
     /// The asker's expression names every family: the exception to invariant 1.
     pub excepted: bool,
     pub avoid: layout::SlotSet,
@@ -154,7 +158,7 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let errand = Errand { avoid: request.avoid, purpose: request.purpose };
+        let errand = Errand { avoid: request.avoid, purpose: request.purpose, ..Errand::default() };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
@@ -190,7 +194,9 @@ fn read_own(
     column: ColumnId,
     rows: &Option<Selection>,
 ) -> Option<Shown> {
-    let Some(rows) = rows else { return picked(fragment, column, None).map(Shown::Lanes) };
+    let Some(rows) = rows else {
+        return picked(fragment, column, None, Strings::WithBytes).map(Shown::Lanes);
+    };
     let directory = fragment.directory().ok()?;
     let symbols = fragment.symbols_of(column, rows, directory.has_heap(column)).ok()?;
     Values::read(&context.table, column, &symbols, &directory, rows).ok().map(Shown::Rows)

@@ -53,6 +53,15 @@ impl Context {
         self.check_seat(peer, |seat| sight(&self.table, seat, peer, slice).contains_all(families))
     }
 
+    /// Refuses unless `peer` may be sent any slice of these families, or what tells of one.
+    pub(crate) fn check_decoder(&self, peer: PeerId, families: FamilySet) -> Result<()> {
+        self.check_seat(peer, |seat| seat.is_some_and(|slot| self.may_decode(slot, families)))
+    }
+
+    pub(crate) fn may_decode(&self, slot: Slot, families: FamilySet) -> bool {
+        families.iter().all(|family| self.table.schema.diagonal().may_decode(slot, family))
+    }
+
     /// The families of columns that another peer named.
     pub(crate) fn families_of(&self, columns: &[layout::ColumnId]) -> Result<FamilySet> {
         let known = columns.iter().all(|column| usize::from(column.0) < self.table.schema.columns().len());

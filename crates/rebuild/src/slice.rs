@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
+use host::Priority;
+use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
 use pack::Selection;
 
 use crate::describe::Shape;
+use crate::encoded::Encoded;
 use crate::gather::Errand;
 use crate::lanes::Width;
-use crate::show::{Show, Shown, is_dense};
+use crate::show::{Show, Shown, is_dense, is_rebuilt_whole};
+use crate::summaries::Summaries;
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
@@ -38,6 +41,7 @@ pub struct SliceData {
     /// The rows that were asked for, of the stripes of which only those travelled.
     sparse: BTreeMap<usize, Selection>,
     rebuilt: bool,
+    summaries: Arc<Summaries>,
 }
 
 impl Reader {
@@ -62,11 +66,20 @@ impl Reader {
         let errand = Errand { avoid, ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
-        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false };
+        let summaries = self.summaries.clone();
+        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, summaries };
 
         let mut batches = Vec::new();
         for family in families.iter() {
-            batches.extend(data.plan(&context, family, columns, rows, excepted));
+            let is_of_family = |&id: &ColumnId| context.table.schema.column(id).family == family;
+            let columns: Vec<_> = columns.iter().copied().filter(is_of_family).collect();
+            let whole = match self.standing_in(&context, &errand, family, slice) {
+                // The exception to invariant 1 covers the rows that were asked for, and no others.
+                _ if excepted => vec![false; rows.len()],
+                Some(_) => self.rebuilt_whole(&data, &columns, rows).await,
+                None => rows.iter().map(|rows| is_dense(rows, data.has_strings(&columns))).collect(),
+            };
+            batches.extend(data.plan(&context, family, &columns, rows, &whole));
         }
         let fetches: Vec<_> =
             batches.iter().map(|batch| data.fetch(self, &context, &errand, batch, excepted)).collect();
@@ -87,6 +100,24 @@ impl Reader {
         drop(fetches);
         Ok(SliceData { fetched, rebuilt, ..data })
     }
+
+    /// For each stripe, whether to rebuild whole lanes here. Only its directory says whether strings have a heap.
+    async fn rebuilt_whole(&self, data: &SliceData, columns: &[ColumnId], rows: &[Selection]) -> Vec<bool> {
+        let mut whole: Vec<_> = rows.iter().map(|rows| is_rebuilt_whole(rows, false)).collect();
+        let is_in_doubt =
+            |&stripe: &usize| !whole[stripe] && is_rebuilt_whole(&rows[stripe], data.has_strings(columns));
+        let doubtful =
+            (0..rows.len()).filter(is_in_doubt).filter_map(|at| Some((at, data.shapes[at].clone()?)));
+        let (doubtful, columns) = (Vec::from_iter(doubtful), columns.to_vec());
+        if !doubtful.is_empty() {
+            let has_heap = move |(stripe, shape): (usize, Shape)| {
+                (stripe, shape.directory().is_ok_and(|it| columns.iter().any(|&column| it.has_heap(column))))
+            };
+            let judge = move || Vec::from_iter(doubtful.into_iter().map(has_heap));
+            self.host.compute(Priority::Urgent, judge).await.into_iter().for_each(|(at, it)| whole[at] = it);
+        }
+        whole
+    }
 }
 
 impl Local {
@@ -101,6 +132,7 @@ impl Local {
             fetched: BTreeMap::new(),
             sparse: BTreeMap::new(),
             rebuilt: false,
+            summaries: self.summaries.clone(),
         })
     }
 }
@@ -126,12 +158,9 @@ impl SliceData {
         family: Family,
         columns: &[ColumnId],
         rows: &[Selection],
-        excepted: bool,
+        whole: &[bool],
     ) -> Vec<Batch> {
-        let schema = &self.table.schema;
-        let columns: Vec<_> =
-            columns.iter().copied().filter(|&id| schema.column(id).family == family).collect();
-        let width = Width::guess(schema, &columns).symbols;
+        let width = Width::guess(&self.table.schema, columns).symbols;
         let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
         for (stripe, rows) in rows.iter().enumerate() {
             let Some(shape) = &self.shapes[stripe] else { continue };
@@ -139,8 +168,7 @@ impl SliceData {
                 continue;
             }
             let mut lines = shape.lines();
-            // The exception to invariant 1 covers the rows that were asked for, and no others.
-            if excepted || !is_dense(rows, width > columns.len()) {
+            if !whole[stripe] {
                 self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), lines));
                 lines = rows.count();
             }
@@ -149,11 +177,11 @@ impl SliceData {
                     last.stripes.push(stripe)
                 }
                 _ => {
-                    batches.push(Batch { columns: columns.clone(), stripes: vec![stripe] });
+                    batches.push(Batch { columns: columns.to_vec(), stripes: vec![stripe] });
                     symbols = 0;
                 }
             }
-            symbols += lines * width + context.long_strings(stripe, &columns, self.sparse.get(&stripe));
+            symbols += lines * width + context.long_strings(stripe, columns, self.sparse.get(&stripe));
         }
         batches
     }
@@ -172,7 +200,7 @@ impl SliceData {
             scan: context.scan.clone(),
             slice: self.slice,
             columns: batch.columns.clone(),
-            rows: Arc::new(batch.stripes.iter().map(|stripe| self.sparse.get(stripe).cloned()).collect()),
+            rows: Encoded::new(batch.stripes.iter().map(|stripe| self.sparse.get(stripe).cloned()).collect()),
             excepted,
             avoid: errand.avoid,
             purpose: errand.purpose,
@@ -181,6 +209,10 @@ impl SliceData {
         let _room = reader.room_for_reply(bytes, errand.purpose).await?;
         let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
         Ok((batch, stripes, rebuilt))
+    }
+
+    fn has_strings(&self, columns: &[ColumnId]) -> bool {
+        columns.iter().any(|&id| self.table.schema.column(id).ty == Type::Varchar)
     }
 
     /// This peer's fragment of the stripe, if it stores this slice of the family.
@@ -292,9 +324,12 @@ impl SliceData {
             return narrow(rows);
         };
         let lane = Lane { column, part: Part::Low };
-        match fragment.lacks(lane, sought.iter().copied()) {
-            Some(true) => rows.clear_range(0..rows.len()),
-            Some(false) => narrow(rows)?,
+        match fragment.presence(lane) {
+            Some(presence) if sought.iter().all(|&symbol| presence.lacks(symbol)) => {
+                rows.clear_range(0..rows.len());
+                self.summaries.offer(fragment, self.slice, column, presence);
+            }
+            Some(_) => narrow(rows)?,
             None => {
                 let is_long = rows.count() * LONG_SEARCH >= fragment.lines();
                 narrow(rows)?;

@@ -9,8 +9,8 @@ use crate::cache::Key;
 use crate::decode::Order;
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
-use crate::lanes::Want;
-use crate::show::{Show, Shown};
+use crate::lanes::{Strings, Want};
+use crate::show::{Show, Shown, is_kept};
 use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
 
 /// A batch whose replies may take more than this counts as several.
@@ -75,9 +75,16 @@ impl Reader {
         let (mut have, mut claims) = (self.take_from_stash(keys.keys(), errand).await, BTreeMap::new());
         let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
         for (key, stripe) in keys {
-            let cached = match have.remove(&key).or_else(|| self.cache.get(&key)) {
-                None if request.rows[stripe].is_none() && errand.purpose == Purpose::Query => {
-                    self.cache.get_or_claim(key).await.map_err(|claim| claims.insert(key, claim)).ok()
+            let rows = request.rows[stripe].as_ref();
+            let cached = match have.remove(&key).or_else(|| self.cache.get(&key, rows)) {
+                None if errand.purpose == Purpose::Query
+                    && rows.is_none_or(|rows| is_kept(rows) && !request.excepted) =>
+                {
+                    self.cache
+                        .get_or_claim(key, rows)
+                        .await
+                        .map_err(|claim| claims.insert(key, (claim, rows)))
+                        .ok()
                 }
                 cached => cached,
             };
@@ -90,6 +97,7 @@ impl Reader {
             let want = |(&stripe, columns): (&usize, &Vec<_>)| Want {
                 columns: columns.clone(),
                 rows: request.rows[stripe].clone(),
+                strings: Strings::WithBytes,
             };
             let order = Order {
                 context: context.of_stripes(lacking.keys().copied()),
@@ -102,7 +110,7 @@ impl Reader {
             for ((stripe, columns), symbols) in lacking.into_iter().zip(rebuilt) {
                 have.extend(columns.into_iter().map(|column| key(stripe, column)).zip(symbols));
             }
-            claims.into_iter().for_each(|(key, claim)| claim.fulfil(&have[&key]));
+            claims.into_iter().for_each(|(key, (claim, rows))| claim.fulfil(&have[&key], rows));
         }
         Ok((0..shapes.len())
             .map(|stripe| keys_of(stripe).map(|(key, _)| have[&key].clone()).collect())
@@ -116,7 +124,7 @@ impl Reader {
     ) -> BTreeMap<Key, Symbols> {
         let places: Vec<_> = keys
             .filter_map(|key| Some((*key, self.stash.find(key)?)))
-            .filter(|(key, _)| self.cache.get(key).is_none())
+            .filter(|(key, _)| self.cache.get(key, None).is_none())
             .collect();
         if places.is_empty() {
             return BTreeMap::new();

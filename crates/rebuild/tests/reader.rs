@@ -1,6 +1,7 @@
 //! Readers among dead, frozen and stale members.
 
 mod rig;
+mod searches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -280,4 +281,64 @@ async fn a_member_sends_its_lanes_only_to_a_parity_slot() {
     let Raw(refused) = curious.net.call(sender.net.me(), RawLanes(request)).await.unwrap();
     assert!(served.len() > 100);
     assert_eq!(postcard::from_bytes::<Result<(), ReadError>>(&refused).unwrap(), Err(ReadError::Blind));
+}
+
+#[derive(Serialize, Deserialize)]
+struct RawResidues(Raw);
+
+impl Request for RawResidues {
+    type Reply = Raw;
+    const NAME: &'static str = "rebuild.residues";
+}
+
+#[tokio::test]
+async fn a_member_sends_its_residues_only_to_a_parity_slot_and_stale_ones_drop_no_row() {
+    let mut rig = Rig::start(&["wide", "size", "note"]).await;
+    rig.append(200_000, &[]).await;
+    rig.seal().await;
+    let old = rig.question("size", Slice(0), 1).await;
+    rig.append(200_000, &[]).await;
+    rig.scan.stripes.remove(0);
+    let new = rig.question("size", Slice(0), 1).await;
+    let stand_in = rig.member(old.parity[0]);
+    let sift = async |question: &Question| {
+        let (mut rows, avoid) = (question.rows.clone(), [question.holder].into_iter().collect());
+        stand_in
+            .reader
+            .sift(&question.scan, Slice(0), question.column, &[7], &mut rows, avoid)
+            .await
+            .unwrap();
+        rows
+    };
+    let tape = Arc::new(Mutex::new(None));
+    for slot in Slot::all().filter(|&slot| slot != old.parity[0]) {
+        let tape = tape.clone();
+        rig.member(slot).net.on_frame(move |frame| {
+            if frame.name == RawResidues::NAME {
+                tape.lock().get_or_insert((slot, Raw(frame.payload.to_vec())));
+            }
+        });
+    }
+    assert_ne!(sift(&old).await, old.rows);
+
+    let (sender, request) = tape.lock().clone().unwrap();
+    let mut stale = Raw::default();
+    for slot in Slot::all().filter(|&slot| slot != sender) {
+        let call = rig.member(slot).net.call(rig.scan.member(sender), RawResidues(request.clone()));
+        let reply = call.await.unwrap();
+        if old.parity.contains(&slot) {
+            assert!(reply.0.len() > 1000);
+            stale = reply;
+        } else {
+            assert_eq!(
+                postcard::from_bytes::<Result<(), ReadError>>(&reply.0).unwrap(),
+                Err(ReadError::Blind)
+            );
+        }
+    }
+    for slot in Slot::all().filter(|&slot| slot != old.parity[0]) {
+        let stale = stale.clone();
+        rig.member(slot).net.serve(move |_, RawResidues(_)| std::future::ready(stale.clone()));
+    }
+    assert_eq!(sift(&new).await, new.rows);
 }

@@ -131,15 +131,14 @@ impl Fragment {
         Ok(Symbols { low, high: Packed::default(), null })
     }
 
-    /// Whether the lane is known to have none of these symbols, without reading it. `None` if nothing is known of it.
-    pub fn lacks(&self, lane: Lane, mut symbols: impl Iterator<Item = i64>) -> Option<bool> {
-        let Source::Sealed(sealed) = &self.source else { return Some(false) };
+    /// Which symbols the lane surely lacks, if it has been surveyed.
+    pub fn presence(&self, lane: Lane) -> Option<Arc<Presence>> {
+        let Source::Sealed(sealed) = &self.source else { return None };
         let known = self.shared.caches.presences.get(sealed.generation)?;
-        let (_, presence) = known.iter().find(|(known, _)| *known == lane)?;
-        Some(symbols.all(|symbol| presence.lacks(symbol)))
+        known.iter().find(|(known, _)| *known == lane).map(|(_, presence)| presence.clone())
     }
 
-    /// Notes which symbols a sealed lane has, for [`Fragment::lacks`]. The note never leaves this peer's memory.
+    /// Notes which symbols a sealed lane has, for [`Fragment::presence`]. The note is never stored.
     pub fn survey(&self, lane: Lane) -> Result<()> {
         let Source::Sealed(sealed) = &self.source else { return Ok(()) };
         let cache = &self.shared.caches.presences;

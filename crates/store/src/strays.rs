@@ -68,7 +68,8 @@ impl Shared {
 
     fn strays(&self, sealed: &Sealed) -> Result<Arc<Strays>, FragmentError> {
         self.caches.strays.get(sealed.generation).map(Ok).unwrap_or_else(|| {
-            let strays = Arc::new(Strays { lines: self.directory(sealed)?.strays(), lanes: Mutex::default() });
+            let strays =
+                Arc::new(Strays { lines: self.directory(sealed)?.strays(), lanes: Mutex::default() });
             self.caches.strays.keep(sealed.generation, &strays, strays.byte_len());
             Ok(strays)
         })

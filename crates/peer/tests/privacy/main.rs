@@ -2,6 +2,7 @@
 //! `fuzz` borrows the cluster, whose messages can be overheard.
 
 mod fuzz;
+mod searches;
 mod spy;
 
 use std::collections::BTreeSet;

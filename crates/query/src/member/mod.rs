@@ -6,6 +6,7 @@ mod census;
 mod lead;
 mod pace;
 mod portion;
+mod sift;
 mod source;
 mod steps;
 mod sum;

@@ -89,14 +89,15 @@ impl Filter {
         let Filter { portion, mut rows, test } = self;
         let mut effort = Effort::default();
         for test in test.conjuncts() {
-            let done = Filter { portion: portion.clone(), rows, test }.apply(node, asker).await?;
+            let step = Filter { portion: portion.clone(), rows, test };
+            let done = step.sifted(node, asker, &table, &mut effort).await?.apply(node, asker).await?;
             effort.add(done.effort);
             rows = Some(Arc::new(done.value));
         }
         Ok(Done { value: Arc::unwrap_or_clone(rows.ok_or(Failure::Unable)?), effort })
     }
 
-    async fn apply(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+    pub(super) async fn apply(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Filter { portion, rows, test } = self;
         if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
             let local = node.reader.local(&portion.share.scan, asker).await?;

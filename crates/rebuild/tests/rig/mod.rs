@@ -206,6 +206,7 @@ impl Rig {
             seers: seers.collect(),
             rows,
             truth,
+            avoid: SlotSet::EMPTY,
         }
     }
 }
@@ -219,7 +220,9 @@ pub struct Question {
     /// The slots that may ask it, besides the holder.
     pub seers: Vec<Slot>,
     pub rows: Vec<Selection>,
-    truth: Vec<Values>,
+    pub truth: Vec<Values>,
+    /// The members that the asker thinks are out.
+    pub avoid: SlotSet,
 }
 
 impl Question {
@@ -228,7 +231,7 @@ impl Question {
         static QUERIES: AtomicU64 = AtomicU64::new(1);
         let ask = async {
             let data =
-                node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, SlotSet::EMPTY).await?;
+                node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, self.avoid).await?;
             Ok((data, node.net.with_ledger(|ledger| ledger.called)))
         };
         host::Account::of_root(QUERIES.fetch_add(1, Relaxed)).scope(ask).await

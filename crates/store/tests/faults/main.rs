@@ -169,6 +169,30 @@ async fn a_few_lines_are_read_by_themselves_and_checked_every_time() {
 }
 
 #[tokio::test]
+async fn the_lines_of_sparse_hours_are_read_from_the_disk_only_once() {
+    let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 11, &[210_000]));
+    let store = open(&disk).await;
+    sample.commit(&store).await;
+    store.seal(&sample.name()).await.unwrap();
+    store.tidy().await.unwrap();
+    let (fragment, [lane, ..]) = (store.fragment(&sample.name()).unwrap(), Lane::of(ColumnId(1)));
+    let (whole, strays) = (fragment.lane(lane).unwrap().to_vec(), fragment.directory().unwrap().strays());
+    let read = |line: usize| {
+        let (mut lines, mut symbols) = (Selection::none(whole.len()), Vec::new());
+        lines.set(line);
+        fragment.excerpts(&[lane], &lines)?[0].select(&lines, &mut symbols);
+        Ok(symbols[0])
+    };
+    let first = strays.next_from(0).unwrap();
+    assert_eq!(read(first), Ok(whole[first]));
+
+    let file = disk.names.lock().values().next().unwrap().clone();
+    file.written.lock().iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+    assert!(strays.ones().all(|line| read(line) == Ok(whole[line])));
+    assert_eq!(read(strays.ones().last().unwrap() + 1), Err(FragmentError::Corrupt));
+}
+
+#[tokio::test]
 async fn a_scrub_finds_a_missing_file_and_only_the_true_fragment_replaces_it() {
     let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 12, &SIZES));
     let (store, name) = (open(&disk).await, sample.name());

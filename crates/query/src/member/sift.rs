@@ -1,0 +1,50 @@
+//! Has a stand-in rule out most rows of a test for equality, before it rebuilds the column for the rest.
+
+use std::sync::Arc;
+
+use aggregate::{Predicate, Sieve};
+use layout::{ColumnId, Table};
+use net::PeerId;
+
+use crate::Node;
+use crate::error::Failure;
+use crate::plan::Test;
+use crate::protocol::{Effort, Filter};
+
+impl Filter {
+    /// The same step, of one conjunct, on fewer rows if it can be. All that would pass are among them.
+    pub(super) async fn sifted(
+        self,
+        node: &Node,
+        asker: PeerId,
+        table: &Arc<Table>,
+        effort: &mut Effort,
+    ) -> Result<Filter, Failure> {
+        let Some((column, sought)) = sought_by(&self.test, table)? else { return Ok(self) };
+        let Filter { portion, rows, test } = self;
+        let mut rows = match rows {
+            Some(rows) => Arc::unwrap_or_clone(rows),
+            None => {
+                let all = Filter { portion: portion.clone(), rows: None, test: Test::default() };
+                let done = all.apply(node, asker).await?;
+                effort.add(done.effort);
+                done.value
+            }
+        };
+        let (scan, avoid) = (&portion.share.scan, portion.avoid_for(table, test.families));
+        effort.rebuilt |= node.reader.sift(scan, portion.slice, column, &sought, &mut rows, avoid).await?;
+        Ok(Filter { portion, rows: Some(Arc::new(rows)), test })
+    }
+}
+
+/// A column, and the low symbols of which a row must have one in it to pass.
+fn sought_by(test: &Test, table: &Arc<Table>) -> Result<Option<(ColumnId, Vec<i64>)>, Failure> {
+    Ok(match (&test.ranges[..], &test.filters[..]) {
+        ([range], []) if range.lo == range.hi => Some((range.column, vec![layout::low_limb(range.lo)])),
+        ([], [filter]) => Predicate::new(filter, table)?.sieve().and_then(|Sieve { column, tags }| {
+            let points: Option<_> = tags.into_iter().map(|(lo, hi)| (lo == hi).then_some(lo)).collect();
+            Some((column, points?))
+        }),
+        _ => None,
+    })
+}
