@@ -4,10 +4,12 @@
 //! few terms: modulo 2, a symbol follows from three others. So a lost symbol's residue modulo 30 takes about 24 bits
 //! of the others, where the symbol itself takes all the bits of nine.
 
-use crate::{DATA, MATRIX, PARITY, Position, WIDTH};
+use crate::{DATA, Decoder, MATRIX, PARITY, Position, WIDTH};
 
 const PRIMES: [u32; 4] = [2, 3, 5, 7];
 const PRODUCT: u32 = 210;
+/// With four positions out only one equation is left, and the small primes may all divide the lost symbol's weight in it.
+const LARGE_PRIME: u32 = 31;
 /// About what it takes to rebuild a line that passes: nine symbols, and nine times its number.
 const BITS_TO_REBUILD: u32 = 9 * 32;
 /// A sieve that passes more than one line in so many is not worth its round trip.
@@ -22,7 +24,7 @@ pub struct Term {
     weight: u32,
 }
 
-/// A product of some of the small primes.
+/// A product of some of the small primes, or the large one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Modulus(u32);
 
@@ -35,24 +37,32 @@ pub struct Sieve {
 
 impl Modulus {
     pub fn new(modulus: u8) -> Option<Modulus> {
-        (modulus > 1 && PRODUCT.is_multiple_of(modulus.into())).then_some(Modulus(modulus.into()))
+        let modulus = u32::from(modulus);
+        (modulus > 1 && PRODUCT.is_multiple_of(modulus) || modulus == LARGE_PRIME).then_some(Modulus(modulus))
     }
 
     pub fn get(self) -> u8 {
         self.0 as u8
     }
 
-    /// Appends the residue of each symbol. It works in 32 bits and divides only by a constant, so that it vectorises.
+    /// Appends the residue of each symbol.
     pub fn reduce(self, symbols: &[i64], out: &mut Vec<u32>) {
+        match self.0 {
+            LARGE_PRIME => self.reduce_through::<LARGE_PRIME>(symbols, out),
+            _ => self.reduce_through::<PRODUCT>(symbols, out),
+        }
+    }
+
+    /// It works in 32 bits and divides only by a constant multiple of the modulus, so that it vectorises.
+    fn reduce_through<const MULTIPLE: u32>(self, symbols: &[i64], out: &mut Vec<u32>) {
         const LIMB: u32 = 22;
-        const BASE: u32 = (1 << LIMB) % PRODUCT;
-        let (Modulus(modulus), mask) = (self, (1 << LIMB) - 1);
+        let (Modulus(modulus), mask, base) = (self, (1 << LIMB) - 1, (1 << LIMB) % MULTIPLE);
         let inverse = (1u32 << 16).div_ceil(modulus);
         out.extend(symbols.iter().map(|&symbol| {
             let (low, middle) = (symbol as u32 & mask, (symbol >> LIMB) as u32 & mask);
-            // The top limb has the sign. A multiple of the product makes it positive.
-            let top = ((symbol >> (2 * LIMB)) as u32).wrapping_add(PRODUCT << 12);
-            let residue = (low + middle * BASE + top * (BASE * BASE % PRODUCT)) % PRODUCT;
+            // The top limb has the sign, and this makes it positive.
+            let top = ((symbol >> (2 * LIMB)) as u32).wrapping_add(MULTIPLE << 15);
+            let residue = (low + middle * base + top * (base * base % MULTIPLE)) % MULTIPLE;
             residue - ((residue * inverse) >> 16) * modulus
         }));
     }
@@ -80,7 +90,8 @@ impl Sieve {
             let sent: u32 = sent.map(|term| term.modulus.0.next_power_of_two().ilog2()).sum();
             sent + BITS_TO_REBUILD * values / sieve.modulus
         };
-        let sieves = (1..1 << sums.len()).map(sieve);
+        let large = of_ten(target, own, &is_out).map(|sum| Sieve::join(&[(LARGE_PRIME, sum)], target));
+        let sieves = (1..1 << sums.len()).map(sieve).chain(large);
         sieves.filter(|sieve| sieve.modulus >= values * LEAST_NARROWING).min_by_key(bits)
     }
 
@@ -151,6 +162,20 @@ fn shortest_sum(prime: u32, target: Position, own: Position, is_out: &[bool; WID
         .min_by_key(|sum| (0..WIDTH).filter(|&at| at != own && sum[at] != 0).count())
 }
 
+/// Weights by which the symbol at `target` is a sum of ten others modulo the large prime.
+fn of_ten(target: Position, own: Position, is_out: &[bool; WIDTH]) -> Option<[u32; WIDTH]> {
+    let mut from = Vec::from_iter(Position::all().filter(|&at| at != target && !is_out[usize::from(at.0)]));
+    from.sort_by_key(|&at| at != own);
+    let from = *from.first_chunk()?;
+    let (recipe, prime) = (Decoder::new(from).recipe(target), i64::from(LARGE_PRIME));
+    let inverse = (1..prime).find(|inverse| inverse * recipe.divisor() % prime == 1)?;
+    let mut weights = [0; WIDTH];
+    for (input, at) in from.into_iter().enumerate() {
+        weights[usize::from(at.0)] = (recipe.weight(input) * inverse).rem_euclid(prime) as u32;
+    }
+    Some(weights)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -210,6 +235,6 @@ mod tests {
             }
             sieved += 1;
         }
-        assert!(sieved > 3000, "only {sieved} of 3,770 losses had a sieve");
+        assert!(sieved > 3700, "only {sieved} of 3,770 losses had a sieve");
     }
 }

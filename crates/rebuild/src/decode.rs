@@ -133,10 +133,10 @@ impl Reader {
         );
         let decode = move || {
             let (mut rebuilt, mut lack_bytes, mut lasting) = (Vec::new(), Vec::new(), Vec::new());
-            let solved = &mut Solved::default();
+            let workspace = &mut Workspace::default();
             for (stripe, inputs) in inputs.iter().enumerate() {
                 let (name, shape, want) = (names[stripe], &shapes[stripe], &wants[stripe]);
-                let decoded = decode_stripe(inputs, target, shape, want, solved)?;
+                let decoded = decode_stripe(inputs, target, shape, want, workspace)?;
                 lack_bytes.push(lacks_bytes(&decoded, shape, want)?);
                 let is_final = view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name);
                 if may_stash && is_final && want.rows.is_none() {
@@ -145,7 +145,7 @@ impl Reader {
                             _ if position == target => decoded.clone(),
                             Some((_, symbols)) => symbols.clone(),
                             // Parity came in its place. Its holder is late, and so the likeliest to be out next.
-                            None => decode_stripe(&inputs[..DATA], position, shape, want, solved)?,
+                            None => decode_stripe(&inputs[..DATA], position, shape, want, workspace)?,
                         };
                         lasting.extend(want.columns.iter().map(|&id| (name, position, id)).zip(symbols));
                     }
@@ -160,15 +160,12 @@ impl Reader {
     }
 }
 
-/// The last positions that the code was solved for. The stripes of a batch nearly always have the same.
+/// What the stripes of a batch share.
 #[derive(Default)]
-struct Solved(Option<([Position; DATA], Decoder)>);
-
-impl Solved {
-    fn decoder(&mut self, from: [Position; DATA]) -> &Decoder {
-        self.0.take_if(|(known, _)| *known != from);
-        &self.0.get_or_insert_with(|| (from, Decoder::new(from))).1
-    }
+struct Workspace {
+    /// The last positions that the code was solved for, which are nearly always the next too.
+    solved: Option<([Position; DATA], Decoder)>,
+    chunks: [Vec<i64>; DATA],
 }
 
 fn lacks_bytes(decoded: &[Symbols], shape: &Shape, want: &Want) -> Result<bool> {
@@ -189,9 +186,11 @@ fn decode_stripe(
     target: Position,
     shape: &Shape,
     want: &Want,
-    solved: &mut Solved,
+    Workspace { solved, chunks }: &mut Workspace,
 ) -> Result<Vec<Symbols>> {
-    let decoder = solved.decoder(std::array::from_fn(|input| inputs[input].0));
+    let from = std::array::from_fn(|input| inputs[input].0);
+    solved.take_if(|(known, _)| *known != from);
+    let (_, decoder) = solved.get_or_insert_with(|| (from, Decoder::new(from)));
     let (recipe, directory) = (decoder.recipe(target), shape.directory()?);
     let column = |(place, &column)| {
         let picks = Pick::of(column, &directory, shape.zones(), want.rows.as_ref(), want.strings);
@@ -203,23 +202,28 @@ fn decode_stripe(
             }
             let ten = std::array::from_fn(of);
             if let Some((position, _)) = inputs.get(DATA) {
-                let implied = Packed::encode(&combine(&decoder.recipe(*position), ten, pick.count())?);
+                let implied =
+                    Packed::encode(&combine(&decoder.recipe(*position), ten, pick.count(), chunks)?);
                 if !(implied.is_zero() && of(DATA).is_zero()) && implied != *of(DATA) {
                     return Err(ReadError::Inconsistent);
                 }
             }
-            *lane = pick.spread(&combine(&recipe, ten, pick.count())?);
+            *lane = pick.spread(&combine(&recipe, ten, pick.count(), chunks)?);
         }
         Ok(Symbols::new(lanes))
     };
     want.columns.iter().enumerate().map(column).collect()
 }
 
-fn combine(recipe: &Recipe, lanes: [&Packed; DATA], len: usize) -> Result<Vec<i64>> {
+fn combine(
+    recipe: &Recipe,
+    lanes: [&Packed; DATA],
+    len: usize,
+    chunks: &mut [Vec<i64>; DATA],
+) -> Result<Vec<i64>> {
     if lanes.iter().any(|lane| !lane.is_zero() && lane.len() != len) {
         return Err(ReadError::Inconsistent);
     }
-    let mut chunks: [Vec<i64>; DATA] = Default::default();
     let mut symbols = Vec::with_capacity(len);
     for start in (0..len).step_by(CHUNK) {
         let range = start..len.min(start + CHUNK);

@@ -157,7 +157,7 @@ impl Reader {
         let (lap, (recipe, width)) = (lap.clone(), lap.recipe(&context));
         let weight = i128::from(recipe.weight(place));
         let read = move || {
-            let symbols = picked(&fragment, lap.column, lap.rows.as_ref(), Strings::WithBytes)?;
+            let symbols = picked(&fragment, &[lap.column], lap.rows.as_ref(), Strings::WithBytes)?.pop()?;
             let (lane, mut own) = (symbols.part(lap.part), Vec::new());
             if lane.is_zero() {
                 own.resize(lap.symbols.len(), 0);

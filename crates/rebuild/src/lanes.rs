@@ -2,6 +2,8 @@
 //!
 //! Every member must send the same lines, so each works out the same [`Pick`] from the same directory.
 
+use std::borrow::Cow;
+
 use layout::{ColumnId, Directory, Lane, Part, Schema, Symbols, Type};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
@@ -49,29 +51,29 @@ impl Width {
 }
 
 /// Which of a lane's symbols travel.
-pub(crate) enum Pick {
+pub(crate) enum Pick<'a> {
     First(usize),
-    Only(Selection),
+    Only(Cow<'a, Selection>),
 }
 
-impl Pick {
+impl<'a> Pick<'a> {
     /// For a column's three lanes, over the first `zones` zones.
     pub fn of(
         column: ColumnId,
         directory: &Directory,
         zones: usize,
-        rows: Option<&Selection>,
+        rows: Option<&'a Selection>,
         strings: Strings,
-    ) -> [Pick; 3] {
+    ) -> [Self; 3] {
         let lanes = Lane::of(column);
         let len = |lane| directory.span(lane, 0..zones).len();
         let Some(rows) = rows else { return lanes.map(|lane| Pick::First(len(lane))) };
         if strings == Strings::OnlyTags && directory.has_heap(column) {
-            return [Pick::Only(rows.clone()), Pick::First(0), Pick::Only(rows.clone())];
+            return [Pick::Only(Cow::Borrowed(rows)), Pick::First(0), Pick::Only(Cow::Borrowed(rows))];
         }
         lanes.map(|lane| {
             if lane.part == Part::Null || !directory.has_heap(column) {
-                return Pick::Only(rows.clone());
+                return Pick::Only(Cow::Borrowed(rows));
             }
             let mut symbols = Selection::none(len(lane));
             let heap = |zone| directory.span(Lane { column, part: Part::High }, zone..zone + 1);
@@ -83,7 +85,7 @@ impl Pick {
             if lane.part == Part::Low {
                 symbols.or(rows);
             }
-            Pick::Only(symbols)
+            Pick::Only(Cow::Owned(symbols))
         })
     }
 
@@ -115,27 +117,38 @@ impl Pick {
     }
 }
 
-/// The picked symbols of a fragment's column, or `None` if they cannot be read.
+/// The picked symbols of a fragment's columns, or `None` if they cannot be read.
 pub(crate) fn picked(
     fragment: &Fragment,
-    column: ColumnId,
+    columns: &[ColumnId],
     rows: Option<&Selection>,
     strings: Strings,
-) -> Option<Symbols> {
+) -> Option<Vec<Symbols>> {
     if rows.is_some_and(|rows| rows.len() != fragment.lines()) {
         return None;
     }
     let directory = fragment.directory().ok()?;
-    let symbols = match rows {
-        Some(rows) if strings == Strings::OnlyTags && directory.has_heap(column) => {
-            fragment.tags_of(column, rows)
+    let is_read_whole =
+        |&column: &ColumnId| rows.is_none() || strings == Strings::WithBytes && directory.has_heap(column);
+    let is_heap = |lane: &Lane| lane.part == Part::High && directory.has_heap(lane.column);
+    // All in one read, since finding a few lines costs more than reading them.
+    let lanes = columns.iter().filter(|column| !is_read_whole(column)).flat_map(|&column| Lane::of(column));
+    let lanes: Vec<_> = lanes.filter(|lane| !is_heap(lane)).collect();
+    let mut excerpts =
+        rows.map(|rows| fragment.excerpts(&lanes, rows)).transpose().ok()?.into_iter().flatten();
+    let symbols = |column: &ColumnId| {
+        let picks = Pick::of(*column, &directory, fragment.zones(), rows, strings);
+        let mut taken: [Packed; 3] = Default::default();
+        for ((taken, pick), lane) in taken.iter_mut().zip(picks).zip(Lane::of(*column)) {
+            *taken = match is_read_whole(column) {
+                true => pick.take(&fragment.lane(lane).ok()?),
+                false if is_heap(&lane) => continue,
+                false => pick.take(&excerpts.next()?),
+            };
         }
-        Some(rows) => fragment.symbols_of(column, rows, directory.has_heap(column)),
-        None => fragment.symbols(column),
+        Some(Symbols::new(taken))
     };
-    let (symbols, [low, high, null]) =
-        (symbols.ok()?, Pick::of(column, &directory, fragment.zones(), rows, strings));
-    Some(Symbols::new([low.take(&symbols.low), high.take(&symbols.high), null.take(&symbols.null)]))
+    columns.iter().map(symbols).collect()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -173,12 +186,9 @@ impl Reader {
             let asked = digest_of(&request);
             let part = |(fragment, want): (Option<Fragment>, &Want)| {
                 let fragment = fragment?;
-                let columns = want
-                    .columns
-                    .iter()
-                    .map(|&column| picked(&fragment, column, want.rows.as_ref(), want.strings));
+                let columns = picked(&fragment, &want.columns, want.rows.as_ref(), want.strings)?;
                 let stamp = Stamp::of(request.scan.group, asked, &fragment);
-                Some(Stamped::new(stamp, columns.collect::<Option<_>>()?))
+                Some(Stamped::new(stamp, columns))
             };
             fragments.into_iter().zip(request.wants.iter()).map(part).collect()
         };

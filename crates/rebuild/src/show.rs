@@ -195,7 +195,7 @@ fn read_own(
     rows: &Option<Selection>,
 ) -> Option<Shown> {
     let Some(rows) = rows else {
-        return picked(fragment, column, None, Strings::WithBytes).map(Shown::Lanes);
+        return picked(fragment, &[column], None, Strings::WithBytes)?.pop().map(Shown::Lanes);
     };
     let directory = fragment.directory().ok()?;
     let symbols = fragment.symbols_of(column, rows, directory.has_heap(column)).ok()?;
