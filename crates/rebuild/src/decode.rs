@@ -154,7 +154,7 @@ impl Reader {
             }
             Ok::<_, ReadError>(((rebuilt, lack_bytes), lasting))
         };
-        let (rebuilt, lasting) = self.host.compute(errand.purpose.priority(), decode).await?;
+        let (rebuilt, lasting) = self.work(errand.purpose, is_small, decode).await?;
         self.stash.offer(lasting);
         Ok(rebuilt)
     }

@@ -49,6 +49,19 @@ enum Event<T> {
 }
 
 impl Reader {
+    /// Does work on symbols, and on this thread if it `is_small`. It may then be begun twice.
+    pub(crate) async fn work<T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        is_small: bool,
+        work: impl Fn() -> T + Send + 'static,
+    ) -> T {
+        match purpose {
+            Purpose::Query if is_small => self.host.compute_small(work).await,
+            _ => self.host.compute(purpose.priority(), work).await,
+        }
+    }
+
     pub(crate) fn doubts(&self, scan: &Scan, errand: &Errand, slot: Slot) -> bool {
         let peer = scan.member(slot);
         peer != self.net.me() && (errand.avoid.contains(slot) || self.net.health(peer) != Health::Up)

@@ -15,6 +15,9 @@ use crate::gather::Purpose;
 use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
 use crate::{Reader, Scan};
 
+/// A reply of fewer bytes is read sooner than another thread is woken.
+const SMALL_REPLY: usize = 32 << 10;
+
 /// Some columns of one stripe.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Want {
@@ -181,17 +184,17 @@ impl Reader {
         };
         let bytes = fragments.iter().zip(request.wants.iter()).enumerate().filter_map(bytes).sum();
         let _room = self.room_for_reply(bytes, request.purpose).await?;
-        let priority = request.purpose.priority();
+        let purpose = request.purpose;
         let read = move || {
             let asked = digest_of(&request);
-            let part = |(fragment, want): (Option<Fragment>, &Want)| {
-                let fragment = fragment?;
-                let columns = picked(&fragment, &want.columns, want.rows.as_ref(), want.strings)?;
-                let stamp = Stamp::of(request.scan.group, asked, &fragment);
+            let part = |(fragment, want): (&Option<Fragment>, &Want)| {
+                let fragment = fragment.as_ref()?;
+                let columns = picked(fragment, &want.columns, want.rows.as_ref(), want.strings)?;
+                let stamp = Stamp::of(request.scan.group, asked, fragment);
                 Some(Stamped::new(stamp, columns))
             };
-            fragments.into_iter().zip(request.wants.iter()).map(part).collect()
+            fragments.iter().zip(request.wants.iter()).map(part).collect()
         };
-        Ok(self.host.compute(priority, read).await)
+        Ok(self.work(purpose, bytes < SMALL_REPLY, read).await)
     }
 }

@@ -110,7 +110,7 @@ impl Feed {
         }
     }
 
-    pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
+    pub(super) async fn answer_pull(self: Arc<Self>, asker: PeerId, pull: Pull) -> Option<Update> {
         let Pull { cell, since, last, until, urgent } = pull;
         self.views.check_unforked().ok()?;
         let voter = self.seat.voter();
@@ -146,6 +146,10 @@ impl Feed {
         });
         match waited.await {
             Ok(Some(Update::Changes { to, .. })) if to == since => {}
+            Ok(update @ Some(Update::Changes { to, .. })) if cell == self.views.view().cell() => {
+                self.note_follower(asker, to);
+                return update;
+            }
             Ok(update) => return update,
             Err(_) => {}
         }
