@@ -10,9 +10,10 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::Malformed;
+use crate::eights::{at_most, squeeze};
 use crate::frame::{Frame, Shape};
 use crate::framed::{Body, Framed, MOST_MARKS, Marks, Scratch, join};
-use crate::plane::Plane;
+use crate::plane::{Plane, Room};
 use crate::selection::{count_ones, masks, ones};
 use crate::varint::{self, Cursor};
 
@@ -104,12 +105,10 @@ impl<'a> Block<'a> {
         if self.body.frame().width == 0 {
             out.resize(start + range.len(), value(0));
         } else if self.body.are_few(range.len()) {
-            out.extend(range.clone().map(|index| value(self.body.offset(index))));
+            self.body.pick(range.clone(), |_, offset| out.push(value(offset)));
         } else {
-            self.body.unpacked(range.clone(), scratch, |low, high| match high {
-                None => out.extend(low[range.clone()].iter().map(|&low| value(low.into()))),
-                Some(high) => out.extend(range.clone().map(|index| value(join(low[index], high[index])))),
-            });
+            self.body
+                .unpacked(range.clone(), scratch, |low, high| widen(low, high, range.clone(), value, out));
         }
         self.marks.within(range.clone(), |place, value| out[start + place - range.start] = meaning(value));
     }
@@ -132,8 +131,9 @@ impl<'a> Block<'a> {
         if count == self.len {
             return self.decode(0..self.len, meaning, scratch, out);
         }
-        let (start, ranks, hull) = (out.len(), Ranks::new(words), hull(words));
+        let (start, hull) = (out.len(), hull(words));
         if self.in_runs {
+            let ranks = Ranks::new(words);
             return self.runs(hull, |run, value| fill_to(out, start + ranks.before(run.end), meaning(value)));
         }
         let base = self.body.frame().base;
@@ -141,15 +141,18 @@ impl<'a> Block<'a> {
         if self.body.frame().width == 0 {
             out.resize(start + count, value(0));
         } else if self.body.are_few(count) {
-            out.extend(ones(words).map(|index| value(self.body.offset(index))));
+            self.body.pick(ones(words), |_, offset| out.push(value(offset)));
         } else {
-            self.body.unpacked(hull.clone(), scratch, |low, high| match high {
-                None => gather(words, out, [low], move |[low]| value(low.into())),
-                Some(high) => gather(words, out, [low, high], move |[low, high]| value(join(low, high))),
+            self.body.unpacked(hull.clone(), scratch, |low, mut high| {
+                keep_only(words, low);
+                high.iter_mut().for_each(|high| keep_only(words, high));
+                widen(low, high, 0..count, value, out)
             });
         }
-        let out = &mut out[start..];
-        self.marks.among(words, hull, |place, value| out[ranks.before(place)] = meaning(value));
+        if self.marks.len > 0 {
+            let (out, ranks) = (&mut out[start..], Ranks::new(words));
+            self.marks.among(words, hull, |place, value| out[ranks.before(place)] = meaning(value));
+        }
     }
 
     pub fn sum(&self, range: Range<usize>, scratch: &mut Scratch) -> i128 {
@@ -158,13 +161,15 @@ impl<'a> Block<'a> {
             self.runs(range, |run, value| marked += i128::from(value) * run.len() as i128);
             return marked;
         }
-        let total = |plane: &[u32; BLOCK]| {
+        let total = |plane: &mut Room| {
             i128::from(plane[range.clone()].iter().map(|&half| u64::from(half)).sum::<u64>())
         };
         let offsets = if self.body.frame().width == 0 {
             0
         } else if self.body.are_few(range.len()) {
-            range.clone().map(|index| i128::from(self.body.offset(index))).sum()
+            let mut sum = 0;
+            self.body.pick(range.clone(), |_, offset| sum += i128::from(offset));
+            sum
         } else {
             self.body.unpacked(range.clone(), scratch, |low, high| total(low) + (high.map_or(0, total) << 32))
         };
@@ -212,20 +217,21 @@ impl<'a> Block<'a> {
         }
         let inside = |offset: u64| offset.wrapping_sub(first) <= span;
         if self.body.are_few(count_ones(wanted)) {
-            ones(wanted).for_each(|at| keep[at / 64] |= u64::from(inside(self.body.offset(at))) << (at % 64));
+            self.body
+                .pick(ones(wanted), |at, offset| keep[at / 64] |= u64::from(inside(offset)) << (at % 64));
             return keep;
         }
-        // A byte for each value, and only then bits: both loops vectorise.
-        let mut flags = [0u8; BLOCK];
-        self.body.unpacked(hull(wanted), scratch, |low, high| match high {
-            None => flags.iter_mut().zip(low).for_each(|(flag, low)| {
-                *flag = u8::from(low.wrapping_sub(first as u32) <= span as u32);
-            }),
-            Some(high) => flags.iter_mut().zip(low.iter().zip(high)).for_each(|(flag, (&low, &high))| {
-                *flag = u8::from(inside(join(low, high)));
-            }),
-        });
-        bits_of(&flags)
+        self.body.unpacked(hull(wanted), scratch, |low, high| {
+            let Some(high) = high else {
+                let mut bytes = [[0; 8]; BLOCK_WORDS];
+                for (bits, &eight) in bytes.as_flattened_mut().iter_mut().zip(low.as_chunks().0) {
+                    *bits = at_most(eight, first as u32, span as u32);
+                }
+                return bytes.map(u64::from_le_bytes);
+            };
+            // A byte for each value, and only then bits: both loops vectorise.
+            bits_of(&std::array::from_fn(|place| u8::from(inside(join(low[place], high[place])))))
+        })
     }
 }
 
@@ -266,49 +272,61 @@ fn hull(words: &[u64]) -> Range<usize> {
 }
 
 /// Counts the set bits before any place of a block.
-struct Ranks<'a> {
-    words: &'a [u64],
-    before_word: [usize; BLOCK_WORDS + 1],
+pub struct Ranks {
+    /// With one more, for the place after the last.
+    words: [u64; BLOCK_WORDS + 1],
+    before_word: [u16; BLOCK_WORDS + 1],
 }
 
-impl<'a> Ranks<'a> {
-    fn new(words: &'a [u64]) -> Self {
-        let mut before_word = [0; BLOCK_WORDS + 1];
-        for index in 0..BLOCK_WORDS {
-            before_word[index + 1] =
-                before_word[index] + words.get(index).map_or(0, |word| word.count_ones() as usize);
+impl Ranks {
+    #[inline]
+    pub fn new(bits: &[u64]) -> Self {
+        let (mut words, mut before_word) = ([0; BLOCK_WORDS + 1], [0; BLOCK_WORDS + 1]);
+        for (index, word) in (0..BLOCK_WORDS).map(|index| (index, bits.get(index).copied().unwrap_or(0))) {
+            (words[index], before_word[index + 1]) = (word, before_word[index] + word.count_ones() as u16);
         }
         Ranks { words, before_word }
     }
 
     #[inline]
     fn before(&self, place: usize) -> usize {
-        let word = self.words.get(place / 64).map_or(0, |word| word & ((1 << (place % 64)) - 1));
-        self.before_word[place / 64] + word.count_ones() as usize
+        self.of(place).0
+    }
+
+    /// With whether the place's own bit is set.
+    #[inline]
+    pub fn of(&self, place: usize) -> (usize, bool) {
+        let word = self.words[place / 64];
+        let in_word = (word & ((1 << (place % 64)) - 1)).count_ones() as usize;
+        (usize::from(self.before_word[place / 64]) + in_word, word >> (place % 64) & 1 == 1)
     }
 }
 
-/// Appends a value for each set bit of `words`, made from the numbers at its place in `halves`.
-#[inline]
-fn gather<const N: usize>(
-    words: &[u64],
-    out: &mut Vec<i64>,
-    halves: [&[u32; BLOCK]; N],
-    value: impl Fn([u32; N]) -> i64 + Copy,
-) {
-    for (index, &word) in (0..BLOCK_WORDS).zip(words) {
-        let halves = halves.map(|half| &half.as_chunks::<64>().0[index]);
-        let at = move |bit: usize| value(halves.map(|half| half[bit % 64]));
-        if word == u64::MAX {
-            out.extend((0..64).map(at));
-            continue;
+/// Moves the numbers whose bits are set in `words` to the front.
+fn keep_only(words: &[u64], room: &mut Room) {
+    let mut kept = 0;
+    for (index, &word) in (0..BLOCK_WORDS).zip(words).filter(|(_, word)| **word != 0) {
+        for (step, bits) in word.to_le_bytes().into_iter().enumerate() {
+            let eight = *room[index * 64 + step * 8..].first_chunk().expect("it is within the block");
+            room[kept % BLOCK..][..8].copy_from_slice(&squeeze(eight, bits));
+            kept += bits.count_ones() as usize;
         }
-        let mut rest = word;
-        out.extend((0..word.count_ones()).map(move |_| {
-            let bit = rest.trailing_zeros() as usize;
-            rest &= rest.wrapping_sub(1);
-            at(bit)
-        }));
+    }
+}
+
+/// Appends the values of the offsets in `range`.
+#[inline]
+fn widen(
+    low: &Room,
+    high: Option<&mut Room>,
+    range: Range<usize>,
+    value: impl Fn(u64) -> i64 + Copy,
+    out: &mut Vec<i64>,
+) {
+    let low = low[range.clone()].iter();
+    match high {
+        None => out.extend(low.map(move |&low| value(low.into()))),
+        Some(high) => out.extend(low.zip(&high[range]).map(move |(&low, &high)| value(join(low, high)))),
     }
 }
 

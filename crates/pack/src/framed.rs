@@ -7,12 +7,15 @@ use crate::block::BLOCK;
 use crate::frame::Frame;
 use crate::plan::Plan;
 use crate::plane::{CHUNK, Plane, Room};
-use crate::tiers::Tiers;
+use crate::tiers::{MOST_PICKED, Tiers};
 use crate::varint::{self, Cursor};
 
 pub const PLACE_BITS: u8 = BLOCK.ilog2() as u8;
 /// Fewer than a chunk, so that each is found by one load.
 pub const MOST_MARKS: usize = CHUNK - 1;
+
+/// More marks than this are unpacked in bulk.
+const FEW_MARKS: usize = 12;
 
 /// Added to a frame's width if its offsets are in tiers.
 const TIERED: u8 = 128;
@@ -85,14 +88,28 @@ impl<'a> Body<'a> {
     /// Whether fetching so many offsets one by one is cheaper than unpacking them in bulk.
     #[inline]
     pub fn are_few(&self, count: usize) -> bool {
-        count <= if matches!(self, Body::Plain(_)) { 24 } else { 8 }
+        count <= if matches!(self, Body::Plain(_)) { 24 } else { MOST_PICKED }
     }
 
+    /// Visits the offsets at `places`, which [are few](Self::are_few), each with its place.
     #[inline]
-    pub fn offset(&self, index: usize) -> u64 {
+    pub fn pick(&self, places: impl Iterator<Item = usize>, mut visit: impl FnMut(usize, u64)) {
         match self {
-            Body::Plain(Framed { low, high, .. }) => join(low.get(index), high.get(index)),
-            Body::Tiered(_, [low, high]) => join(low.get(index), high.get(index)),
+            Body::Plain(Framed { frame, low, .. }) if frame.width <= 32 => {
+                places.for_each(|place| visit(place, low.get(place).into()))
+            }
+            Body::Plain(Framed { low, high, .. }) => {
+                places.for_each(|place| visit(place, join(low.get(place), high.get(place))))
+            }
+            Body::Tiered(frame, [low, high]) => {
+                let (mut listed, mut count) = ([0; MOST_PICKED], 0);
+                places.for_each(|place| (listed[count], count) = (place as u16, count + 1));
+                let listed = &listed[..count];
+                let (low, high) = (low.pick(listed), (frame.width > 32).then(|| high.pick(listed)));
+                for (index, &place) in listed.iter().enumerate() {
+                    visit(place.into(), join(low[index], high.as_ref().map_or(0, |high| high[index])));
+                }
+            }
         }
     }
 
@@ -103,7 +120,7 @@ impl<'a> Body<'a> {
         &self,
         range: Range<usize>,
         Scratch { low, high, loom }: &mut Scratch,
-        scan: impl FnOnce(&[u32; BLOCK], Option<&[u32; BLOCK]>) -> T,
+        scan: impl FnOnce(&mut Room, Option<&mut Room>) -> T,
     ) -> T {
         const EMPTY: Room = [0; _];
         let mut unpack = |half: usize, room: &mut Room| match self {
@@ -117,10 +134,9 @@ impl<'a> Body<'a> {
         let high = (self.frame().width > 32).then(|| {
             let high = high.get_or_insert_with(|| Box::new(EMPTY));
             unpack(1, high);
-            high
+            &mut **high
         });
-        let block = <[u32]>::first_chunk;
-        scan(block(&low[..]).expect("a room holds a block"), high.and_then(|high| block(&high[..])))
+        scan(low, high)
     }
 }
 
@@ -207,20 +223,32 @@ impl<'a> Marks<'a> {
         let (mut picked, mut count) = ([0u8; MOST_MARKS + 1], 0u8);
         let end = if hull.len() > BLOCK * 7 / 8 { self.len } else { self.before(hull.end) };
         let start = if hull.start < BLOCK / 8 { 0 } else { self.before(hull.start) };
+        let mut places = [0; CHUNK + 8];
+        self.places.unpack(start..end, &mut places);
         for mark in start..end {
-            let place = self.place(mark);
+            let place = places[mark % CHUNK] as usize % BLOCK;
             picked[usize::from(count)] = mark as u8;
             count += (bits[place / 64] >> (place % 64) & 1) as u8;
         }
         for mark in picked[..count.into()].iter().map(|&mark| usize::from(mark)) {
-            visit(self.place(mark), self.value(mark));
+            visit(places[mark] as usize % BLOCK, self.value(mark));
         }
     }
 
     /// Visits the place and value of each mark in `range`.
     #[inline(always)]
     pub fn within(&self, range: Range<usize>, mut visit: impl FnMut(usize, i64)) {
-        for mark in self.before(range.start)..self.len {
+        let first = self.before(range.start);
+        if self.len - first > FEW_MARKS && range.len() > BLOCK / 4 && self.values.frame.width <= 32 {
+            let (mut places, mut offsets) = ([0; CHUNK + 8], [0; CHUNK + 8]);
+            self.places.unpack(first..self.len, &mut places);
+            self.values.low.unpack(first..self.len, &mut offsets);
+            let marks = places[first..self.len].iter().map(|&place| place as usize).zip(&offsets[first..]);
+            return marks.take_while(|(place, _)| range.contains(place)).for_each(|(place, &offset)| {
+                visit(place, self.values.frame.base.wrapping_add(offset.into()))
+            });
+        }
+        for mark in first..self.len {
             let place = self.place(mark);
             if !range.contains(&place) {
                 break;

@@ -98,8 +98,8 @@ impl<'a> Plane<'a> {
         }
     }
 
-    /// Puts at least the values of `range` at their own places in `out`.
-    pub fn unpack(&self, range: Range<usize>, out: &mut Room) {
+    /// Puts at least the values of `range` at their own places in `out`, which has slack like a [`Room`].
+    pub fn unpack(&self, range: Range<usize>, out: &mut [u32]) {
         if self.width == 0 {
             return out[range].fill(0);
         }

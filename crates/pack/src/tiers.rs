@@ -10,13 +10,14 @@
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::block::BLOCK;
+use crate::block::{BLOCK, BLOCK_WORDS, Ranks};
 use crate::eights::weave;
 use crate::frame::Frame;
 use crate::plane::{Plane, Room};
 use crate::varint::{self, Cursor};
 
 pub const MOST_SPLITS: usize = 3;
+pub const MOST_PICKED: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub struct Tiers<'a> {
@@ -76,20 +77,38 @@ impl<'a> Tiers<'a> {
         Ok(Tier { base, own, sieve, rest: Tiers { bytes: cursor.0, len: left } })
     }
 
-    /// One number, which for a few is cheaper than unpacking them all.
-    pub fn get(mut self, mut place: usize) -> u32 {
-        while self.len > 0 {
+    /// The numbers at up to [`MOST_PICKED`] places, which is cheaper than unpacking them all. Whether a number is in
+    /// a tier cannot be predicted, so that is no branch.
+    pub fn pick(mut self, places: &[u16]) -> [u32; MOST_PICKED] {
+        let mut numbers = [0; MOST_PICKED];
+        // Each is an index into `numbers`, and a place among those that are left or are in this tier.
+        let (mut left, mut mine) = ([(0u16, 0u16); MOST_PICKED], [(0u16, 0u16); MOST_PICKED]);
+        left.iter_mut().zip((0..).zip(places)).for_each(|(left, (index, &place))| *left = (index, place));
+        let mut count = places.len();
+        while count > 0 && self.len > 0 {
             let Tier { base, own, sieve, rest } = self.first().expect("it was read");
-            let Some((before, &[bits, ..])) = sieve.split_at_checked(place / 8) else {
-                return base.wrapping_add(own.get(place));
-            };
-            let rank = count_ones(before) + (bits & ((1 << (place % 8)) - 1)).count_ones() as usize;
-            if bits >> (place % 8) & 1 == 1 {
-                return base.wrapping_add(own.get(rank));
+            let (mut taken, mut passed) = (0, 0);
+            if rest.len == 0 {
+                (mine, taken) = (left, count);
+            } else {
+                let mut words = [[0; 8]; BLOCK_WORDS];
+                words.as_flattened_mut()[..sieve.len()].copy_from_slice(sieve);
+                let words = words.map(u64::from_le_bytes);
+                let ranks = Ranks::new(&words);
+                for next in 0..count {
+                    let (index, place) = left[next % MOST_PICKED];
+                    let (rank, is_mine) = ranks.of(usize::from(place) % BLOCK);
+                    mine[taken % MOST_PICKED] = (index, rank as u16);
+                    left[passed % MOST_PICKED] = (index, place - rank as u16);
+                    (taken, passed) = (taken + usize::from(is_mine), passed + usize::from(!is_mine));
+                }
             }
-            (self, place) = (rest, place - rank);
+            for &(index, rank) in &mine[..taken] {
+                numbers[usize::from(index) % MOST_PICKED] = base.wrapping_add(own.get(rank.into()));
+            }
+            (self, count) = (rest, passed);
         }
-        0
+        numbers
     }
 
     /// Puts at least the numbers of `range` at their own places in `out`.

@@ -199,13 +199,16 @@ impl Program {
         Ok(Some((Words::of_array(&frame.evaluate(&self.expr)?.decode()?)?, ends)))
     }
 
-    /// The rows' tags, if the expression is a column and they all stand for labels or the empty string.
-    pub fn label_tags<'b>(&self, batch: &'b Batch) -> Result<Option<&'b [i64]>> {
+    /// The rows' tags and a power of two above them, if the expression is a column and they all stand for labels or the
+    /// empty string.
+    pub fn label_tags<'b>(&self, batch: &'b Batch) -> Result<Option<(&'b [i64], usize)>> {
         let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty()) else { return Ok(None) };
         let Input::Values(Values::Texts(texts)) = batch.input(id)? else { return Ok(None) };
-        let are_small =
-            || texts.tags().iter().fold(0, |bits, &tag| bits | tag as u64) < 2 * MAX_LABELS as u64;
-        Ok((texts.nulls().is_none() && texts.is_all_tags() && are_small()).then(|| texts.tags()))
+        if texts.nulls().is_some() || !texts.is_all_tags() {
+            return Ok(None);
+        }
+        let bits = texts.tags().iter().fold(0, |bits, &tag| bits | tag as u64);
+        Ok((bits < 2 * MAX_LABELS as u64).then(|| (texts.tags(), (bits as usize + 1).next_power_of_two())))
     }
 
     /// One word for each row, equal just when the values are. A value that fits no word is given

@@ -12,11 +12,12 @@ use expr::{Expr, Numerics, Source, ValueType};
 use layout::Table;
 
 use super::exact::Exact;
+use super::hyperloglog::{FEW_SKETCHES, HyperLogLog};
 use super::total::Total;
 use super::{Cell, Extreme, Frequent, NumericSum, Ordered, Running, State, States, Tallier, log_buckets};
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
-use crate::kernel::words::{mix, wides};
+use crate::kernel::words::{indices, mix, wides};
 use crate::{Batch, Error, Kind, Measure, Result};
 
 pub struct Accumulator {
@@ -180,8 +181,13 @@ impl Accumulator {
         match (self.kind, &mut self.state) {
             (_, State::Running(sums)) => match &rows.groups {
                 None => sums.add_total(0, Total::of(&rows.values)),
-                Some(groups) => sums.add(groups, &rows.values),
+                Some(groups) if sums.add(groups, &rows.values) => {}
+                Some(_) => {
+                    self.state.settle();
+                    return self.add_words(rows, ty);
+                }
             },
+            (_, State::Totals(totals)) => rows.fold(totals, Total::add),
             (Kind::Sum, State::Exact(sums)) => {
                 rows.add_exactly(sums, |sum, word| sum.add_double(as_double(word)))
             }
@@ -200,6 +206,10 @@ impl Accumulator {
                 rows.fold(least, |least, word| {
                     *least = Some(least.unwrap_or(i64::MAX).min(word ^ complement))
                 });
+            }
+            (_, State::Sketches(sketches)) if sketches.len() <= FEW_SKETCHES => {
+                let groups = rows.groups.clone().unwrap_or_else(|| vec![0; rows.values.len()].into());
+                HyperLogLog::add_to_few(sketches, &groups, &rows.values)
             }
             (_, State::Sketches(sketches)) => {
                 rows.fold(sketches, |sketch, word| sketch.add(mix(word as u64)))
@@ -242,6 +252,26 @@ impl Accumulator {
 
     fn add_buckets<T: Copy + Default>(&mut self, rows: &Rows<T>, bucket: impl Fn(T) -> i64) {
         self.tallier.add(&rows.groups(), &rows.values.iter().map(|&value| bucket(value)).collect::<Vec<_>>());
+    }
+
+    /// The groups that have had a value, in order, if it counts them.
+    pub(super) fn occupied(&self) -> Option<Vec<u32>> {
+        match &self.state {
+            State::Counts(counts) => Some(indices(counts, |count| count > 0)),
+            State::Running(sums) => Some(sums.occupied()),
+            State::Totals(totals) => Some(indices(totals, |total| total.count > 0)),
+            _ => None,
+        }
+    }
+
+    /// Keeps these of `len` groups, which are in order, and numbers them anew. Its states must be small.
+    pub(super) fn keep(&mut self, groups: &[u32], len: usize) {
+        self.state.resize(len);
+        match &mut self.state {
+            State::Running(sums) => sums.keep(groups),
+            state => *state = state.take(groups, len),
+        }
+        self.groups = groups.len();
     }
 
     /// With the sketch that [`Self::finish`] will make, since nothing can refuse that.

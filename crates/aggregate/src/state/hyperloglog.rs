@@ -10,6 +10,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Cell;
+use crate::kernel::words::mix;
 use crate::{Error, Result};
 
 pub(crate) const ERROR: f64 = 0.03;
@@ -21,6 +22,7 @@ const MARK_BITS: u32 = 26;
 const RANK_BITS: u32 = 32 - MARK_BITS;
 const MOST_MARKS: usize = 1792;
 const TOO_HIGH: u8 = 15;
+pub(crate) const FEW_SKETCHES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum HyperLogLog {
@@ -39,11 +41,37 @@ fn place(&mark: &u32) -> u64 {
     u64::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(mark >> RANK_BITS)
 }
 
+#[inline]
+fn rank(hash: u64) -> u32 {
+    (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1
+}
+
 impl HyperLogLog {
     #[inline]
     pub fn add(&mut self, hash: u64) {
-        let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
-        self.mark(((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank);
+        self.mark(((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank(hash));
+    }
+
+    /// Adds each word to the sketch of its group, of which there are at most [`FEW_SKETCHES`]. The registers are found
+    /// once for all rows, and the rows of sparse sketches are left for afterwards.
+    pub fn add_to_few(sketches: &mut [Self], groups: &[u32], words: &[i64]) {
+        let mut later = Vec::new();
+        let mut dense: [Option<&mut [u8; REGISTERS]>; FEW_SKETCHES] = [const { None }; _];
+        for (group, sketch) in sketches.iter_mut().enumerate() {
+            if let Self::Dense(registers) = sketch {
+                dense[group] = registers.first_chunk_mut();
+            }
+        }
+        for (&group, &word) in groups.iter().zip(words) {
+            let hash = mix(word as u64);
+            let Some(registers) = &mut dense[group as usize % FEW_SKETCHES] else {
+                later.push((group, hash));
+                continue;
+            };
+            let register = &mut registers[(hash >> (64 - BITS)) as usize];
+            *register = (rank(hash) as u8).max(*register);
+        }
+        later.into_iter().for_each(|(group, hash)| sketches[group as usize].add(hash));
     }
 
     #[inline]
@@ -161,7 +189,6 @@ fn read_marks<'de, D: Deserializer<'de>>(from: D) -> Result<HashTable<u32>, D::E
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kernel::words::mix;
 
     #[test]
     fn registers_of_every_rank_survive_the_wire() {

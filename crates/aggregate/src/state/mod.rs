@@ -7,6 +7,7 @@
 mod accumulator;
 mod exact;
 pub(crate) mod frequent;
+mod grouping;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
@@ -27,6 +28,7 @@ pub use self::accumulator::Accumulator;
 pub(crate) use self::exact::Dyadic;
 use self::exact::Exact;
 use self::frequent::Frequent;
+pub use self::grouping::Grouping;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 use self::numeric_sum::NumericSum;

@@ -2,12 +2,14 @@
 //!
 //! A cell has a count in its top bits, and below it the sum of so many values, each raised by a bias so that it is not
 //! negative. The sum has room for a full count, so a cell is full just when adding to it carries out. It is then
-//! spilled into a [`Total`]. Groups are numbered by first sight, so those that fill their cells come early, and few
-//! totals are needed.
+//! spilled into a [`Total`]. That takes thousands of rows, so few groups have one.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::total::Total;
+use crate::kernel::words::indices;
 use crate::wire::Record;
 
 const VALUE_BITS: u32 = 40;
@@ -18,9 +20,7 @@ const BIAS: i64 = 1 << (VALUE_BITS - 1);
 pub(crate) struct Running {
     #[serde(with = "crate::wire")]
     cells: Vec<Short>,
-    /// For the first few groups.
-    #[serde(with = "crate::wire")]
-    spilled: Vec<Total>,
+    spilled: BTreeMap<u32, [i64; 3]>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,7 +46,7 @@ impl Running {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.cells[..]) + size_of_val(&self.spilled[..])
+        size_of_val(&self.cells[..]) + self.spilled.len() * 2 * size_of::<Total>()
     }
 
     pub fn resize(&mut self, groups: usize) {
@@ -55,38 +55,64 @@ impl Running {
 
     pub fn shrink_to_fit(&mut self) {
         self.cells.shrink_to_fit();
-        self.spilled.shrink_to_fit();
     }
 
-    pub fn add(&mut self, groups: &[u32], values: &[i64]) {
-        let rows = groups.iter().map(|&group| group as usize).zip(values);
+    /// Adds nothing, and says so, if a value is too wide for a cell.
+    #[must_use]
+    pub fn add(&mut self, groups: &[u32], values: &[i64]) -> bool {
         if values.iter().fold(0, |bits, value| bits | value.wrapping_add(BIAS)) >> VALUE_BITS != 0 {
-            self.spilled.resize(self.cells.len(), Total::default());
-            return rows.for_each(|(group, &value)| self.spilled[group].add(value));
+            return false;
         }
         let cells = &mut self.cells[..];
-        for (group, &value) in rows {
-            let one = Short::join([value, 1]);
-            match cells[group].0.checked_add(one.0) {
-                Some(sum) => cells[group].0 = sum,
-                None => spill(&mut self.spilled, group, total_of(std::mem::replace(&mut cells[group], one))),
+        for (&group, &value) in groups.iter().zip(values) {
+            let (cell, one) = (&mut cells[group as usize], Short::join([value, 1]));
+            match cell.0.checked_add(one.0) {
+                Some(sum) => cell.0 = sum,
+                None => spill(&mut self.spilled, group, total_of(std::mem::replace(cell, one))),
             }
         }
+        true
     }
 
     /// When all the rows are of one group.
-    pub fn add_total(&mut self, group: usize, total: Total) {
+    pub fn add_total(&mut self, group: u32, total: Total) {
         spill(&mut self.spilled, group, total);
     }
 
     #[inline]
     pub fn total(&self, group: usize) -> Total {
         let short = total_of(self.cells[group]);
-        self.spilled.get(group).map_or(short, |&spilled| plus(spilled, short))
+        self.spilled.get(&(group as u32)).map_or(short, |&spilled| plus(Total::join(spilled), short))
     }
 
     pub fn totals(&self) -> impl Iterator<Item = Total> {
-        (0..self.len()).map(|group| self.total(group))
+        let mut spilled = self.spilled.iter();
+        let mut next = spilled.next();
+        (0..).zip(&self.cells).map(move |(group, &cell)| match next {
+            Some((&its, &total)) if its == group => {
+                next = spilled.next();
+                plus(Total::join(total), total_of(cell))
+            }
+            _ => total_of(cell),
+        })
+    }
+
+    /// The groups that have a value, in order.
+    pub fn occupied(&self) -> Vec<u32> {
+        let mut groups = indices(&self.cells, |cell| cell.0 != 0);
+        // Only `add_total` leaves a cell empty.
+        for &group in self.spilled.keys().filter(|&&group| self.cells[group as usize].0 == 0) {
+            groups.insert(groups.partition_point(|&other| other < group), group);
+        }
+        groups
+    }
+
+    /// Keeps these groups, which are in order, and numbers them anew.
+    pub fn keep(&mut self, groups: &[u32]) {
+        self.cells = groups.iter().map(|&group| self.cells[group as usize]).collect();
+        let renumber =
+            |(group, total): (&u32, &[i64; 3])| Some((groups.binary_search(group).ok()? as u32, *total));
+        self.spilled = self.spilled.iter().filter_map(renumber).collect();
     }
 }
 
@@ -103,9 +129,9 @@ fn plus(a: Total, b: Total) -> Total {
 }
 
 #[cold]
-fn spill(spilled: &mut Vec<Total>, group: usize, total: Total) {
-    spilled.resize(spilled.len().max(group + 1), Total::default());
-    spilled[group] = plus(spilled[group], total);
+fn spill(spilled: &mut BTreeMap<u32, [i64; 3]>, group: u32, total: Total) {
+    let so_far = spilled.entry(group).or_default();
+    *so_far = plus(Total::join(*so_far), total).split();
 }
 
 #[cfg(test)]
@@ -114,16 +140,30 @@ mod tests {
 
     #[test]
     fn cells_that_fill_with_extreme_values_lose_nothing() {
-        for value in [BIAS - 1, -BIAS, BIAS, -BIAS - 1, -1, i64::MAX, i64::MIN] {
+        for value in [BIAS - 1, -BIAS, -1] {
             let mut running = Running::default();
             running.resize(3);
             for rows in 1..=9000 {
-                running.add(&[1], &[value]);
+                assert!(running.add(&[1], &[value]));
                 let total = running.total(1);
                 assert_eq!((total.sum(), total.count), (i128::from(value) * i128::from(rows), rows));
                 assert_eq!(Short::join(running.cells[1].split()).0, running.cells[1].0);
             }
             assert_eq!((running.total(0).count, running.total(2).count), (0, 0));
+            assert!(running.totals().map(|total| total.count).eq([0, 9000, 0]));
+            assert_eq!(running.occupied(), [1]);
+            running.keep(&[1]);
+            assert_eq!((running.len(), running.total(0).sum()), (1, i128::from(value) * 9000));
         }
+    }
+
+    #[test]
+    fn values_that_fit_no_cell_are_refused() {
+        let mut running = Running::default();
+        running.resize(1);
+        for value in [BIAS, -BIAS - 1, i64::MAX, i64::MIN] {
+            assert!(!running.add(&[0, 0], &[1, value]));
+        }
+        assert_eq!(running.total(0).count, 0);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Batch, Grouper, Measure};
+use aggregate::{Accumulator, Batch, Grouper, Grouping, Measure};
 use expr::Expr;
 use host::Priority;
 use layout::Table;
@@ -149,8 +149,11 @@ impl Number {
         let memory = node.host.memory().clone();
         let number = move |source: &Source, rows: Rows| {
             let keyed = !keys.is_empty();
-            let mut grouper = Grouper::new(&keys, &source.table)?.repeating(may_repeat);
-            let mut accumulators = accumulators(&measures, &source.table)?;
+            let grouper = Grouper::new(&keys, &source.table)?.repeating(may_repeat);
+            let mut grouping = Grouping::new(grouper, &measures, &source.table)?;
+            if !for_fold {
+                grouping = grouping.by_itself(&keys, &measures, &source.table, count(&rows));
+            }
             let mut packed = vec![Packed::default(); rows.len()];
             let (wanted, mut numbers) = (read_by(keys.iter().chain(arguments(&measures))), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
@@ -160,24 +163,22 @@ impl Number {
                     let start = if for_fold { numbers.len() } else { 0 };
                     numbers.truncate(start);
                     if keyed {
-                        let before = grouper.text_bytes();
-                        grouper.number(batch, &mut numbers)?;
-                        growth.add_text(before, grouper.text_bytes())?;
-                        growth.add_values(batch.rows * keys.len(), || {
-                            grouper.bytes() + bytes_of(&accumulators)
-                        })?;
+                        let before = grouping.grouper().text_bytes();
+                        grouping.number(batch, &mut numbers)?;
+                        growth.add_text(before, grouping.grouper().text_bytes())?;
+                        growth.add_values(batch.rows * keys.len(), || grouping.bytes())?;
                     }
-                    let numbers = keyed.then(|| &numbers[start..]);
-                    update(&mut accumulators, batch, numbers, grouper.len(), &mut growth, || grouper.bytes())
+                    let (numbers, groups) = (keyed.then(|| &numbers[start..]), grouping.groups());
+                    let key_bytes = grouping.grouper().bytes();
+                    update(&mut grouping.accumulators, batch, numbers, groups, &mut growth, key_bytes)
                 })?;
                 if keyed && for_fold {
                     packed[stripe] = Packed::encode_narrow(&numbers);
                 }
-                growth.weigh(grouper.bytes() + bytes_of(&accumulators))?;
+                growth.weigh(grouping.bytes())?;
             }
-            let groups = grouper.len();
-            let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
-            Ok(Numbered { keys: grouper.finish()?, numbers: keyed.then(|| Arc::new(packed)), states })
+            let (keys, states) = grouping.finish()?;
+            Ok(Numbered { keys, numbers: keyed.then(|| Arc::new(packed)), states })
         };
         portion.with_columns(node, table, columns, rows, number).await
     }
@@ -223,7 +224,7 @@ impl Fold {
                         done += batch.rows;
                     }
                     let numbers = numbers.is_some().then_some(&of_batch[..]);
-                    update(&mut accumulators, batch, numbers, groups, &mut growth, || 0)
+                    update(&mut accumulators, batch, numbers, groups, &mut growth, 0)
                 })?;
                 growth.weigh(bytes_of(&accumulators))?;
             }
@@ -239,14 +240,14 @@ fn update(
     numbers: Option<&[u32]>,
     groups: usize,
     growth: &mut Growth,
-    key_bytes: impl Fn() -> usize,
+    key_bytes: usize,
 ) -> Result<(), Failure> {
     (0..accumulators.len()).try_for_each(|place| {
         let accumulator = &mut accumulators[place];
         let before = accumulator.text_bytes();
         accumulator.update(batch, numbers, groups)?;
         growth.add_text(before, accumulator.text_bytes())?;
-        growth.add_values(batch.rows, || key_bytes() + bytes_of(accumulators))
+        growth.add_values(batch.rows, || key_bytes + bytes_of(accumulators))
     })
 }
 

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aggregate::Kind;
 use catalog::{Group, View};
+use expr::{Expr, ValueType};
 use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName};
 use net::PeerId;
 use rebuild::Scan;
@@ -16,9 +18,10 @@ use crate::failover::Shortages;
 use crate::plan::{Grain, Needs, SMALL_STEP, Share, Steps, share_of};
 use crate::protocol::{Portion, Size, Task};
 
-/// About how many rows one task scans. Smaller tasks repeat their keys; larger ones leave cores idle, and their tables
-/// of keys outgrow the caches.
-const TASK_LINES: u64 = 1 << 20;
+/// About how many rows one task scans. Smaller tasks repeat their keys; larger ones leave cores idle.
+const TASK_LINES: u64 = 1 << 22;
+/// The same where most rows may bring a new key, so that a larger table would only outgrow the caches.
+const WIDE_TASK_LINES: u64 = 1 << 20;
 /// What a holder spends on a stripe before its first row.
 const FOR_A_STRIPE: Duration = Duration::from_micros(30);
 /// An index, or an end of the window, is taken to leave one line in so many.
@@ -48,16 +51,17 @@ impl Tasks {
         let lines = |stripe: &&Wanted| relay.lines_left(stripe, linear);
         let left: Vec<&Wanted> = wanted.iter().filter(|stripe| lines(stripe) > 0).collect();
         let by_hour = relay.goes_by_hour(&left, left.iter().map(lines).sum());
-        // A stripe always goes to the same stand-in, so that what has been rebuilt is found again. A long scan is cut
-        // that way whoever is out, so that a stall changes none of its tasks, and later rounds find their partial results.
-        let classes = if left.iter().map(lines).sum::<u64>() > TASK_LINES { PARITY } else { 1 };
+        // A stripe always goes to the same stand-in, so that what has been rebuilt is found again. A scan of several
+        // tasks is cut that way whoever is out, so that a stall changes none of them. Others are cut when it comes.
+        let task_lines = relay.task_lines();
+        let classes = if left.iter().map(lines).sum::<u64>() > 3 * task_lines { PARITY } else { 1 };
         let mut alike: BTreeMap<(bool, usize), Vec<&Wanted>> = BTreeMap::new();
         for &stripe in &left {
             let class = rebuild::stand_in_of(stripe.name.id) % classes;
             alike.entry((by_hour && stripe.summary.hourly, class)).or_default().push(stripe);
         }
         for (&(hourly, class), stripes) in &alike {
-            for run in even_parts(stripes, lines) {
+            for run in even_parts(stripes, task_lines, lines) {
                 let (share, lines) = (Arc::new(relay.share(group, run, linear)), run.iter().map(lines).sum());
                 let cost = relay.cost(lines, run.len());
                 let size = if lines < SMALL_STEP { Size::Small } else { Size::Large };
@@ -86,6 +90,25 @@ impl Tasks {
 }
 
 impl Relay<'_> {
+    /// Guesses from their types how many values the keys have, and the measures that list theirs. A wrong guess costs
+    /// only time: a task that outgrows its memory is asked again in chunks. Every round must guess alike.
+    fn task_lines(&self) -> u64 {
+        let (job, schema) = (&self.round.job, &self.table.schema);
+        let is_hour = |expr: &Expr| Needs { schema, hourly: true }.columns([expr]).is_empty();
+        let is_label = |id| !self.table.labels.of(id).is_empty();
+        let width = |expr: &Expr| match expr.ty {
+            _ if is_hour(expr) => 0,
+            ValueType::Boolean => 0,
+            ValueType::Varchar if expr.columns().into_iter().all(is_label) => 0,
+            ValueType::SmallInt | ValueType::Int | ValueType::Date | ValueType::Timestamp => 1,
+            _ => 2,
+        };
+        let lists_values = |kind| matches!(kind, Kind::Distinct | Kind::Frequencies | Kind::Frequent);
+        let listed = job.measures.iter().filter(|measure| lists_values(measure.kind));
+        let values = job.keys.iter().chain(listed.filter_map(|measure| measure.argument.as_ref()));
+        if values.map(width).sum::<usize>() <= 1 { TASK_LINES } else { WIDE_TASK_LINES }
+    }
+
     /// Whether the stripes whose directories tell every row's hour get tasks that do without the time column.
     fn goes_by_hour(&self, stripes: &[&Wanted], lines: u64) -> bool {
         let (job, exact) = (&self.round.job, Needs { schema: &self.table.schema, hourly: false });
@@ -187,10 +210,10 @@ impl Pending {
     }
 }
 
-/// Runs of `items` whose weights are about equal, and as near to [`TASK_LINES`] as can be.
-fn even_parts<T>(items: &[T], weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+/// Runs of `items` whose weights are about equal, and as near to `aim` as can be.
+fn even_parts<T>(items: &[T], aim: u64, weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
     let total: u64 = items.iter().map(&weight).sum();
-    let each = total.div_ceil(((total + TASK_LINES / 2) / TASK_LINES).max(1));
+    let each = total.div_ceil(((total + aim / 2) / aim).max(1));
     let mut filled = 0;
     items.split_inclusive(move |item| {
         filled += weight(item);

@@ -100,9 +100,11 @@ impl Data {
     fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
         let early = self.with_labels(&self.table, random);
         let table = Arc::new(self.with_labels(&early, random));
-        let mut grouper = Grouper::new(&job.keys, &table)?.repeating(ask.lets_keys_repeat(job));
-        let mut accumulators =
-            job.measures.iter().map(|each| Accumulator::new(each, &table)).collect::<Result<Vec<_>>>()?;
+        let grouper = Grouper::new(&job.keys, &table)?.repeating(ask.lets_keys_repeat(job));
+        // Any guess at the rows is allowed, and decides which keys may be their own numbers.
+        let guess = rows.len() << (rows.len() % 12);
+        let mut grouping =
+            Grouping::new(grouper, &job.measures, &table)?.by_itself(&job.keys, &job.measures, &table, guess);
         for rows in rows.chunks(random.random_range(rows.len() / 8 + 1..=rows.len() + 1)) {
             let (stored, as_runs) = (if random.random() { &early } else { &*table }, random.random());
             let batch = |exprs: &[Expr], rows: &[u32]| {
@@ -125,24 +127,25 @@ impl Data {
                 rows = pick(&rows, &passing(test, &rows)?);
             }
             let mut numbers = Vec::new();
-            grouper.number(&batch(&job.keys, &rows), &mut numbers)?;
-            for (measure, accumulator) in job.measures.iter().zip(&mut accumulators) {
+            grouping.number(&batch(&job.keys, &rows), &mut numbers)?;
+            let groups = grouping.groups();
+            for (measure, accumulator) in job.measures.iter().zip(&mut grouping.accumulators) {
                 let kept = measure
                     .filter
                     .as_ref()
                     .map_or(Ok((0..rows.len()).collect()), |test| passing(test, &rows))?;
                 let batch = batch(measure.argument.as_slice(), &pick(&rows, &kept));
-                accumulator.update(&batch, Some(&pick(&numbers, &kept)), grouper.len())?;
+                accumulator.update(&batch, Some(&pick(&numbers, &kept)), groups)?;
             }
         }
-        let groups = grouper.len();
-        let finish = |(accumulator, measure): (Accumulator, &Measure)| {
-            let states = accumulator.finish(groups);
+        let (keys, states) = grouping.finish()?;
+        let groups = keys.len();
+        let finish = |(states, measure): (States, &Measure)| {
             let as_rolled_up = measure.kind.is_linear() && random.random();
             if as_rolled_up { States::from_counters(measure, groups, states.counters()?) } else { Ok(states) }
         };
-        let states = accumulators.into_iter().zip(&job.measures).map(finish).collect::<Result<_>>()?;
-        Ok(Partial::new(grouper.finish()?, states))
+        let states = states.into_iter().zip(&job.measures).map(finish).collect::<Result<_>>()?;
+        Ok(Partial::new(keys, states))
     }
 }
 

@@ -21,7 +21,8 @@ use crate::{Batch, Result};
 pub struct Grouper {
     keys: Vec<Key>,
     numberer: Numberer,
-    /// If the only key is a column of labels: the numbers of the tags met so far, or `u32::MAX`.
+    /// If the only key is a column of labels: the numbers of the tags met so far, or `u32::MAX`. Its length is a power
+    /// of two.
     by_tag: Vec<u32>,
 }
 
@@ -39,7 +40,7 @@ impl Grouper {
             let buckets = (keys.len() > 1 && expr.ty == ValueType::Timestamp).then(|| Numberer::new(1));
             Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
         };
-        let (numberer, by_tag) = (Numberer::new(keys.len()), Vec::new());
+        let (numberer, by_tag) = (Numberer::new(keys.len()), vec![u32::MAX]);
         Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag })
     }
 
@@ -52,23 +53,29 @@ impl Grouper {
         self
     }
 
+    /// Gives the first numbers to these distinct values of a lone integer key.
+    pub(crate) fn begin_with(&mut self, words: &[i64]) {
+        self.numberer.number(&[Words::dense(words)], words.len(), &mut Vec::new());
+    }
+
     /// Appends each row's group number. Numbers are dense, and given in order of first sight.
     pub fn number(&mut self, batch: &Batch, numbers: &mut Vec<u32>) -> Result<()> {
         match &mut self.keys[..] {
             [] => numbers.resize(numbers.len() + batch.rows, 0),
             [Key { program, interner, .. }] => {
-                let (start, tags) = (numbers.len(), program.label_tags(batch)?.unwrap_or_default());
-                let known = |&tag: &i64| self.by_tag.get(tag as usize).copied().unwrap_or(u32::MAX);
-                numbers.extend(tags.iter().map(known));
-                if numbers[start..].iter().copied().reduce(u32::max).is_none_or(|most| most == u32::MAX) {
-                    numbers.truncate(start);
-                    number_by(program, interner, &mut self.numberer, batch, numbers)?;
-                    for (&tag, &number) in tags.iter().zip(&numbers[start..]) {
-                        if self.by_tag.len() <= tag as usize {
-                            self.by_tag.resize(tag as usize + 1, u32::MAX);
-                        }
-                        self.by_tag[tag as usize] = number;
+                let (start, tags) = (numbers.len(), program.label_tags(batch)?);
+                if let Some((tags, bound)) = tags {
+                    self.by_tag.resize(self.by_tag.len().max(bound), u32::MAX);
+                    let known = &self.by_tag[..bound];
+                    numbers.extend(tags.iter().map(move |&tag| known[tag as usize & (bound - 1)]));
+                    if numbers[start..].iter().copied().fold(0, u32::max) < u32::MAX {
+                        return Ok(());
                     }
+                    numbers.truncate(start);
+                }
+                number_by(program, interner, &mut self.numberer, batch, numbers)?;
+                for (&tag, &number) in tags.unwrap_or_default().0.iter().zip(&numbers[start..]) {
+                    self.by_tag[tag as usize] = number;
                 }
             }
             keys => {
