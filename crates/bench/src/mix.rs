@@ -14,6 +14,31 @@ pub const SCHEMA: &str = include_str!("../../../examples/larchmont/schema.sql");
 pub static QUERIES: LazyLock<Vec<Query>> =
     LazyLock::new(|| parse(include_str!("../../../examples/larchmont/queries.sql")));
 
+pub static UNFORESEEN: LazyLock<Vec<Query>> =
+    LazyLock::new(|| parse(include_str!("../../../examples/larchmont/unforeseen.sql")));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Mix {
+    /// The main job: examples/larchmont/queries.sql
+    Main,
+    /// What the example's families were not tuned for: examples/larchmont/unforeseen.sql
+    Unforeseen,
+}
+
+impl Mix {
+    pub fn queries(self) -> &'static [Query] {
+        match self {
+            Mix::Main => &QUERIES,
+            Mix::Unforeseen => &UNFORESEEN,
+        }
+    }
+}
+
+pub fn of_both_mixes() -> impl Iterator<Item = &'static Query> {
+    QUERIES.iter().chain(&*UNFORESEEN)
+}
+
 #[derive(Debug)]
 pub struct Query {
     pub name: &'static str,
@@ -34,7 +59,7 @@ impl Serialize for Query {
 impl<'de> Deserialize<'de> for &'static Query {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let name = String::deserialize(from)?;
-        QUERIES.iter().find(|query| query.name == name).ok_or_else(|| serde::de::Error::custom(name))
+        of_both_mixes().find(|query| query.name == name).ok_or_else(|| serde::de::Error::custom(name))
     }
 }
 
@@ -82,6 +107,8 @@ pub struct Question {
     pub code: u8,
     /// What `message` must contain.
     pub word: String,
+    /// The far end of `like`.
+    pub address: String,
 }
 
 impl Question {
@@ -103,15 +130,22 @@ impl Question {
         let code = world.sample_code(random);
         let text = CODES[usize::from(world.sample_code(random))].text;
         let words: Vec<&str> = text.split(' ').filter(|word| word.len() > 3).collect();
+        let like = world.sample_flow(random);
         Question {
             query,
             span,
             time: to - length..to,
-            like: world.sample_flow(random),
+            like,
             rtt_us: random.random_range(20_000..150_000),
             code,
             word: words.choose(random).unwrap_or(&text).to_string(),
+            address: world.destination_address(like.destination).to_string(),
         }
+    }
+
+    /// The first two octets of one of the 64 networks that subscribers' IPv4 addresses are in.
+    pub fn subnet(&self) -> [u8; 2] {
+        [100, 64 + (self.like.subscriber % 64) as u8]
     }
 
     /// The query of this name over `time`, with other parameters that are always the same.
@@ -135,6 +169,8 @@ impl Question {
             (":rtt", self.rtt_us.to_string()),
             (":code", quoted(CODES[usize::from(self.code)].name)),
             (":pattern", format!("'%{}%'", self.word)),
+            (":subnet", format!("'{}.{}.0.0/16'", self.subnet()[0], self.subnet()[1])),
+            (":address", quoted(&self.address)),
         ];
         parameters.iter().fold(self.query.text.to_owned(), |sql, (name, value)| sql.replace(name, value))
     }
@@ -159,12 +195,13 @@ mod tests {
         let dealt = deal(&QUERIES.iter().collect::<Vec<_>>(), 100, &mut Random::seed_from_u64(1));
         let share = |class| dealt.iter().filter(|query| query.class == class).count();
         assert_eq!((QUERIES.len(), share("dashboard"), share("adhoc"), share("heavy")), (19, 57, 27, 16));
+        assert_eq!((UNFORESEEN.len(), UNFORESEEN.iter().map(|query| query.weight).sum()), (16, 100));
     }
 
     #[test]
     fn every_parameter_gets_a_value() {
         let (world, random) = (World::new(1), &mut Random::seed_from_u64(1));
-        for query in QUERIES.iter() {
+        for query in of_both_mixes() {
             let sql = Question::draw(query, Span::Day, world.week().end, &world, random).sql();
             assert!(!sql.contains(" :"), "{sql}");
         }

@@ -136,6 +136,9 @@ impl Network {
 }
 
 impl World {
+    /// No subscriber's number is greater.
+    pub const MOST_SUBSCRIBERS: u32 = SWITCHES as u32 * *SUBSCRIBERS_ON_A_SWITCH.end() as u32;
+
     /// A subscriber's address: in the carrier-grade NAT range, or in Larchmont's IPv6 prefix.
     pub fn subscriber_address(&self, subscriber: u32) -> IpAddr {
         let bits = scramble(self.network.salt.rotate_left(31), subscriber.into());

@@ -1,7 +1,7 @@
 //! The right answers, by plain loops over rows that are made again from the ledger.
 //!
 //! It parses no SQL and knows nothing of fragments: each query of the mix is written out by hand in
-//! [`queries`]. Rows are made a few appends at a time and shown to every question, so memory goes to the
+//! [`queries`] or [`unforeseen`]. Rows are made a few appends at a time and shown to every question, so memory goes to the
 //! questions' groups and not to the rows.
 //!
 //! Week-long questions that differ only in their time and snapshot have nine rows in ten in common. Those are folded
@@ -10,6 +10,7 @@
 mod compare;
 mod fold;
 mod queries;
+mod unforeseen;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -45,13 +46,13 @@ pub fn fold(
     go_on: impl Fn(u64) -> bool,
 ) -> Option<Vec<Box<dyn Fold>>> {
     let mut parts: Vec<Part> =
-        questions.iter().map(|&(question, snapshot)| Part::new(question, snapshot)).collect();
+        questions.iter().map(|&(question, snapshot)| Part::new(question, snapshot, world)).collect();
     let families = families(questions);
     for members in &families {
         let common = members.iter().map(|&member| parts[member].scope.clone()).reduce(Scope::within);
         let common = common.expect("a family has members");
         members.iter().for_each(|&member| parts[member].except = Some(common.clone()));
-        parts.push(Part { scope: common, ..Part::new(questions[members[0]].0, 0) });
+        parts.push(Part { scope: common, ..Part::new(questions[members[0]].0, 0, world) });
     }
     for entries in runs(entries, ROWS_MADE_BY_A_CORE * crate::cores() as u32, |entry| entry.append.rows) {
         let made: Vec<(&Entry, Rows)> =
@@ -106,9 +107,9 @@ struct Part {
 }
 
 impl Part {
-    fn new(question: &Question, snapshot: u64) -> Part {
+    fn new(question: &Question, snapshot: u64, world: &World) -> Part {
         Part {
-            fold: queries::fold(question),
+            fold: unforeseen::fold(question, world).unwrap_or_else(|| queries::fold(question)),
             scope: Scope { time: question.time.clone(), snapshot },
             except: None,
         }

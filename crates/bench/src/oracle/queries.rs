@@ -150,7 +150,7 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
 }
 
 /// A row for each group, ordered by its keys.
-fn by_key<S>(row: impl Fn(usize, S) -> Vec<Cell>) -> impl FnOnce(Groups<S>, &World) -> Shape {
+pub fn by_key<S>(row: impl Fn(usize, S) -> Vec<Cell>) -> impl FnOnce(Groups<S>, &World) -> Shape {
     move |groups, _| {
         let mut rows: Vec<Vec<Cell>> = groups.into_iter().map(|(key, state)| row(key, state)).collect();
         rows.sort_by(|a, b| a.partial_cmp(b).expect("keys differ, and come first"));
@@ -159,7 +159,7 @@ fn by_key<S>(row: impl Fn(usize, S) -> Vec<Cell>) -> impl FnOnce(Groups<S>, &Wor
 }
 
 /// Sums of `values` by `key`, ordered by key.
-fn sums<R: Row, const N: usize>(
+pub fn sums<R: Row, const N: usize>(
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     values: impl Fn(&R) -> [i64; N] + Send + 'static,
     row: impl Fn(usize, [i64; N]) -> Vec<Cell> + Send + 'static,
@@ -171,19 +171,29 @@ where
 }
 
 /// The keys with the `limit` largest sums of `value`.
-fn top<R: Row>(
+pub fn top<R: Row>(
     limit: usize,
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     value: impl Fn(&R) -> i64 + Send + 'static,
     key_cells: impl Fn(usize, &World) -> Vec<Cell> + Send + 'static,
 ) -> Box<dyn Fold> {
     let finish = move |groups: Groups<[i64; 1]>, world: &World| {
-        let mut totals: Vec<(usize, i64)> = groups.into_iter().map(|(key, [total])| (key, total)).collect();
-        totals.sort_unstable_by_key(|&(_, total)| Reverse(total));
-        let least = totals.get(limit - 1).map_or(i64::MIN, |&(_, total)| total);
-        let candidates = totals.into_iter().take_while(|&(_, total)| total >= least);
-        let row = |(key, total)| [key_cells(key, world), vec![Int(total)]].concat();
-        Shape::Top { candidates: candidates.map(row).collect(), limit }
+        let totals = groups.into_iter().map(|(key, [total])| (key, total));
+        leaders(limit, totals, |key| key_cells(key, world))
     };
     grouping(key, move |[total]: &mut [i64; 1], row| *total += value(row), finish)
+}
+
+/// The groups with the `limit` largest scores, each as its `cells` and then its score.
+pub fn leaders<G>(
+    limit: usize,
+    scores: impl IntoIterator<Item = (G, i64)>,
+    cells: impl Fn(G) -> Vec<Cell>,
+) -> Shape {
+    let mut scores = Vec::from_iter(scores);
+    scores.sort_unstable_by_key(|&(_, score)| Reverse(score));
+    let least = scores.get(limit - 1).map_or(i64::MIN, |&(_, score)| score);
+    let candidates = scores.into_iter().take_while(|&(_, score)| score >= least);
+    let row = |(group, score)| [cells(group), vec![Int(score)]].concat();
+    Shape::Top { candidates: candidates.map(row).collect(), limit }
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::compare::{Cell, Shape};
 use super::*;
 use crate::logs::{Append, Flow, Random, Switches, Table};
-use crate::mix::{QUERIES, Span};
+use crate::mix::{QUERIES, Span, of_both_mixes};
 
 fn answer(rows: Value, bound: Value) -> Answer {
     let width = rows[0].as_array().map_or(0, Vec::len);
@@ -88,7 +88,7 @@ fn folds_of_parts_add_up_to_the_fold_of_the_whole() {
     let entry = |(append, snapshot)| Entry { append, snapshot, csv_bytes: 0 };
     let entries: Vec<Entry> = history.bulk.into_iter().chain(history.small).zip(1..).map(entry).collect();
     let mut draw = |query| Question::draw(query, Span::Week, world.week().end, &world, random);
-    let questions: Vec<Question> = QUERIES.iter().map(&mut draw).collect();
+    let questions: Vec<Question> = of_both_mixes().map(&mut draw).collect();
     let questions: Vec<_> = questions.iter().map(|question| (question, entries.len() as u64 - 9)).collect();
 
     let mut merged = fold(&world, &[], &questions, |_| true).unwrap();
@@ -112,7 +112,7 @@ fn questions_that_share_rows_get_the_answers_that_they_get_alone() {
     let entry = |(append, snapshot)| Entry { append, snapshot, csv_bytes: 0 };
     let entries: Vec<Entry> = world.history(20_000, 0, 2).bulk.into_iter().zip(1..).map(entry).collect();
     let mut questions = Vec::new();
-    for (query, lacking) in QUERIES.iter().flat_map(|query| [(query, 0), (query, 11), (query, 30)]) {
+    for (query, lacking) in of_both_mixes().flat_map(|query| [(query, 0), (query, 11), (query, 30)]) {
         let question = Question::draw(query, Span::Week, world.week().end, &world, random);
         questions.push((question, entries.len() as u64 - lacking));
     }

@@ -17,12 +17,14 @@ use super::analysts::Asked;
 use crate::crew::{Machine, pack};
 use crate::error::Error;
 use crate::ledger::{Entry, Page};
-use crate::mix::Question;
+use crate::mix::{Mix, Question};
 use crate::oracle::{self, Expected, Fold, QUESTIONS_A_CORE_AT_ONCE, Verdict};
 use crate::report::Outcome;
 
 /// Their packed groups, 180 MB over 6 million rows, wait until all are exchanged.
 const QUESTIONS_IN_AN_EXCHANGE: usize = 1_050;
+/// Some of these have nearly a group for each row.
+const UNFORESEEN_A_CORE_AT_ONCE: usize = 8;
 
 /// With its place among all that were asked, and the snapshot of its answer.
 type Task = (usize, Question, u64);
@@ -112,7 +114,11 @@ impl Run {
         let owners: BTreeMap<usize, usize> =
             by_kind.iter().map(|task| task.0).zip((0..seats).cycle()).collect();
         let mut share = Share { own: BTreeMap::new(), others: vec![Vec::new(); seats] };
-        for tasks in tasks.chunks(QUESTIONS_A_CORE_AT_ONCE * crate::cores()) {
+        let a_core = match self.settings.mix {
+            Mix::Main => QUESTIONS_A_CORE_AT_ONCE,
+            Mix::Unforeseen => UNFORESEEN_A_CORE_AT_ONCE,
+        };
+        for tasks in tasks.chunks(a_core * crate::cores()) {
             let questions: Vec<_> =
                 tasks.iter().map(|(_, question, snapshot)| (question, *snapshot)).collect();
             let go_on = |rows: u64| {

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::error::Error;
 use crate::logs::SWITCHES;
-use crate::mix::{QUERIES, Query};
+use crate::mix::{Mix, Query};
 
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Settings {
@@ -85,6 +85,9 @@ pub struct Settings {
     /// Instead of the open loop, ask each query this many times over a week, one at a time
     #[arg(long, value_name = "TIMES", conflicts_with_all = ["queries", "duration", "rate"], help_heading = "Load")]
     pub one_at_a_time: Option<usize>,
+    /// Which queries to ask
+    #[arg(long, value_enum, default_value_t = Mix::Main, help_heading = "Load")]
+    pub mix: Mix,
     /// Ask only these queries or classes, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = "Load")]
     pub only: Vec<String>,
@@ -206,7 +209,7 @@ impl Settings {
         if self.machine.max(self.bystanders) >= self.machines {
             return Err(Error::NoSuchMachine);
         }
-        let unknown = self.only.iter().find(|name| !QUERIES.iter().any(|query| is_named(query, name)));
+        let unknown = self.only.iter().find(|name| !self.mix.queries().iter().any(|query| is_named(query, name)));
         unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
     }
 
@@ -234,7 +237,7 @@ impl Settings {
     pub(super) fn chosen_queries(&self) -> Vec<&'static Query> {
         let chosen =
             |query: &&Query| self.only.is_empty() || self.only.iter().any(|name| is_named(query, name));
-        QUERIES.iter().filter(chosen).collect()
+        self.mix.queries().iter().filter(chosen).collect()
     }
 
     /// What goes with every query. Nothing unless asked for, as older versions refuse keys that they lack.
