@@ -27,4 +27,4 @@ pub use kernel::batch::{Batch, Input, Predicate};
 pub use kernel::group::{Grouper, Keys};
 pub use kernel::probe::Sieve;
 pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
-pub use state::{Accumulator, Counter, Grouping, PairSums, Partial, States, Statistic};
+pub use state::{Accumulator, Counter, Grouping, PairSums, Partial, Present, States, Statistic};

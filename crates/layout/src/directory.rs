@@ -4,6 +4,7 @@
 
 mod lookup;
 mod narrow;
+mod starts;
 mod stored;
 mod wire;
 

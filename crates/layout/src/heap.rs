@@ -61,14 +61,17 @@ pub(crate) fn read(
         with_bytes.set_range(directory.lines_before(zones.start)..from.min(selection.len()));
         stretches.push(zones);
     }
-    let lengths = keep_with_bytes(&symbols.low, &mut with_bytes);
-    let strings: Vec<_> = with_bytes.ones().zip(lengths).collect();
+    symbols.low.retain_between(i64::MIN, IPV6, &mut with_bytes);
+    let mut lines = Vec::with_capacity(with_bytes.count());
+    with_bytes.ones().for_each(|line| lines.push(line));
+    let lengths = lengths(&symbols.low, &with_bytes);
 
-    let (mut heap, mut buffer, mut rest) = (Vec::new(), Vec::new(), &strings[..]);
+    let (mut heap, mut buffer, mut done) = (Vec::new(), Vec::new(), 0);
     for zones in stretches {
         let end = directory.lines_before(zones.end);
-        let own = rest.split_off(..rest.partition_point(|&(line, _)| line < end)).expect("it is a part");
+        let own = done..done + lines[done..].partition_point(|&line| line < end);
         let span = directory.span(lane, zones.clone());
+        done = own.end;
         if span.is_empty() {
             continue;
         }
@@ -77,37 +80,43 @@ pub(crate) fn read(
         }
         let zones = directory.line_ends(zones.clone()).into_iter().zip(ends.to_vec(zones));
         let zones = zones.map(|(lines, words)| (lines as usize, (words as usize - span.start) * WORD_BYTES));
-        let ranges = locate(own, zones, selection)?;
-        gather(high.text(span, &mut buffer), &ranges, &mut heap);
+        let bytes = high.text(span.clone(), &mut buffer);
+        match &lengths {
+            None => gather_addresses(&lines[own], zones, selection, bytes, &mut heap)?,
+            Some(lengths) => {
+                let ranges = locate(&lines[own.clone()], &lengths[own], zones, selection)?;
+                for run in ranges.chunk_by(|range, next| range.end == next.start) {
+                    heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
+                }
+            }
+        }
     }
     Ok(heap)
 }
 
-/// Deselects the lines that have no bytes, and says how many each of the others has. Addresses all have as many, so a
-/// column of them is only searched.
-fn keep_with_bytes(tags: &Packed, lines: &mut Selection) -> Vec<usize> {
-    tags.retain_between(i64::MIN, IPV6, lines);
-    let mut opaque = lines.clone();
+/// How many bytes each of these lines has. `None` if they are all addresses, which a search of the lane tells.
+fn lengths(tags: &Packed, with_bytes: &Selection) -> Option<Vec<usize>> {
+    let mut opaque = with_bytes.clone();
     tags.retain_between(i64::MIN, IPV6 - 1, &mut opaque);
-    if opaque.is_empty() {
-        return vec![ADDRESS_BYTES; lines.count()];
-    }
-    let mut negative = Vec::new();
-    tags.select(lines, &mut negative);
-    negative.into_iter().map(heap_len).collect()
+    (!opaque.is_empty()).then(|| {
+        let mut negative = Vec::new();
+        tags.select(with_bytes, &mut negative);
+        negative.into_iter().map(heap_len).collect()
+    })
 }
 
-/// Where the bytes of the selected lines are. `strings` are the lines of `zones` that have bytes, and how many. Each zone
+/// Where the bytes of the selected lines are. `lines` are those of `zones` that have bytes, and `lengths` how many. Each zone
 /// is the end of its lines and of its bytes. Whether a line is selected cannot be predicted, so that is no branch.
 fn locate(
-    strings: &[(usize, usize)],
+    lines: &[usize],
+    lengths: &[usize],
     zones: impl Iterator<Item = (usize, usize)>,
     selection: &Selection,
 ) -> Result<Vec<Range<usize>>, Error> {
-    let (mut ranges, mut found) = (vec![0..0; strings.len() + 1], 0);
-    let (mut strings, mut start) = (strings.iter().peekable(), 0usize);
+    let (mut ranges, mut found) = (vec![0..0; lines.len() + 1], 0);
+    let (mut strings, mut start) = (lines.iter().zip(lengths).peekable(), 0usize);
     for (line_end, zone_end) in zones {
-        while let Some(&(line, len)) = strings.next_if(|(line, _)| *line < line_end) {
+        while let Some((&line, &len)) = strings.next_if(|(line, _)| **line < line_end) {
             let end = start.saturating_add(len);
             ranges[found] = std::mem::replace(&mut start, end)..end;
             found += usize::from(selection.contains(line));
@@ -121,13 +130,28 @@ fn locate(
     Ok(ranges)
 }
 
-/// Addresses are copied without a call, and longer neighbours together.
-fn gather(bytes: &[u8], ranges: &[Range<usize>], heap: &mut Vec<u8>) {
-    if ranges.iter().all(|range| range.len() == ADDRESS_BYTES) {
-        let address = |range: &Range<usize>| bytes[range.start..].first_chunk::<ADDRESS_BYTES>().copied();
-        return heap.extend(ranges.iter().flat_map(|range| address(range).expect("it is within its zone")));
+/// Like [`locate`] for lines that all have an address, which are appended to `heap` in the same pass.
+fn gather_addresses(
+    lines: &[usize],
+    mut zones: impl Iterator<Item = (usize, usize)>,
+    selection: &Selection,
+    bytes: &[u8],
+    heap: &mut Vec<u8>,
+) -> Result<(), Error> {
+    let before = heap.len();
+    heap.resize(before + lines.len() * ADDRESS_BYTES, 0);
+    let (kept, mut found) = (heap[before..].as_chunks_mut::<ADDRESS_BYTES>().0, 0);
+    let (mut line_end, mut zone_end, mut rest) = (0, 0, &bytes[..0]);
+    for &line in lines {
+        while line >= line_end {
+            let start = zone_end;
+            (line_end, zone_end) = zones.next().ok_or(Error::Malformed)?;
+            rest = bytes.get(start..zone_end).ok_or(Error::Malformed)?;
+        }
+        let (address, others) = rest.split_first_chunk().ok_or(Error::Malformed)?;
+        (kept[found], rest) = (*address, others);
+        found += usize::from(selection.contains(line));
     }
-    for run in ranges.chunk_by(|range, next| range.end == next.start) {
-        heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
-    }
+    heap.truncate(before + found * ADDRESS_BYTES);
+    Ok(())
 }

@@ -63,10 +63,13 @@ impl Values {
             }
         }
         if table.schema.time() == Some(column) {
-            let mut rest = &mut values[..];
-            for zone in zones_under(directory, selection)? {
-                let own = rest.split_off_mut(..selection.count_range(zone.lines.clone()));
-                own.into_iter().flatten().for_each(|value| *value = value.wrapping_add(zone.time_base()));
+            if directory.lines() < selection.len() {
+                return Err(Error::Malformed);
+            }
+            let ((bases, ends), mut start) = (directory.runs_by_start(selection, 1), 0);
+            for (base, end) in bases.into_iter().zip(ends) {
+                let own = &mut values[std::mem::replace(&mut start, end as usize)..end as usize];
+                own.iter_mut().for_each(|value| *value = value.wrapping_add(base.unwrap_or(0)));
             }
         }
         Ok(Values::Words { values, nulls })

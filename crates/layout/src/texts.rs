@@ -13,6 +13,7 @@
 use std::fmt::Write;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use arrow::array::{Array, NullBufferBuilder, StringArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
@@ -124,28 +125,52 @@ fn write_ipv4(address: Ipv4Addr, out: &mut impl Write) -> std::fmt::Result {
 }
 
 /// Some rows of a `VARCHAR` column.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Texts {
     tags: Vec<i64>,
     nulls: Option<NullBuffer>,
     heap: Vec<u8>,
-    /// Where each row's bytes start. Empty when the heap is.
-    starts: Vec<u32>,
+    /// Those that any tag has.
+    bits: i64,
+    /// Where each row's bytes start, once that has been asked. Empty when the heap is.
+    starts: OnceLock<Vec<u32>>,
+}
+
+impl PartialEq for Texts {
+    fn eq(&self, other: &Texts) -> bool {
+        (&self.tags, &self.nulls, &self.heap) == (&other.tags, &other.nulls, &other.heap)
+    }
 }
 
 impl Texts {
     /// `heap` holds the bytes of just these rows, in order.
     pub(crate) fn new(tags: Vec<i64>, nulls: Option<NullBuffer>, heap: Vec<u8>) -> Result<Texts, Error> {
         u32::try_from(heap.len()).map_err(|_| Error::TooLarge)?;
-        let (mut starts, mut end) = (Vec::new(), 0usize);
-        if any_on_heap(&tags) {
-            starts.extend(tags.iter().map(|&tag| {
-                let start = end;
-                end = end.saturating_add(heap_len(tag));
-                start as u32
-            }));
+        let (bits, mut bytes) = (tags.iter().fold(0, |bits, tag| bits | tag), 0u64);
+        if bits < 0 {
+            // Lengths of 32 bits cannot make the sum wrap.
+            let (lengths, addresses) = tags.iter().fold((0, 0), |(lengths, addresses), &tag| {
+                let length = (!tag & tag >> 63) as u64;
+                bytes = bytes.wrapping_add(length);
+                (lengths | length, addresses + u64::from(tag == IPV6))
+            });
+            bytes = if lengths >> 32 == 0 { bytes + 16 * addresses } else { u64::MAX };
         }
-        if end == heap.len() { Ok(Texts { tags, nulls, heap, starts }) } else { Err(Error::Malformed) }
+        let is_sound = bytes == heap.len() as u64;
+        is_sound.then(|| Texts { tags, nulls, heap, bits, starts: OnceLock::new() }).ok_or(Error::Malformed)
+    }
+
+    #[inline]
+    fn starts(&self) -> &[u32] {
+        self.starts.get_or_init(|| {
+            let (tags, mut end) = (if self.heap.is_empty() { &[] } else { &self.tags[..] }, 0);
+            let start = |&tag: &i64| {
+                let start = end;
+                end += heap_len(tag) as u32;
+                start
+            };
+            tags.iter().map(start).collect()
+        })
     }
 
     /// The rows as an append would code them.
@@ -180,6 +205,11 @@ impl Texts {
         self.nulls.as_ref()
     }
 
+    /// The bits that any tag has.
+    pub fn tag_bits(&self) -> i64 {
+        self.bits
+    }
+
     /// Whether no tag is negative, so that the tags alone tell the rows apart.
     pub fn is_all_tags(&self) -> bool {
         self.heap.is_empty()
@@ -193,8 +223,8 @@ impl Texts {
     /// The rows on the heap that are not addresses, and in which `find` finds something. It is given the bytes of many
     /// rows at once, so it must find the first of matches that all have one length.
     pub fn search(&self, find: impl Fn(&[u8]) -> Option<Range<usize>>, mut found: impl FnMut(usize)) {
-        let (mut from, mut row) = (0, 0);
-        let end_of = |row: usize| self.starts.get(row + 1).map_or(self.heap.len(), |&next| next as usize);
+        let (mut from, mut row, starts) = (0, 0, self.starts());
+        let end_of = |row: usize| starts.get(row + 1).map_or(self.heap.len(), |&next| next as usize);
         while let Some(hit) = find(&self.heap[from..]).filter(|hit| !hit.is_empty()) {
             while end_of(row) <= from + hit.start {
                 row += 1;
@@ -208,7 +238,7 @@ impl Texts {
     }
 
     pub(crate) fn heap_of(&self, row: usize) -> &[u8] {
-        self.starts.get(row).map_or(&[], |&start| &self.heap[start as usize..][..heap_len(self.tags[row])])
+        self.starts().get(row).map_or(&[], |&start| &self.heap[start as usize..][..heap_len(self.tags[row])])
     }
 
     /// The row's canonical key: a string stored before it became a label gets the label's key.
@@ -271,7 +301,7 @@ impl Texts {
         for row in rows {
             let tag = self.tags[row];
             if tag < IPV6 {
-                let start = self.starts[row] as usize;
+                let start = self.starts()[row] as usize;
                 if start != pending.end {
                     bytes.extend_from_slice(&self.heap[std::mem::replace(&mut pending, start..start)]);
                 }

@@ -1,5 +1,6 @@
 //! The two parts of a block: a *body* of numbers in a frame, and *marks*, which are a few values with their places.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use crate::Malformed;
@@ -119,33 +120,48 @@ impl<'a> Body<'a> {
     pub fn unpacked<T>(
         &self,
         range: Range<usize>,
-        Scratch { low, high, loom }: &mut Scratch,
+        scratch: &mut Scratch,
         scan: impl FnOnce(&mut Room, Option<&mut Room>) -> T,
     ) -> T {
         const EMPTY: Room = [0; _];
+        let rooms = scratch.0.get_or_insert_with(|| Box::new(Rooms { low: EMPTY, high: EMPTY, loom: [EMPTY; 2] }));
+        let Rooms { low, high, loom } = &mut **rooms;
         let mut unpack = |half: usize, room: &mut Room| match self {
             Body::Plain(Framed { low, high, .. }) => [low, high][half].unpack(range.clone(), room),
-            Body::Tiered(_, halves) => {
-                halves[half].unpack(range.clone(), room, loom.get_or_insert_with(|| Box::new([EMPTY; 2])))
-            }
+            Body::Tiered(_, halves) => halves[half].unpack(range.clone(), room, loom),
         };
-        let low = low.get_or_insert_with(|| Box::new(EMPTY));
         unpack(0, low);
         let high = (self.frame().width > 32).then(|| {
-            let high = high.get_or_insert_with(|| Box::new(EMPTY));
             unpack(1, high);
-            &mut **high
+            high
         });
         scan(low, high)
     }
 }
 
-/// Room to unpack in, which is cleared at most once for a whole scan.
-#[derive(Default)]
-pub struct Scratch {
-    low: Option<Box<Room>>,
-    high: Option<Box<Room>>,
-    loom: Option<Box<[Room; 2]>>,
+/// Room to unpack in. Each thread keeps its own between scans, so that it is in the cache and need not be cleared.
+pub struct Scratch(Option<Box<Rooms>>);
+
+struct Rooms {
+    low: Room,
+    high: Room,
+    loom: [Room; 2],
+}
+
+thread_local! {
+    static SPARE_ROOMS: Cell<Option<Box<Rooms>>> = const { Cell::new(None) };
+}
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Scratch(SPARE_ROOMS.try_with(Cell::take).ok().flatten())
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        _ = SPARE_ROOMS.try_with(|spare| spare.set(self.0.take()));
+    }
 }
 
 #[inline]

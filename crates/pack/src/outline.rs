@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use crate::block::BLOCK_WORDS;
 use crate::blocks::{Blocks, Style};
 use crate::{Malformed, Packed, Selection};
@@ -50,6 +52,13 @@ impl Outline {
             }
         }
         runs
+    }
+
+    /// The vector that it was made from, whose structure is not checked again. The caller vouches for `bytes`.
+    pub fn whole(&self, bytes: Bytes) -> Result<Packed, Malformed> {
+        let first = self.starts[0];
+        let table = first - 4 * (self.blocks() as u32 - 1);
+        Blocks::new(bytes, self.style, (table, first), 0..0).map(Packed::of_blocks)
     }
 
     /// An excerpt of `runs`. `read` is given each run in turn, and room for exactly its bytes.

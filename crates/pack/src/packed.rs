@@ -298,14 +298,14 @@ impl Packed {
         self.check(&(0..selection.len()));
         match &self.form {
             Form::Zeros if (lo..=hi).contains(&0) => {}
-            Form::Zeros => selection.words_mut().fill(0),
-            Form::Blocks(blocks) => blocks.retain_between(lo, hi, selection.words_mut()),
-            Form::Text { text, .. } => {
-                for (first, word) in (0..).step_by(64).zip(selection.words_mut()) {
+            Form::Zeros => selection.clear_some(|words| words.fill(0)),
+            Form::Blocks(blocks) => selection.clear_some(|words| blocks.retain_between(lo, hi, words)),
+            Form::Text { text, .. } => selection.clear_some(|words| {
+                for (first, word) in (0..).step_by(64).zip(words) {
                     let values = (first..self.len.min(first + 64)).map(|index| text.word(index));
                     *word &= values.rev().fold(0, |keep, v| keep << 1 | u64::from((lo..=hi).contains(&v)));
                 }
-            }
+            }),
         }
     }
 }

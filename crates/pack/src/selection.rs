@@ -12,12 +12,14 @@ use crate::block::BLOCK_WORDS;
 pub struct Selection {
     words: Vec<u64>,
     len: usize,
+    /// Every step asks for it, several times for each stripe.
+    count: usize,
 }
 
 impl Selection {
     pub fn none(len: usize) -> Selection {
         assert!(len <= MAX_LEN, "a selection of {len} lines is too long");
-        Selection { words: vec![0; len.div_ceil(64)], len }
+        Selection { words: vec![0; len.div_ceil(64)], len, count: 0 }
     }
 
     pub fn all(len: usize) -> Selection {
@@ -31,16 +33,17 @@ impl Selection {
         if let Some(partial) = words.get_mut(len / 64) {
             *partial &= (1 << (len % 64)) - 1;
         }
-        Selection { words, len }
+        Selection { count: count_ones(&words), words, len }
     }
 
     pub fn words(&self) -> &[u64] {
         &self.words
     }
 
-    /// Callers only clear bits.
-    pub(crate) fn words_mut(&mut self) -> &mut [u64] {
-        &mut self.words
+    /// `edit` only clears bits.
+    pub(crate) fn clear_some(&mut self, edit: impl FnOnce(&mut [u64])) {
+        edit(&mut self.words);
+        self.count = count_ones(&self.words);
     }
 
     /// The number of lines, selected or not.
@@ -49,13 +52,15 @@ impl Selection {
     }
 
     /// The number of selected lines.
+    #[inline]
     pub fn count(&self) -> usize {
-        count_ones(&self.words)
+        self.count
     }
 
     /// Whether no line is selected.
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.words.chunks(32).all(is_clear)
+        self.count == 0
     }
 
     /// If no line is selected it becomes of no lines, which cost nothing to count, copy or send.
@@ -77,17 +82,26 @@ impl Selection {
     #[inline]
     pub fn set(&mut self, line: usize) {
         assert!(line < self.len, "line {line} is outside {} lines", self.len);
-        self.words[line / 64] |= 1 << (line % 64);
+        self.set_bits(line / 64, 1 << (line % 64));
     }
 
     #[inline]
     pub fn set_range(&mut self, lines: Range<usize>) {
-        masks(lines, self.len).for_each(|(index, mask)| self.words[index] |= mask);
+        masks(lines, self.len).for_each(|(index, mask)| self.set_bits(index, mask));
+    }
+
+    #[inline]
+    fn set_bits(&mut self, index: usize, mask: u64) {
+        self.count += (mask & !self.words[index]).count_ones() as usize;
+        self.words[index] |= mask;
     }
 
     #[inline]
     pub fn clear_range(&mut self, lines: Range<usize>) {
-        masks(lines, self.len).for_each(|(index, mask)| self.words[index] &= !mask);
+        for (index, mask) in masks(lines, self.len) {
+            self.count -= (mask & self.words[index]).count_ones() as usize;
+            self.words[index] &= !mask;
+        }
     }
 
     #[inline]
@@ -110,6 +124,7 @@ impl Selection {
     fn combine(&mut self, other: &Selection, operation: impl Fn(u64, u64) -> u64) {
         assert_eq!(self.len, other.len, "the selections are of different stripes");
         self.words.iter_mut().zip(&other.words).for_each(|(mine, &theirs)| *mine = operation(*mine, theirs));
+        self.count = count_ones(&self.words);
     }
 
     /// The selected lines, in order.
@@ -131,13 +146,14 @@ impl Selection {
                 left = 0;
                 return Some(Cow::Borrowed(self));
             }
+            let before = left;
             while left > to_leave {
                 let block = &self.words[end..self.words.len().min(end + BLOCK_WORDS)];
                 (left, end) = (left - count_ones(block), end + block.len());
             }
             let mut words = vec![0; end];
             words[start..].copy_from_slice(&self.words[start..end]);
-            Some(Cow::Owned(Selection { words, len: self.len.min(end * 64) }))
+            Some(Cow::Owned(Selection { words, len: self.len.min(end * 64), count: before - left }))
         })
     }
 
@@ -162,7 +178,20 @@ impl Selection {
 
     /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
     pub fn narrow(&mut self, keep: &[u64]) {
-        narrow(&mut self.words, keep);
+        self.clear_some(|words| narrow(words, keep));
+    }
+
+    /// For each of `lines`, which are in order, how many lines before it are selected.
+    pub fn ranks(&self, lines: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
+        let (mut index, mut before) = (0, 0);
+        lines.map(move |line| {
+            let line = line.min(self.len);
+            for word in &self.words[index..line / 64] {
+                before += word.count_ones() as usize;
+            }
+            index = line / 64;
+            before + self.words.get(index).map_or(0, |word| (word & ((1 << (line % 64)) - 1)).count_ones() as usize)
+        })
     }
 
     /// One bit for each line of `others`, in order: whether it is selected here too. It undoes [`Selection::narrow`].

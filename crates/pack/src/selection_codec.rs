@@ -15,16 +15,16 @@ const EDGES: u8 = 2;
 fn encode(selection: &Selection) -> Vec<u8> {
     let words = selection.words();
     // A set bit wherever a line differs from the one before it.
-    let carries = std::iter::once(0).chain(words.iter().map(|word| word >> 63));
-    let edges: Vec<u64> = words.iter().zip(carries).map(|(word, carry)| word ^ (word << 1 | carry)).collect();
-    let (form, marks) =
-        if count_ones(&edges) < count_ones(words) { (EDGES, &edges[..]) } else { (LINES, words) };
+    let mut edges = Vec::from_iter(words.iter().map(|word| word ^ word << 1));
+    edges.iter_mut().skip(1).zip(words).for_each(|(edges, before)| *edges ^= before >> 63);
+    let count = count_ones(&edges).min(selection.count());
+    let (form, marks) = if count < selection.count() { (EDGES, &edges[..]) } else { (LINES, words) };
     let mut out = Vec::new();
     varint::put(&mut out, selection.len() as u64);
     // A gap takes a byte, and is slower than plain bits to write and to read.
-    if count_ones(marks) * 12 >= selection.len() {
+    if count * 12 >= selection.len() {
         out.push(BITS);
-        out.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        out.extend_from_slice(Vec::from_iter(words.iter().map(|word| word.to_le_bytes())).as_flattened());
         out.truncate(out.len() - (words.len() * 8 - selection.len().div_ceil(8)));
         return out;
     }

@@ -145,10 +145,17 @@ impl<'a> Tiers<'a> {
         own.unpack(next_mine..ends.0, mine);
 
         let eight = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
-        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps]) {
+        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps.clone()]) {
             *woven = weave((eight(mine, next_mine), base), (eight(others, next_other), other_base), bits);
             let taken = bits.count_ones() as usize;
             (next_mine, next_other) = (next_mine + taken, next_other + 8 - taken);
+        }
+        // Forged counts or bits must not show what an earlier scan left in the rooms.
+        let padding = (steps.end * 8).saturating_sub(self.len);
+        if (next_mine, next_other) != (ends.0, ends.1 + padding)
+            || padding > 0 && sieve[steps.end - 1] >> (8 - padding) != 0
+        {
+            out[range].fill(0);
         }
         0
     }

@@ -116,6 +116,7 @@ proptest! {
             let (mut out, mut buffer) = (vec![7], vec![7; 9]);
             let spelled = values[a..].iter().flat_map(|value| value.to_le_bytes().into_iter().take(7));
             prop_assert!(packed.text(a..values.len(), &mut buffer).iter().copied().eq(spelled));
+            let packed = Outline::of(&packed).map_or(packed.clone(), |it| it.whole(packed.to_bytes()).unwrap());
             let packed = excerpt(&packed, &selection(flags)).filter(|_| b % 2 == 0).unwrap_or(packed);
             packed.select(&selection(flags), &mut out);
             prop_assert!(out[1..].iter().eq(values.iter().zip(flags).filter(|pair| *pair.1).map(|pair| pair.0)));
@@ -187,6 +188,25 @@ proptest! {
             packed.retain_between(-9, 1 << 20, &mut selection(&flags[..len]));
         }
         let _ = postcard::from_bytes::<Selection>(&forge(postcard::to_stdvec(&selection(&flags)).unwrap()));
+    }
+}
+
+#[test]
+fn forged_tiers_show_nothing_of_an_earlier_scan() {
+    let rank = |i: i64| i * i * 7919 % 10_007 % (1 << (i % 7 * 2));
+    let sound = Packed::compress(&Vec::from_iter((0..1021).map(|i| rank(i) * rank(i + 1)))).to_bytes();
+    let after = |secret: i64, forged: &Packed| {
+        Packed::compress(&Vec::from_iter((0..1024).map(|i| rank(i + secret) * rank(i)))).to_vec();
+        forged.to_vec()
+    };
+    for at in 3..sound.len().min(400) {
+        for flipped in [1, 0x80, 0xff] {
+            let mut bytes = sound.to_vec();
+            bytes[at] ^= flipped;
+            if let Ok(forged) = Packed::from_bytes(bytes.into()) {
+                assert!(after(1, &forged) == after(2, &forged), "byte {at}");
+            }
+        }
     }
 }
 

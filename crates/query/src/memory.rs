@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use aggregate::Measure;
 use host::{Account, Memory, Reservation};
+use pack::Selection;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
@@ -21,6 +22,8 @@ const STEP_BYTES: usize = 96 << 20;
 const STRIPE_TEXT_BYTES: usize = 32 << 20;
 /// So many keys and measures of rows may go into a step's tables before those are weighed again. Each adds some tens of bytes.
 pub(crate) const UNWEIGHED_VALUES: usize = 1 << 18;
+/// More than a task has that was cut for stand-ins.
+const MOST_FETCHED_LINES: usize = 5 << 19;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
 const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
@@ -134,6 +137,14 @@ pub(crate) fn to_receive(
     let bytes = least_bytes(measures, groups);
     at_most_a_step(bytes, stripes)?;
     node.host.memory().try_reserve(3 * bytes).map_err(|_| Failure::Lengthy { stripes })
+}
+
+/// For a step whose columns are not here. A long task is meant for their holder, and is otherwise asked in chunks.
+pub(crate) fn to_fetch(rows: &[Selection]) -> Result<(), Failure> {
+    // Of a few rows, only those travel.
+    let lines = rows.iter().map(|rows| if rows.count() * 16 < rows.len() { rows.count() } else { rows.len() });
+    let stripes = rows.len();
+    if lines.sum::<usize>() > MOST_FETCHED_LINES && stripes > 1 { Err(Failure::Lengthy { stripes }) } else { Ok(()) }
 }
 
 /// What the states take before any row has gone into them.

@@ -219,6 +219,9 @@ impl SealedFile {
             };
             return guide.outline.excerpt(&runs, read).map(Some).map_err(|_| why.get());
         }
+        if let Some(Some(guide)) = guide.get() {
+            return guide.outline.whole(self.section(section)?).map(Some).or(Err(FragmentError::Undecodable));
+        }
         let whole = self.packed(section)?;
         if lines.is_some() {
             guide.get_or_init(|| Guide::of(&whole));

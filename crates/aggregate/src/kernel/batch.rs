@@ -107,6 +107,11 @@ impl Program {
         self.expr.ty
     }
 
+    /// If it is just a stored column.
+    pub fn as_column(&self) -> Option<ColumnId> {
+        self.expr.as_column().filter(|_| self.probes.is_empty())
+    }
+
     pub fn evaluate(&self, batch: &Batch) -> Result<Source> {
         self.frame(batch)?.evaluate(&self.expr)
     }
@@ -202,12 +207,12 @@ impl Program {
     /// The rows' tags and a power of two above them, if the expression is a column and they all stand for labels or the
     /// empty string.
     pub fn label_tags<'b>(&self, batch: &'b Batch) -> Result<Option<(&'b [i64], usize)>> {
-        let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty()) else { return Ok(None) };
+        let Some(id) = self.as_column() else { return Ok(None) };
         let Input::Values(Values::Texts(texts)) = batch.input(id)? else { return Ok(None) };
         if texts.nulls().is_some() || !texts.is_all_tags() {
             return Ok(None);
         }
-        let bits = texts.tags().iter().fold(0, |bits, &tag| bits | tag as u64);
+        let bits = texts.tag_bits() as u64;
         Ok((bits < 2 * MAX_LABELS as u64).then(|| (texts.tags(), (bits as usize + 1).next_power_of_two())))
     }
 
@@ -215,7 +220,7 @@ impl Program {
     /// one by `namer`.
     pub fn words<'b>(&mut self, batch: &'b Batch, namer: &mut impl Namer) -> Result<Words<'b>> {
         let ty = self.ty();
-        if let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty())
+        if let Some(id) = self.as_column()
             && let Input::Values(values) = batch.input(id)?
         {
             return Ok(match values {

@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use expr::words::{Words, double, flip, sortable, span};
 use expr::{Expr, Numerics, Source, ValueType};
-use layout::Table;
+use layout::{Table, Values};
 
 use super::exact::Exact;
 use super::hyperloglog::{FEW_SKETCHES, HyperLogLog};
@@ -18,7 +18,7 @@ use super::{Cell, Extreme, Frequent, NumericSum, Ordered, Running, State, States
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
 use crate::kernel::words::{indices, mix, wides};
-use crate::{Batch, Error, Kind, Measure, Result};
+use crate::{Batch, Error, Input, Kind, Measure, Result};
 
 pub struct Accumulator {
     kind: Kind,
@@ -74,16 +74,47 @@ impl<'a, T: Copy + Default> Rows<'a, T> {
 
 fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -> Cow<'a, [T]> {
     let Some(nulls) = nulls else { return Cow::Borrowed(values) };
-    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count()], 0);
-    for (mut bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
-        let count = bits.count_ones() as usize;
-        for kept in &mut kept[len..len + count] {
-            *kept = values[bits.trailing_zeros() as usize];
-            bits &= bits - 1;
+    // Each value is written, and passed over if it is NULL. A loop over the set bits would end where nobody can predict.
+    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count() + 64], 0);
+    for (bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
+        let room: &mut [T; 64] = kept[len..].first_chunk_mut().expect("there is slack");
+        let mut filled = 0;
+        for (bit, &value) in values.iter().enumerate() {
+            room[filled % 64] = value;
+            filled += (bits >> bit & 1) as usize;
         }
-        len += count;
+        len += filled;
     }
+    kept.truncate(len);
     kept.into()
+}
+
+/// The rows of one batch in which a column is not NULL. Several measures of that column in a row share them.
+#[derive(Default)]
+pub struct Present(Option<(Batch, Option<Vec<u32>>)>);
+
+impl Present {
+    /// What to update `accumulator` with, in place of `batch` and `numbers`.
+    pub fn rows_for<'a>(
+        &'a mut self,
+        accumulator: &Accumulator,
+        batch: &'a Batch,
+        numbers: Option<&'a [u32]>,
+    ) -> (&'a Batch, Option<&'a [u32]>) {
+        let column = accumulator.argument.as_ref().filter(|_| accumulator.second.is_none());
+        let Some(id) = column.and_then(Program::as_column) else { return (batch, numbers) };
+        let Ok(Input::Values(Values::Words { values, nulls: Some(nulls) })) = batch.input(id) else {
+            return (batch, numbers);
+        };
+        self.0.take_if(|(known, _)| known.input(id).is_err());
+        let (batch, numbers) = self.0.get_or_insert_with(|| {
+            let values = squeeze(values, Some(nulls)).into_owned();
+            let (rows, input) = (values.len(), Input::Values(Values::Words { values, nulls: None }));
+            let numbers = numbers.map(|numbers| squeeze(numbers, Some(nulls)).into_owned());
+            (Batch { rows, columns: vec![(id, input)] }, numbers)
+        });
+        (batch, numbers.as_deref())
+    }
 }
 
 impl Accumulator {

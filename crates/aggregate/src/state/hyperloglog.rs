@@ -42,19 +42,27 @@ fn place(&mark: &u32) -> u64 {
 }
 
 #[inline]
-fn rank(hash: u64) -> u32 {
-    (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1
+fn mark_of(hash: u64) -> u32 {
+    let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
+    ((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank
+}
+
+/// A task's sketches are young, so a branch here would go either way.
+#[inline]
+fn raise(register: &mut u8, mark: u32) {
+    *register = ((mark % (1 << RANK_BITS)) as u8).max(*register);
 }
 
 impl HyperLogLog {
     #[inline]
     pub fn add(&mut self, hash: u64) {
-        self.mark(((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank(hash));
+        self.mark(mark_of(hash));
     }
 
     /// Adds each word to the sketch of its group, of which there are at most [`FEW_SKETCHES`]. The registers are found
     /// once for all rows, and the rows of sparse sketches are left for afterwards.
     pub fn add_to_few(sketches: &mut [Self], groups: &[u32], words: &[i64]) {
+        const AT_ONCE: usize = 512;
         let mut later = Vec::new();
         let mut dense: [Option<&mut [u8; REGISTERS]>; FEW_SKETCHES] = [const { None }; _];
         for (group, sketch) in sketches.iter_mut().enumerate() {
@@ -62,25 +70,24 @@ impl HyperLogLog {
                 dense[group] = registers.first_chunk_mut();
             }
         }
-        for (&group, &word) in groups.iter().zip(words) {
-            let hash = mix(word as u64);
-            let Some(registers) = &mut dense[group as usize % FEW_SKETCHES] else {
-                later.push((group, hash));
-                continue;
-            };
-            let register = &mut registers[(hash >> (64 - BITS)) as usize];
-            *register = (rank(hash) as u8).max(*register);
+        // Behind each hash's long chain of steps, few registers would be fetched at once.
+        let mut marks = [0; AT_ONCE];
+        for (groups, words) in groups.chunks(AT_ONCE).zip(words.chunks(AT_ONCE)) {
+            marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = mark_of(mix(word as u64)));
+            for (&group, &mark) in groups.iter().zip(&marks) {
+                match &mut dense[group as usize % FEW_SKETCHES] {
+                    Some(registers) => raise(&mut registers[(mark >> (32 - BITS)) as usize], mark),
+                    None => later.push((group, mark)),
+                }
+            }
         }
-        later.into_iter().for_each(|(group, hash)| sketches[group as usize].add(hash));
+        later.into_iter().for_each(|(group, mark)| sketches[group as usize].mark(mark));
     }
 
     #[inline]
     fn mark(&mut self, mark: u32) {
         let Self::Dense(registers) = self else { return self.mark_sparse(mark) };
-        let (register, rank) =
-            (&mut registers[(mark >> (32 - BITS)) as usize], (mark % (1 << RANK_BITS)) as u8);
-        // A task's sketches are young, so a branch here would go either way.
-        *register = rank.max(*register);
+        raise(&mut registers[(mark >> (32 - BITS)) as usize], mark);
     }
 
     #[inline(never)]

@@ -24,7 +24,7 @@ use arrow::array::ArrayRef;
 use expr::{Numeric, ValueType, conform};
 use serde::{Deserialize, Serialize};
 
-pub use self::accumulator::Accumulator;
+pub use self::accumulator::{Accumulator, Present};
 pub(crate) use self::exact::Dyadic;
 use self::exact::Exact;
 use self::frequent::Frequent;

@@ -73,7 +73,7 @@ impl Partial {
             return Ok(only);
         }
         let measures = parts[0].states.len();
-        let mut union = Union::new(parts[0].keys.columns.len());
+        let mut union = Union::new(parts[0].keys.columns.len()).expecting(parts.iter().map(Self::len));
         let numbers = parts.iter().map(|part| union.number(&part.keys)).collect::<Result<Vec<_>>>()?;
         let keys = union.finish();
         let mut by_measure = vec![Vec::new(); measures];

@@ -70,7 +70,9 @@ impl Tally {
 
     /// Each part comes with the new numbers of its groups.
     pub fn merge<'n>(parts: impl IntoIterator<Item = (Self, &'n [u32])>) -> Result<Self> {
-        let (mut union, mut counts, mut is_set) = (Union::new(2), Vec::new(), false);
+        let parts = Vec::from_iter(parts);
+        let mut union = Union::new(2).expecting(parts.iter().map(|(part, _)| part.counts.len()));
+        let (mut counts, mut is_set) = (Vec::new(), false);
         for (mut part, numbers) in parts {
             for group in &mut part.groups {
                 *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
@@ -151,11 +153,13 @@ impl Tallier {
 
     /// Names mean nothing outside this task, so each has a block to itself.
     pub fn add_members(&mut self, groups: &[i64], values: &[i64], has_names: bool) {
-        let is_name = |word: i64| has_names && word < 0;
-        let blocks: Vec<i64> =
-            values.iter().map(|&word| if is_name(word) { word } else { word >> 6 }).collect();
-        for (entry, &word) in self.entries(groups, &blocks).into_iter().zip(values) {
-            self.counts[entry as usize] |= 1 << if is_name(word) { 0 } else { word & 63 };
+        // Names and other words come in no order, so telling them apart is no branch.
+        let of_name = move |word: i64| word >> 63 & -i64::from(has_names);
+        let blocks = Vec::from_iter(values.iter().map(|&word| word >> (6 & !of_name(word))));
+        let entries = self.entries(groups, &blocks);
+        let counts = &mut self.counts[..];
+        for (entry, &word) in entries.into_iter().zip(values) {
+            counts[entry as usize] |= 1 << (word & 63 & !of_name(word));
         }
         self.is_set = true;
     }

@@ -195,6 +195,12 @@ impl Spans {
         (0..self.starts.len()).map(|zone| self.get(zone))
     }
 
+    /// Where the ranges of these zones start.
+    pub fn starts(&self, zones: Range<usize>) -> Vec<Option<i64>> {
+        let spans = self.starts.to_vec(zones.clone()).into_iter().zip(self.widths.to_vec(zones));
+        spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start)).collect()
+    }
+
     /// A bit for each zone: whether its range overlaps `lo..=hi`.
     pub fn overlapping(&self, lo: i64, hi: i64) -> Vec<u64> {
         let (len, mut starts, mut widths) = (self.starts.len(), [0; 64], [0; 64]);

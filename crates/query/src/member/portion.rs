@@ -99,6 +99,7 @@ impl Portion {
                 tracing::debug!(group = %scan.group, "a stripe has moved from under a step");
                 Failure::Moved
             }
+            ReadError::TooLarge if scan.stripes.len() > 1 => Failure::Lengthy { stripes: scan.stripes.len() },
             error => error.into(),
         }
     }
@@ -156,7 +157,11 @@ impl Portion {
         rows: Rows,
         work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
     ) -> Result<Done<T>, Failure> {
-        let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
+        let families = self.needs(&table).families_of(columns.iter().copied());
+        if !families.is_empty() && !self.is_awaited_from(node.net.me(), &table, families) {
+            crate::memory::to_fetch(&rows)?;
+        }
+        let avoid = self.avoid_for(&table, families);
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
         let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };

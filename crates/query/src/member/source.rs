@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use aggregate::{Batch, Input, Predicate, Sieve};
 use expr::Expr;
-use layout::{ColumnId, Directory, Table};
+use layout::{ColumnId, Directory, HOUR, MINUTE, Table};
 use pack::Selection;
 use rebuild::{Opened, SliceData};
 
 use super::pace::Pace;
 use crate::error::Failure;
 use crate::memory::UNWEIGHED_VALUES;
-use crate::plan::hour_of;
 
 /// A whole stripe's vectors would push the table of groups out of the cache.
 const BATCH_ROWS: usize = 4096;
@@ -47,7 +46,7 @@ impl Source {
         mut visit: impl FnMut(&Batch) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let columns = self.open(stripe, rows, wanted)?;
-        rows.parts(BATCH_ROWS.min(UNWEIGHED_VALUES.div_ceil(keys.max(1))))
+        rows.parts(crate::knob("BATCH", BATCH_ROWS).min(UNWEIGHED_VALUES.div_ceil(keys.max(1))))
             .try_for_each(|part| visit(&self.batch(stripe, &part, &columns)?))
     }
 
@@ -101,17 +100,6 @@ pub(crate) struct Compiled {
 
 /// The time column as the directory knows it: the hour of each selected row's zone.
 fn hours(directory: &Directory, rows: &Selection) -> Input {
-    let (mut values, mut ends) = (Vec::new(), Vec::new());
-    let mut seen = 0;
-    for (_, zone) in directory.zones_of(rows) {
-        seen += rows.count_range(zone.lines) as u32;
-        let hour = zone.time.map(|(lo, _)| hour_of(lo));
-        if values.last() == Some(&hour) {
-            ends.pop();
-        } else {
-            values.push(hour);
-        }
-        ends.push(seen);
-    }
+    let (values, ends) = directory.runs_by_start(rows, HOUR / MINUTE);
     Input::Runs { values, ends }
 }

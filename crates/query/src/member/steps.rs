@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Batch, Grouper, Grouping, Measure};
+use aggregate::{Accumulator, Batch, Grouper, Grouping, Measure, Present};
 use expr::Expr;
 use host::Priority;
 use layout::Table;
@@ -242,10 +242,12 @@ fn update(
     growth: &mut Growth,
     key_bytes: usize,
 ) -> Result<(), Failure> {
+    let mut present = Present::default();
     (0..accumulators.len()).try_for_each(|place| {
         let accumulator = &mut accumulators[place];
         let before = accumulator.text_bytes();
-        accumulator.update(batch, numbers, groups)?;
+        let (rows, numbers) = present.rows_for(accumulator, batch, numbers);
+        accumulator.update(rows, numbers, groups)?;
         growth.add_text(before, accumulator.text_bytes())?;
         growth.add_values(batch.rows, || key_bytes + bytes_of(accumulators))
     })

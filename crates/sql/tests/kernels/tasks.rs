@@ -135,7 +135,9 @@ impl Data {
                     .as_ref()
                     .map_or(Ok((0..rows.len()).collect()), |test| passing(test, &rows))?;
                 let batch = batch(measure.argument.as_slice(), &pick(&rows, &kept));
-                accumulator.update(&batch, Some(&pick(&numbers, &kept)), groups)?;
+                let (mut present, numbers) = (Present::default(), pick(&numbers, &kept));
+                let (batch, numbers) = present.rows_for(accumulator, &batch, Some(&numbers));
+                accumulator.update(batch, numbers, groups)?;
             }
         }
         let (keys, states) = grouping.finish()?;

@@ -7,6 +7,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::index::WordIndex;
 
+/// The length of an IPv6 address with its mark. Most entries are those, and they are copied and compared with no call.
+const ADDRESS_BYTES: usize = 17;
+
+#[inline]
+fn are_equal(a: &[u8], b: &[u8]) -> bool {
+    match (<&[u8; ADDRESS_BYTES]>::try_from(a), <&[u8; ADDRESS_BYTES]>::try_from(b)) {
+        (Ok(a), Ok(b)) => a == b,
+        _ => a == b,
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heap {
     #[serde(with = "crate::wire::bulk")]
@@ -45,6 +56,16 @@ impl Heap {
         self.bytes.get(*start as usize..*self.ends.get(entry)? as usize)
     }
 
+    /// These entries, counted from 0. They lie far apart, so all are touched before any is copied.
+    pub fn take(&self, entries: &[i64]) -> Self {
+        let taken = Vec::from_iter(entries.iter().map(|&entry| self.get(!entry).unwrap_or_default()));
+        black_box(taken.iter().fold(0, |any, bytes| any | bytes.last().unwrap_or(&0)));
+        let bytes = Vec::with_capacity(taken.iter().map(|bytes| bytes.len()).sum());
+        let mut heap = Self { bytes, ends: Vec::with_capacity(taken.len()) };
+        taken.into_iter().for_each(|bytes| _ = heap.push(bytes));
+        heap
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut start = 0;
         self.ends.iter().map(move |&end| {
@@ -65,7 +86,10 @@ impl Heap {
 
     #[inline]
     pub fn push(&mut self, bytes: &[u8]) -> i64 {
-        self.bytes.extend_from_slice(bytes);
+        match <&[u8; ADDRESS_BYTES]>::try_from(bytes) {
+            Ok(address) => self.bytes.extend_from_slice(address),
+            Err(_) => self.bytes.extend_from_slice(bytes),
+        }
         self.ends.push(self.bytes.len() as u64);
         -(self.ends.len() as i64)
     }
@@ -122,7 +146,7 @@ impl Interner {
         // Loops this short keep many cache misses in flight, which the comparing would meet one by one.
         let kept: Vec<&[u8]> = names.iter().map(|&name| self.heap.get(name).unwrap_or_default()).collect();
         black_box(kept.iter().fold(0, |any, bytes| any | bytes.last().unwrap_or(&0)));
-        let clashes = entries.iter().enumerate().filter(|&(entry, bytes)| kept[entry] != bytes);
+        let clashes = entries.iter().enumerate().filter(|&(entry, bytes)| !are_equal(kept[entry], bytes));
         for (entry, bytes) in clashes.collect::<Vec<_>>() {
             // Another entry came first with this hash, and keeps it.
             let mut alone = Heap::default();

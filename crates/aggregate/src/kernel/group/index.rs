@@ -11,6 +11,8 @@ use std::hint::{black_box, select_unpredictable};
 use crate::kernel::words::each_where;
 
 const CHUNK: usize = 256;
+/// The slots of a larger table are first only touched, by a loop so short that many misses overlap.
+const CACHED_BYTES: usize = 512 << 10;
 /// A table that may forget does so at this size, until it has given so many numbers that the
 /// repeats would cost more memory than a large table.
 const RECENT_SLOTS: usize = 1 << 14;
@@ -43,7 +45,12 @@ impl WordIndex {
     }
 
     pub fn hashed() -> Self {
-        Self::new(Cells::Hashed(vec![[0; 3]; 4 * CHUNK]))
+        Self::hashed_for(0)
+    }
+
+    /// With room for so many words.
+    pub fn hashed_for(words: usize) -> Self {
+        Self::new(Cells::Hashed(cleared((2 * (words + 2 * CHUNK)).next_power_of_two())))
     }
 
     fn new(cells: Cells) -> Self {
@@ -133,15 +140,26 @@ impl WordIndex {
         match &self.cells {
             Cells::Short(cells) => look_up_directly(cells, words, numbers),
             Cells::Direct(cells) => look_up_directly(cells, words, numbers),
-            Cells::Recent(slots) => numbers.extend(words.iter().map(|&word| {
-                let slot = &slots[home(word, RECENT_SLOTS)];
-                select_unpredictable(word_in(slot) == word, slot[2], 0).wrapping_sub(1)
-            })),
+            Cells::Recent(slots) => {
+                let slots: &[_; RECENT_SLOTS] = slots[..].try_into().expect("it stopped growing there");
+                let homes = homes(words, RECENT_SLOTS);
+                numbers.extend(words.iter().zip(homes).map(move |(&word, home)| {
+                    let slot = &slots[home as usize % RECENT_SLOTS];
+                    select_unpredictable(word_in(slot) == word, slot[2], 0).wrapping_sub(1)
+                }))
+            }
             Cells::Hashed(slots) => {
-                numbers.extend(words.iter().map(|&word| {
-                    let home = home(word, slots.len());
-                    let cell = |slot: &[u32; 3]| select_unpredictable(word_in(slot) == word, slot[2], 0);
-                    (cell(&slots[home]) | cell(&slots[(home + 1) & (slots.len() - 1)])).wrapping_sub(1)
+                let (homes, mask) = (homes(words, slots.len()), slots.len() - 1);
+                let slots = &slots[..=mask];
+                if size_of_val(slots) > CACHED_BYTES {
+                    black_box(homes[..words.len()].iter().fold(0, |any, &home| any | slots[home as usize & mask][2]));
+                }
+                numbers.extend(words.iter().zip(homes).map(move |(&word, home)| {
+                    let cell = |place: u32| {
+                        let slot = &slots[place as usize & mask];
+                        select_unpredictable(word_in(slot) == word, slot[2], 0)
+                    };
+                    (cell(home) | cell(home + 1)).wrapping_sub(1)
                 }));
             }
         }
@@ -194,6 +212,14 @@ fn home(word: u64, slots: usize) -> usize {
     (hash >> (64 - slots.trailing_zeros())) as usize
 }
 
+/// Taken in a loop of their own. Behind each hash's long chain of steps, few loads would be in flight at once.
+#[inline]
+fn homes(words: &[u64], slots: usize) -> [u32; CHUNK] {
+    let mut homes = [0; CHUNK];
+    homes.iter_mut().zip(words).for_each(|(place, &word)| *place = home(word, slots) as u32);
+    homes
+}
+
 #[inline]
 fn claim(slots: &mut [[u32; 3]], word: u64) -> &mut u32 {
     let mut place = home(word, slots.len());
@@ -209,7 +235,7 @@ fn grow(slots: &mut Vec<[u32; 3]>) {
     let factor = if slots.len() < 1 << 18 { 4 } else { 2 };
     let larger = cleared(slots.len() * factor);
     let old = std::mem::replace(slots, larger);
-    old.iter().filter(|slot| slot[2] != 0).for_each(|slot| *claim(slots, word_in(slot)) = slot[2]);
+    each_where(&old, |slot| slot[2] != 0, |place| *claim(slots, word_in(&old[place])) = old[place][2]);
 }
 
 #[cfg(test)]

@@ -63,16 +63,14 @@ impl Column {
         let nulls = nulls.map_or(Vec::new(), |nulls| (!nulls.inner()).set_indices_u32().collect());
         let mut taken = Self { words: values.into_owned(), nulls, heap: Heap::default() };
         if !self.heap.is_empty() {
-            let mut renamed = vec![0; self.heap.len()];
-            for word in &mut taken.words {
-                if let Some(bytes) = self.heap.get(*word) {
-                    let name = &mut renamed[!*word as usize];
-                    if *name == 0 {
-                        *name = taken.heap.push(bytes);
-                    }
-                    *word = *name;
-                }
-            }
+            let mut named = indices(&taken.words, |word| word < 0);
+            named.retain(|&row| (!taken.words[row as usize] as usize) < self.heap.len());
+            let words = Vec::from_iter(named.iter().map(|&row| !taken.words[row as usize]));
+            let (mut numberer, mut numbers) = (Numberer::new(1), Vec::new());
+            numberer.expected = words.len().min(self.heap.len());
+            numberer.number(&[Words::dense(words)], named.len(), &mut numbers);
+            taken.heap = self.heap.take(&numberer.finish().columns[0].words);
+            named.iter().zip(numbers).for_each(|(&row, number)| taken.words[row as usize] = !i64::from(number));
         }
         taken
     }
@@ -254,6 +252,13 @@ impl Union {
             numberer: Numberer::new(columns),
             interners: (0..columns).map(|_| Interner::default()).collect(),
         }
+    }
+
+    /// For parts with these many groups.
+    pub fn expecting(mut self, lens: impl Iterator<Item = usize>) -> Self {
+        let (all, most) = lens.fold((0, 0), |(all, most), len| (all + len, len.max(most)));
+        self.numberer.expected = most.max(all / 4);
+        self
     }
 
     pub fn len(&self) -> usize {

@@ -17,7 +17,7 @@ use crate::kernel::words::mix;
 /// An array of 4 MiB, or twice that for many groups.
 const MOST_DIRECT_BITS: u32 = 21;
 /// So many cells of an array may be cleared for each row, before a hash table is cheaper.
-const CELLS_PER_ROW: usize = 32;
+const CELLS_PER_ROW: usize = 16;
 /// After so many packings a field must also double, so that drifting keys cannot cause many more.
 const TIGHT_PACKINGS: usize = 4;
 
@@ -28,6 +28,8 @@ pub(crate) struct Numberer {
     index: Index,
     packings: usize,
     rows_seen: usize,
+    /// About how many numbers it will give, if that is known. It spares a hash table the growing.
+    pub expected: usize,
     /// A tuple may be given several numbers, where that is quicker.
     pub may_repeat: bool,
     repeats: bool,
@@ -103,6 +105,7 @@ impl Numberer {
             index: Index::Packed(WordIndex::direct(0)),
             packings: 0,
             rows_seen: 0,
+            expected: 0,
             may_repeat: false,
             repeats: false,
         }
@@ -164,14 +167,17 @@ impl Numberer {
     }
 
     fn suits_array(&self) -> bool {
-        self.width() <= MOST_DIRECT_BITS && 1 << self.width() <= (self.rows_seen * CELLS_PER_ROW).max(1024)
+        self.width() <= MOST_DIRECT_BITS && 1 << self.width() <= (self.rows_seen.max(self.expected) * CELLS_PER_ROW).max(1024)
     }
 
     fn reindex(&mut self) {
         let kept: Vec<Words> = self.columns.iter().map(Column::view).collect();
         self.index = if self.width() <= 64 {
-            let mut index =
-                if self.suits_array() { WordIndex::direct(self.width()) } else { WordIndex::hashed() };
+            let mut index = match self.suits_array() {
+                true => WordIndex::direct(self.width()),
+                false if self.may_repeat => WordIndex::hashed(),
+                false => WordIndex::hashed_for(self.expected.max(self.len)),
+            };
             if self.repeats {
                 index = index.after(self.len as u32);
             } else {
