@@ -80,10 +80,6 @@ impl Job {
             (Node::Apply(Op::And, _), conjuncts) => {
                 return conjuncts.iter().for_each(|each| self.require(each));
             }
-            (&Node::Column(column), _) => Some(Between { column, lo: 1, hi: 1 }),
-            (&Node::Apply(Op::Compare(how), _), [left, right]) => {
-                Between::of(left, how, right).or_else(|| Between::of(right, how.flipped(), left))
-            }
             (Node::Apply(Op::In, _), [subject, list @ ..]) => {
                 // The list's ends let zones be skipped; the list itself must still be tested.
                 let each: Option<Vec<_>> =
@@ -92,7 +88,7 @@ impl Job {
                 each.into_iter().flatten().reduce(hull).into_iter().for_each(|range| self.narrow(range));
                 None
             }
-            _ => None,
+            _ => Between::of_test(test),
         };
         match range {
             Some(range) => self.narrow(range),
@@ -110,6 +106,17 @@ impl Job {
 }
 
 impl Between {
+    /// If the test is true just where a column is within a range.
+    pub fn of_test(test: &Expr) -> Option<Self> {
+        match (&test.node, test.operands()) {
+            (&Node::Column(column), _) => Some(Between { column, lo: 1, hi: 1 }),
+            (&Node::Apply(Op::Compare(how), _), [left, right]) => {
+                Between::of(left, how, right).or_else(|| Between::of(right, how.flipped(), left))
+            }
+            _ => None,
+        }
+    }
+
     fn of(subject: &Expr, how: Comparison, constant: &Expr) -> Option<Self> {
         let number = constant.as_number().filter(|_| subject.ty == constant.ty)?;
         // The subject is `origin + unit * step`, and each step stands for `width` words of the source.

@@ -19,6 +19,8 @@ use crate::varint::{self, Cursor};
 
 pub const BLOCK: usize = 1024;
 pub const BLOCK_WORDS: usize = BLOCK / 64;
+/// Picking so many numbers from tiers takes as long as testing them all.
+const FEW_TO_TEST: usize = 8;
 
 /// Turns a stored value into what it stands for. It is part of the loop that fetches them.
 pub trait Meaning: Fn(i64) -> i64 + Copy {}
@@ -216,23 +218,33 @@ impl<'a> Block<'a> {
             return [u64::MAX; BLOCK_WORDS];
         }
         let inside = |offset: u64| offset.wrapping_sub(first) <= span;
-        if self.body.are_few(count_ones(wanted)) {
+        let count = count_ones(wanted);
+        if let Body::Tiered(Frame { width: ..=32, .. }, [low, _]) = &self.body
+            && count > FEW_TO_TEST
+        {
+            return low.between(first as u32, (first + span) as u32, scratch.room());
+        }
+        if self.body.are_few(count) {
             self.body
                 .pick(ones(wanted), |at, offset| keep[at / 64] |= u64::from(inside(offset)) << (at % 64));
             return keep;
         }
         self.body.unpacked(hull(wanted), scratch, |low, high| {
-            let Some(high) = high else {
-                let mut bytes = [[0; 8]; BLOCK_WORDS];
-                for (bits, &eight) in bytes.as_flattened_mut().iter_mut().zip(low.as_chunks().0) {
-                    *bits = at_most(eight, first as u32, span as u32);
-                }
-                return bytes.map(u64::from_le_bytes);
-            };
+            let Some(high) = high else { return bits_within(&low[..BLOCK], first as u32, span as u32) };
             // A byte for each value, and only then bits: both loops vectorise.
             bits_of(&std::array::from_fn(|place| u8::from(inside(join(low[place], high[place])))))
         })
     }
+}
+
+/// A bit for each of up to a block of numbers, in whole eights: whether it is at most `span` above `first`.
+#[inline]
+pub fn bits_within(numbers: &[u32], first: u32, span: u32) -> [u64; BLOCK_WORDS] {
+    let mut bytes = [[0; 8]; BLOCK_WORDS];
+    for (bits, &eight) in bytes.as_flattened_mut().iter_mut().zip(numbers.as_chunks().0) {
+        *bits = at_most(eight, first, span);
+    }
+    bytes.map(u64::from_le_bytes)
 }
 
 /// Flags of 0 or 1 as bits, eight by one multiplication.

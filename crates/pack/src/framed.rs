@@ -123,9 +123,7 @@ impl<'a> Body<'a> {
         scratch: &mut Scratch,
         scan: impl FnOnce(&mut Room, Option<&mut Room>) -> T,
     ) -> T {
-        const EMPTY: Room = [0; _];
-        let rooms = scratch.0.get_or_insert_with(|| Box::new(Rooms { low: EMPTY, high: EMPTY, loom: [EMPTY; 2] }));
-        let Rooms { low, high, loom } = &mut **rooms;
+        let Rooms { low, high, loom } = scratch.rooms();
         let mut unpack = |half: usize, room: &mut Room| match self {
             Body::Plain(Framed { low, high, .. }) => [low, high][half].unpack(range.clone(), room),
             Body::Tiered(_, halves) => halves[half].unpack(range.clone(), room, loom),
@@ -150,6 +148,19 @@ struct Rooms {
 
 thread_local! {
     static SPARE_ROOMS: Cell<Option<Box<Rooms>>> = const { Cell::new(None) };
+}
+
+impl Scratch {
+    #[inline]
+    fn rooms(&mut self) -> &mut Rooms {
+        const EMPTY: Room = [0; _];
+        self.0.get_or_insert_with(|| Box::new(Rooms { low: EMPTY, high: EMPTY, loom: [EMPTY; 2] }))
+    }
+
+    #[inline]
+    pub fn room(&mut self) -> &mut Room {
+        &mut self.rooms().low
+    }
 }
 
 impl Default for Scratch {

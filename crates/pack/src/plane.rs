@@ -68,6 +68,12 @@ impl<'a> Plane<'a> {
         self.masked((self.load(at) & 0xffff_ffff | self.load(at + LANES * 4) << 32) >> (bit % 32))
     }
 
+    /// The greatest number of its width.
+    #[inline]
+    pub fn most(&self) -> u32 {
+        self.masked(u64::MAX)
+    }
+
     /// For a value that is not in a whole chunk.
     #[inline(always)]
     pub fn get_plain(&self, index: usize) -> u32 {

@@ -181,6 +181,23 @@ impl Selection {
         self.clear_some(|words| narrow(words, keep));
     }
 
+    /// Like [`Selection::narrow`], with the bits that `keep` gives for each of its [parts](Selection::parts).
+    pub fn narrow_in_parts<E>(
+        &mut self,
+        rows: usize,
+        mut keep: impl FnMut(&Selection) -> Result<Vec<u64>, E>,
+    ) -> Result<(), E> {
+        let (mut words, mut start) = (self.words.clone(), 0);
+        for part in self.parts(rows) {
+            narrow(
+                &mut words[std::mem::replace(&mut start, part.words.len())..part.words.len()],
+                &keep(&part)?,
+            );
+        }
+        *self = Selection::from_words(words, self.len);
+        Ok(())
+    }
+
     /// For each of `lines`, which are in order, how many lines before it are selected.
     pub fn ranks(&self, lines: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
         let (mut index, mut before) = (0, 0);
@@ -190,7 +207,11 @@ impl Selection {
                 before += word.count_ones() as usize;
             }
             index = line / 64;
-            before + self.words.get(index).map_or(0, |word| (word & ((1 << (line % 64)) - 1)).count_ones() as usize)
+            before
+                + self
+                    .words
+                    .get(index)
+                    .map_or(0, |word| (word & ((1 << (line % 64)) - 1)).count_ones() as usize)
         })
     }
 

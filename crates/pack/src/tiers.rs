@@ -10,10 +10,11 @@
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::block::{BLOCK, BLOCK_WORDS, Ranks};
+use crate::block::{BLOCK, BLOCK_WORDS, Ranks, bits_within};
 use crate::eights::weave;
 use crate::frame::Frame;
 use crate::plane::{Plane, Room};
+use crate::selection::{is_clear, narrow};
 use crate::varint::{self, Cursor};
 
 pub const MOST_SPLITS: usize = 3;
@@ -91,10 +92,7 @@ impl<'a> Tiers<'a> {
             if rest.len == 0 {
                 (mine, taken) = (left, count);
             } else {
-                let mut words = [[0; 8]; BLOCK_WORDS];
-                words.as_flattened_mut()[..sieve.len()].copy_from_slice(sieve);
-                let words = words.map(u64::from_le_bytes);
-                let ranks = Ranks::new(&words);
+                let ranks = Ranks::new(&words_of(sieve));
                 for next in 0..count {
                     let (index, place) = left[next % MOST_PICKED];
                     let (rank, is_mine) = ranks.of(usize::from(place) % BLOCK);
@@ -109,6 +107,37 @@ impl<'a> Tiers<'a> {
             (self, count) = (rest, passed);
         }
         numbers
+    }
+
+    /// A bit for each number: whether it is in `first..=last`. Nothing is woven but the bits, and a tier whose base and
+    /// width settle it is not unpacked.
+    pub fn between(&self, first: u32, last: u32, room: &mut Room) -> [u64; BLOCK_WORDS] {
+        let Tier { base, own, sieve, rest } = self.first().expect("it was read");
+        let most = base.saturating_add(own.most());
+        let mine = if most < first || last < base {
+            [0; _]
+        } else if first <= base && most <= last {
+            [u64::MAX; _]
+        } else {
+            let len = self.len - rest.len;
+            own.unpack(0..len, room);
+            room[len..][..8].fill(0);
+            bits_within(&room[..len.next_multiple_of(8)], first.wrapping_sub(base), last - first)
+        };
+        if rest.len == 0 {
+            return mine;
+        }
+        let spread = |mut places: [u64; BLOCK_WORDS], bits: [u64; BLOCK_WORDS]| {
+            if is_clear(&bits) {
+                return bits;
+            }
+            narrow(&mut places, &bits);
+            places
+        };
+        let sieve = words_of(sieve);
+        let (mine, others) =
+            (spread(sieve, mine), spread(sieve.map(|word| !word), rest.between(first, last, room)));
+        std::array::from_fn(|index| mine[index] | others[index])
     }
 
     /// Puts at least the numbers of `range` at their own places in `out`.
@@ -159,6 +188,13 @@ impl<'a> Tiers<'a> {
         }
         0
     }
+}
+
+#[inline]
+fn words_of(sieve: &[u8]) -> [u64; BLOCK_WORDS] {
+    let mut words = [[0; 8]; BLOCK_WORDS];
+    words.as_flattened_mut()[..sieve.len()].copy_from_slice(sieve);
+    words.map(u64::from_le_bytes)
 }
 
 fn count_ones(bytes: &[u8]) -> usize {

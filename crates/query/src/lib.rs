@@ -82,9 +82,6 @@ impl Options {
     }
 }
 
-// KNOB
-fn knob(name: &str, usual: usize) -> usize { static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("KNOB_")?.to_owned(), v.parse().ok()?))).collect()); ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1) }
-// BONK
 struct Node {
     host: Host,
     net: Net,

@@ -20,6 +20,8 @@ const BITS: u32 = 14;
 const REGISTERS: usize = 1 << BITS;
 const MARK_BITS: u32 = 26;
 const RANK_BITS: u32 = 32 - MARK_BITS;
+/// With one more, a float holds them exactly.
+const QUICK_BITS: u32 = 23;
 const MOST_MARKS: usize = 1792;
 const TOO_HIGH: u8 = 15;
 pub(crate) const FEW_SKETCHES: usize = 64;
@@ -45,6 +47,14 @@ fn place(&mark: &u32) -> u64 {
 fn mark_of(hash: u64) -> u32 {
     let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
     ((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank
+}
+
+/// The same, unless its rank is above [`QUICK_BITS`]. Vectors cannot count leading zeros, but they can find a float's exponent.
+#[inline]
+fn quick_mark_of(hash: u64) -> u32 {
+    let bits = (hash >> (64 - BITS - QUICK_BITS)) as u32 % (1 << QUICK_BITS);
+    let exponent = ((2 * bits + 1) as i32 as f32).to_bits() >> 23;
+    ((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | (128 + QUICK_BITS - exponent)
 }
 
 /// A task's sketches are young, so a branch here would go either way.
@@ -73,8 +83,12 @@ impl HyperLogLog {
         // Behind each hash's long chain of steps, few registers would be fetched at once.
         let mut marks = [0; AT_ONCE];
         for (groups, words) in groups.chunks(AT_ONCE).zip(words.chunks(AT_ONCE)) {
-            marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = mark_of(mix(word as u64)));
-            for (&group, &mark) in groups.iter().zip(&marks) {
+            let marks = &mut marks[..words.len()];
+            marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = quick_mark_of(mix(word as u64)));
+            if marks.iter().fold(false, |any, mark| any | (mark % (1 << RANK_BITS) > QUICK_BITS)) {
+                marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = mark_of(mix(word as u64)));
+            }
+            for (&group, &mark) in groups.iter().zip(&*marks) {
                 match &mut dense[group as usize % FEW_SKETCHES] {
                     Some(registers) => raise(&mut registers[(mark >> (32 - BITS)) as usize], mark),
                     None => later.push((group, mark)),
@@ -203,6 +217,17 @@ mod tests {
             (0..REGISTERS as u64).map(|place| (mix(place) % 52 * (place / 100 % 2)) as u8).collect();
         let sent = postcard::to_stdvec(&HyperLogLog::Dense(registers.clone())).unwrap();
         assert!(matches!(postcard::from_bytes(&sent), Ok(HyperLogLog::Dense(back)) if back == registers));
+    }
+
+    #[test]
+    fn quick_marks_are_the_same_or_show_that_they_are_not() {
+        for hash in
+            (0..64_000).map(|seed| mix(seed) & !(u64::MAX >> BITS) | mix(!seed) >> BITS >> (seed % 51))
+        {
+            let is_high = |mark: u32| mark % (1 << RANK_BITS) > QUICK_BITS;
+            assert!(quick_mark_of(hash) == mark_of(hash) || is_high(quick_mark_of(hash)), "{hash:x}");
+            assert_eq!(is_high(quick_mark_of(hash)), is_high(mark_of(hash)));
+        }
     }
 
     #[test]

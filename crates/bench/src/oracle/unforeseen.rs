@@ -60,7 +60,9 @@ pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
             },
         ),
         "five_minutes" => sums(
-            |f: &Flow| (APPS[usize::from(f.app)].name == "video").then(|| pair(bucket(f, FIVE_MINUTES), f.up.into())),
+            |f: &Flow| {
+                (APPS[usize::from(f.app)].name == "video").then(|| pair(bucket(f, FIVE_MINUTES), f.up.into()))
+            },
             |f| [f.bytes],
             |key, [bytes]| {
                 let (bucket, up) = halves(key);
@@ -72,12 +74,18 @@ pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
             |_| [1],
             |key, [n]| vec![Cell::text(REGIONS[key]), Int(n)],
         ),
-        "top_talkers" => {
-            top(20, |f: &Flow| Some(f.subscriber as usize), |f| f.bytes, move |key, world| vec![near(key, world)])
-        }
-        "top_far_bytes" => {
-            top(20, |f: &Flow| Some(f.destination as usize), |f| f.bytes, move |key, world| vec![far(key, world)])
-        }
+        "top_talkers" => top(
+            20,
+            |f: &Flow| Some(f.subscriber as usize),
+            |f| f.bytes,
+            move |key, world| vec![near(key, world)],
+        ),
+        "top_far_bytes" => top(
+            20,
+            |f: &Flow| Some(f.destination as usize),
+            |f| f.bytes,
+            move |key, world| vec![far(key, world)],
+        ),
         "conversations" => top(
             20,
             |f: &Flow| Some(pair(f.subscriber, f.destination)),
@@ -110,9 +118,10 @@ pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
             move |networks, _| {
                 let mut networks = Vec::from_iter(networks);
                 networks.sort_by_cached_key(|(_, hours)| -hours.iter().map(|(_, bytes)| bytes).sum::<i64>());
-                let rows = networks.iter().take(10).flat_map(|(asn, hours)| {
-                    hours.iter().map(move |&(hour, bytes)| (hour, *asn, bytes))
-                });
+                let rows = networks
+                    .iter()
+                    .take(10)
+                    .flat_map(|(asn, hours)| hours.iter().map(move |&(hour, bytes)| (hour, *asn, bytes)));
                 let mut rows = Vec::from_iter(rows);
                 rows.sort_unstable();
                 let row = |(hour, asn, bytes)| vec![start(hour, HOUR), number(asn), Int(bytes)];

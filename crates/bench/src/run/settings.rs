@@ -209,7 +209,8 @@ impl Settings {
         if self.machine.max(self.bystanders) >= self.machines {
             return Err(Error::NoSuchMachine);
         }
-        let unknown = self.only.iter().find(|name| !self.mix.queries().iter().any(|query| is_named(query, name)));
+        let unknown =
+            self.only.iter().find(|name| !self.mix.queries().iter().any(|query| is_named(query, name)));
         unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregate::{Batch, Input, Predicate, Sieve};
+use aggregate::{Batch, Between, Input, Predicate, Sieve};
 use expr::Expr;
 use layout::{ColumnId, Directory, HOUR, MINUTE, Table};
 use pack::Selection;
@@ -46,12 +46,16 @@ impl Source {
         mut visit: impl FnMut(&Batch) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let columns = self.open(stripe, rows, wanted)?;
-        rows.parts(crate::knob("BATCH", BATCH_ROWS).min(UNWEIGHED_VALUES.div_ceil(keys.max(1))))
+        rows.parts(BATCH_ROWS.min(UNWEIGHED_VALUES.div_ceil(keys.max(1))))
             .try_for_each(|part| visit(&self.batch(stripe, &part, &columns)?))
     }
 
     /// Deselects the rows of a stripe that fail a test. Its sieve judges those that it can while they are packed.
     pub fn retain(&self, stripe: usize, test: &Compiled, rows: &mut Selection) -> Result<(), Failure> {
+        if let Some(Between { column, lo, hi }) = test.range {
+            self.pace.go_on(stripe, rows.count())?;
+            return Ok(self.data.retain_between(stripe, column, lo, hi, rows)?);
+        }
         let mut passed = None;
         if let Some(Sieve { column, tags }) = &test.sieve {
             let before = rows.count();
@@ -65,14 +69,17 @@ impl Source {
             }
         }
         let columns = self.open(stripe, rows, &test.columns)?;
-        rows.narrow(&test.predicate.test(&self.batch(stripe, rows, &columns)?)?);
+        rows.narrow_in_parts(BATCH_ROWS, |part| {
+            Ok::<_, Failure>(test.predicate.test(&self.batch(stripe, part, &columns)?)?)
+        })?;
         passed.iter().for_each(|passed| rows.or(passed));
         Ok(())
     }
 
     pub fn compile(&self, test: &Expr) -> Result<Compiled, Failure> {
         let predicate = Predicate::new(test, &self.table)?;
-        Ok(Compiled { sieve: predicate.sieve(), columns: read_by([test]), predicate })
+        let range = Between::of_test(test).filter(|range| self.columns.contains(&range.column));
+        Ok(Compiled { range, sieve: predicate.sieve(), columns: read_by([test]), predicate })
     }
 
     fn open(&self, stripe: usize, rows: &Selection, wanted: &[ColumnId]) -> Result<Columns<'_>, Failure> {
@@ -94,6 +101,8 @@ impl Source {
 /// A test, ready for any stripe.
 pub(crate) struct Compiled {
     predicate: Predicate,
+    /// If that is all of it. Only a `FILTER` is ever so, since a job has its ranges apart.
+    range: Option<Between>,
     sieve: Option<Sieve>,
     columns: Vec<ColumnId>,
 }

@@ -107,11 +107,11 @@ impl Relay<'_> {
         let lists_values = |kind| matches!(kind, Kind::Distinct | Kind::Frequencies | Kind::Frequent);
         let listed = job.measures.iter().filter(|measure| lists_values(measure.kind));
         let values = job.keys.iter().chain(listed.filter_map(|measure| measure.argument.as_ref()));
-        let is_narrow = values.map(width).sum::<usize>() <= crate::knob("WIDTH", 1);
+        let is_narrow = values.map(width).sum::<usize>() <= 1;
         // Columns that travel are held for the whole of a step.
         let are_in_place = self.round.origin.options.allows(Route::TwoPhase)
             && self.steps[1].iter().flat_map(Steps::families).all(|families| families.len() <= 1);
-        if is_narrow && are_in_place { crate::knob("TASK", TASK_LINES as usize) as u64 } else { WIDE_TASK_LINES }
+        if is_narrow && are_in_place { TASK_LINES } else { WIDE_TASK_LINES }
     }
 
     /// Whether the stripes whose directories tell every row's hour get tasks that do without the time column.

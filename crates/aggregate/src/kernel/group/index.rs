@@ -152,7 +152,11 @@ impl WordIndex {
                 let (homes, mask) = (homes(words, slots.len()), slots.len() - 1);
                 let slots = &slots[..=mask];
                 if size_of_val(slots) > CACHED_BYTES {
-                    black_box(homes[..words.len()].iter().fold(0, |any, &home| any | slots[home as usize & mask][2]));
+                    black_box(
+                        homes[..words.len()]
+                            .iter()
+                            .fold(0, |any, &home| any | slots[home as usize & mask][2]),
+                    );
                 }
                 numbers.extend(words.iter().zip(homes).map(move |(&word, home)| {
                     let cell = |place: u32| {

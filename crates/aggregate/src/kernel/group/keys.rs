@@ -70,7 +70,10 @@ impl Column {
             numberer.expected = words.len().min(self.heap.len());
             numberer.number(&[Words::dense(words)], named.len(), &mut numbers);
             taken.heap = self.heap.take(&numberer.finish().columns[0].words);
-            named.iter().zip(numbers).for_each(|(&row, number)| taken.words[row as usize] = !i64::from(number));
+            named
+                .iter()
+                .zip(numbers)
+                .for_each(|(&row, number)| taken.words[row as usize] = !i64::from(number));
         }
         taken
     }

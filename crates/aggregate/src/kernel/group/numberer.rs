@@ -167,7 +167,8 @@ impl Numberer {
     }
 
     fn suits_array(&self) -> bool {
-        self.width() <= MOST_DIRECT_BITS && 1 << self.width() <= (self.rows_seen.max(self.expected) * CELLS_PER_ROW).max(1024)
+        self.width() <= MOST_DIRECT_BITS
+            && 1 << self.width() <= (self.rows_seen.max(self.expected) * CELLS_PER_ROW).max(1024)
     }
 
     fn reindex(&mut self) {
