@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use aggregate::{Batch, Between, Input, Predicate, Sieve};
 use expr::Expr;
-use layout::{ColumnId, Directory, HOUR, MINUTE, Table};
+use layout::{ColumnId, Directory, HOUR, MINUTE, Table, Type};
 use pack::Selection;
 use rebuild::{Opened, SliceData};
 
@@ -69,7 +69,7 @@ impl Source {
             }
         }
         let columns = self.open(stripe, rows, &test.columns)?;
-        rows.narrow_in_parts(BATCH_ROWS, |part| {
+        rows.narrow_in_parts(test.rows_at_once, |part| {
             Ok::<_, Failure>(test.predicate.test(&self.batch(stripe, part, &columns)?)?)
         })?;
         passed.iter().for_each(|passed| rows.or(passed));
@@ -79,7 +79,11 @@ impl Source {
     pub fn compile(&self, test: &Expr) -> Result<Compiled, Failure> {
         let predicate = Predicate::new(test, &self.table)?;
         let range = Between::of_test(test).filter(|range| self.columns.contains(&range.column));
-        Ok(Compiled { range, sieve: predicate.sieve(), columns: read_by([test]), predicate })
+        let (columns, schema) = (read_by([test]), &self.table.schema);
+        // A test of one column, or of strings, may be worked out once for each value in what it is shown.
+        let is_by_row = columns.len() > 1 && columns.iter().all(|&id| schema.column(id).ty != Type::Varchar);
+        let rows_at_once = if is_by_row { BATCH_ROWS } else { pack::MAX_LEN };
+        Ok(Compiled { range, sieve: predicate.sieve(), columns, rows_at_once, predicate })
     }
 
     fn open(&self, stripe: usize, rows: &Selection, wanted: &[ColumnId]) -> Result<Columns<'_>, Failure> {
@@ -105,6 +109,7 @@ pub(crate) struct Compiled {
     range: Option<Between>,
     sieve: Option<Sieve>,
     columns: Vec<ColumnId>,
+    rows_at_once: usize,
 }
 
 /// The time column as the directory knows it: the hour of each selected row's zone.

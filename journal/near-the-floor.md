@@ -1,0 +1,1 @@
+# Bringing the cost of a row nearer its floor
