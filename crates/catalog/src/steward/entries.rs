@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use records::{Command, Proposal};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::Steward;
 use crate::machine::Voter;
@@ -25,11 +24,34 @@ const SPREAD_LIMIT: Duration = Duration::from_secs(2);
 /// No answer rests on it.
 const FOLLOWING: Duration = Duration::from_secs(1);
 
-/// By [`Pending::weight`]. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size of the panel. So a
-/// busy leader leaves more time between them in a larger cluster. A lone proposal does not wait.
-fn pace(peers: usize) -> Batching {
-    let period = Duration::from_millis((peers as u64 / 5).clamp(10, 50));
-    Batching { size: 2048, period, delay: 2 * period }
+/// By [`Pending::weight`]. The delay is on top of the [`gap`].
+const ENTRIES: Batching =
+    Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
+
+/// How far apart a busy leader's entries are, on average. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size
+/// of the panel. This is 25 ms for a cell of 140, and nothing beyond the period of [`ENTRIES`] in a small cluster.
+fn gap(peers: usize) -> Duration {
+    let gap = (Duration::from_micros(180) * peers as u32).min(Duration::from_millis(50));
+    if gap > ENTRIES.period { gap } else { Duration::ZERO }
+}
+
+/// When the next entry may be written. After a pause two may follow each other at once, for the stragglers of a burst.
+struct Pace {
+    next: Instant,
+    lone_entries: usize,
+}
+
+impl Pace {
+    /// One client that waits for each answer gains nothing by the gap. But evenly spaced proposals of many never meet without
+    /// it, so only trying tells the two apart. So many lone entries in a row keep the gap, out of each so many.
+    const TRIALS: (usize, usize) = (6, 96);
+
+    fn after_entry(&mut self, proposals: usize, gap: Duration, now: Instant) -> Instant {
+        self.lone_entries = if proposals > 1 { 0 } else { self.lone_entries + 1 };
+        let keeps_gap = self.lone_entries % Self::TRIALS.1 <= Self::TRIALS.0;
+        self.next = if keeps_gap { (self.next + gap).clamp(now, now + gap) } else { now };
+        self.next
+    }
 }
 
 fn is_join(proposal: &Proposal) -> bool {
@@ -38,10 +60,17 @@ fn is_join(proposal: &Proposal) -> bool {
 
 impl Steward {
     pub(super) async fn write_entries(self: Arc<Self>, voter: Arc<Voter>, waiting: mpsc::Receiver<Pending>) {
-        let last_confirmed = Mutex::default();
-        let pace = || pace(voter.replica.read(|state| state.common.peers.len()));
-        let commit = |batch| self.commit(&voter, batch, &last_confirmed).map(drop);
-        self.link.net.clone().in_paced_batches(waiting, pace, Pending::weight, commit).await;
+        let (last_confirmed, pace) =
+            (Mutex::default(), Mutex::new(Pace { next: Instant::now(), lone_entries: 0 }));
+        let gap = || gap(voter.replica.read(|state| state.common.peers.len()));
+        let commit = async |batch: Vec<Pending>| {
+            let next = pace.lock().after_entry(batch.len(), gap(), Instant::now());
+            self.commit(&voter, batch, &last_confirmed).await;
+            if next > Instant::now() {
+                sleep_until(next).await;
+            }
+        };
+        self.link.net.clone().in_paced_batches(waiting, ENTRIES, gap, Pending::weight, commit).await;
     }
 
     async fn commit(
@@ -80,5 +109,36 @@ impl Steward {
             let _ = reply.send(receipt);
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The entries and the mean wait in ms, for 1,000 proposals of which the next comes at `next(came, was answered)`.
+    fn play(next: impl Fn(u64, u64) -> u64) -> (usize, u64) {
+        const COMMIT_MS: u64 = 5;
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut pace = Pace { next: start, lone_entries: 0 };
+        let (mut comes, mut free, mut entries, mut waits) = (0, 0, 0, Vec::new());
+        while waits.len() < 1000 {
+            let (now, before) = (comes.max(free), waits.len());
+            while comes <= now {
+                waits.push(now - comes);
+                comes = next(comes, now + COMMIT_MS);
+            }
+            let next = pace.after_entry(waits.len() - before, gap(140), start + ms(now));
+            (free, entries) = ((now + COMMIT_MS).max((next - start).as_millis() as u64), entries + 1);
+        }
+        (entries, waits.iter().sum::<u64>() / 1000)
+    }
+
+    #[test]
+    fn evenly_spaced_proposals_share_entries_and_a_lone_client_hardly_waits() {
+        let (entries, wait) = play(|came, _| came + 18);
+        assert!(entries < 750 && wait <= 13, "{entries} entries, {wait} ms");
+        assert_eq!(play(|_, answered| answered), (1000, 1));
+        assert_eq!([28, 140, 9000].map(|peers| gap(peers).as_millis()), [0, 25, 50]);
     }
 }
