@@ -68,6 +68,12 @@ impl<'a> Plane<'a> {
         self.masked((self.load(at) & 0xffff_ffff | self.load(at + LANES * 4) << 32) >> (bit % 32))
     }
 
+    /// The greatest number of its width.
+    #[inline]
+    pub fn most(&self) -> u32 {
+        self.masked(u64::MAX)
+    }
+
     /// For a value that is not in a whole chunk.
     #[inline(always)]
     pub fn get_plain(&self, index: usize) -> u32 {
@@ -98,8 +104,8 @@ impl<'a> Plane<'a> {
         }
     }
 
-    /// Puts at least the values of `range` at their own places in `out`.
-    pub fn unpack(&self, range: Range<usize>, out: &mut Room) {
+    /// Puts at least the values of `range` at their own places in `out`, which has slack like a [`Room`].
+    pub fn unpack(&self, range: Range<usize>, out: &mut [u32]) {
         if self.width == 0 {
             return out[range].fill(0);
         }

@@ -9,15 +9,16 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use expr::words::{Words, double, flip, sortable, span};
 use expr::{Expr, Numerics, Source, ValueType};
-use layout::Table;
+use layout::{Table, Values};
 
 use super::exact::Exact;
+use super::hyperloglog::{FEW_SKETCHES, HyperLogLog};
 use super::total::Total;
 use super::{Cell, Extreme, Frequent, NumericSum, Ordered, Running, State, States, Tallier, log_buckets};
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
-use crate::kernel::words::{mix, wides};
-use crate::{Batch, Error, Kind, Measure, Result};
+use crate::kernel::words::{indices, mix, wides};
+use crate::{Batch, Error, Input, Kind, Measure, Result};
 
 pub struct Accumulator {
     kind: Kind,
@@ -73,16 +74,47 @@ impl<'a, T: Copy + Default> Rows<'a, T> {
 
 fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -> Cow<'a, [T]> {
     let Some(nulls) = nulls else { return Cow::Borrowed(values) };
-    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count()], 0);
-    for (mut bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
-        let count = bits.count_ones() as usize;
-        for kept in &mut kept[len..len + count] {
-            *kept = values[bits.trailing_zeros() as usize];
-            bits &= bits - 1;
+    // Each value is written, and passed over if it is NULL. A loop over the set bits would end where nobody can predict.
+    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count() + 64], 0);
+    for (bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
+        let room: &mut [T; 64] = kept[len..].first_chunk_mut().expect("there is slack");
+        let mut filled = 0;
+        for (bit, &value) in values.iter().enumerate() {
+            room[filled % 64] = value;
+            filled += (bits >> bit & 1) as usize;
         }
-        len += count;
+        len += filled;
     }
+    kept.truncate(len);
     kept.into()
+}
+
+/// The rows of one batch in which a column is not NULL. Several measures of that column in a row share them.
+#[derive(Default)]
+pub struct Present(Option<(Batch, Option<Vec<u32>>)>);
+
+impl Present {
+    /// What to update `accumulator` with, in place of `batch` and `numbers`.
+    pub fn rows_for<'a>(
+        &'a mut self,
+        accumulator: &Accumulator,
+        batch: &'a Batch,
+        numbers: Option<&'a [u32]>,
+    ) -> (&'a Batch, Option<&'a [u32]>) {
+        let column = accumulator.argument.as_ref().filter(|_| accumulator.second.is_none());
+        let Some(id) = column.and_then(Program::as_column) else { return (batch, numbers) };
+        let Ok(Input::Values(Values::Words { values, nulls: Some(nulls) })) = batch.input(id) else {
+            return (batch, numbers);
+        };
+        self.0.take_if(|(known, _)| known.input(id).is_err());
+        let (batch, numbers) = self.0.get_or_insert_with(|| {
+            let values = squeeze(values, Some(nulls)).into_owned();
+            let (rows, input) = (values.len(), Input::Values(Values::Words { values, nulls: None }));
+            let numbers = numbers.map(|numbers| squeeze(numbers, Some(nulls)).into_owned());
+            (Batch { rows, columns: vec![(id, input)] }, numbers)
+        });
+        (batch, numbers.as_deref())
+    }
 }
 
 impl Accumulator {
@@ -180,8 +212,13 @@ impl Accumulator {
         match (self.kind, &mut self.state) {
             (_, State::Running(sums)) => match &rows.groups {
                 None => sums.add_total(0, Total::of(&rows.values)),
-                Some(groups) => sums.add(groups, &rows.values),
+                Some(groups) if sums.add(groups, &rows.values) => {}
+                Some(_) => {
+                    self.state.settle();
+                    return self.add_words(rows, ty);
+                }
             },
+            (_, State::Totals(totals)) => rows.fold(totals, Total::add),
             (Kind::Sum, State::Exact(sums)) => {
                 rows.add_exactly(sums, |sum, word| sum.add_double(as_double(word)))
             }
@@ -200,6 +237,10 @@ impl Accumulator {
                 rows.fold(least, |least, word| {
                     *least = Some(least.unwrap_or(i64::MAX).min(word ^ complement))
                 });
+            }
+            (_, State::Sketches(sketches)) if sketches.len() <= FEW_SKETCHES => {
+                let groups = rows.groups.clone().unwrap_or_else(|| vec![0; rows.values.len()].into());
+                HyperLogLog::add_to_few(sketches, &groups, &rows.values)
             }
             (_, State::Sketches(sketches)) => {
                 rows.fold(sketches, |sketch, word| sketch.add(mix(word as u64)))
@@ -242,6 +283,26 @@ impl Accumulator {
 
     fn add_buckets<T: Copy + Default>(&mut self, rows: &Rows<T>, bucket: impl Fn(T) -> i64) {
         self.tallier.add(&rows.groups(), &rows.values.iter().map(|&value| bucket(value)).collect::<Vec<_>>());
+    }
+
+    /// The groups that have had a value, in order, if it counts them.
+    pub(super) fn occupied(&self) -> Option<Vec<u32>> {
+        match &self.state {
+            State::Counts(counts) => Some(indices(counts, |count| count > 0)),
+            State::Running(sums) => Some(sums.occupied()),
+            State::Totals(totals) => Some(indices(totals, |total| total.count > 0)),
+            _ => None,
+        }
+    }
+
+    /// Keeps these of `len` groups, which are in order, and numbers them anew. Its states must be small.
+    pub(super) fn keep(&mut self, groups: &[u32], len: usize) {
+        self.state.resize(len);
+        match &mut self.state {
+            State::Running(sums) => sums.keep(groups),
+            state => *state = state.take(groups, len),
+        }
+        self.groups = groups.len();
     }
 
     /// With the sketch that [`Self::finish`] will make, since nothing can refuse that.

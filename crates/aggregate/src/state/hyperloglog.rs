@@ -10,6 +10,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Cell;
+use crate::kernel::words::mix;
 use crate::{Error, Result};
 
 pub(crate) const ERROR: f64 = 0.03;
@@ -19,8 +20,11 @@ const BITS: u32 = 14;
 const REGISTERS: usize = 1 << BITS;
 const MARK_BITS: u32 = 26;
 const RANK_BITS: u32 = 32 - MARK_BITS;
+/// With one more, a float holds them exactly.
+const QUICK_BITS: u32 = 23;
 const MOST_MARKS: usize = 1792;
 const TOO_HIGH: u8 = 15;
+pub(crate) const FEW_SKETCHES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum HyperLogLog {
@@ -39,20 +43,65 @@ fn place(&mark: &u32) -> u64 {
     u64::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(mark >> RANK_BITS)
 }
 
+#[inline]
+fn mark_of(hash: u64) -> u32 {
+    let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
+    ((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank
+}
+
+/// The same, unless its rank is above [`QUICK_BITS`]. Vectors cannot count leading zeros, but they can find a float's exponent.
+#[inline]
+fn quick_mark_of(hash: u64) -> u32 {
+    let bits = (hash >> (64 - BITS - QUICK_BITS)) as u32 % (1 << QUICK_BITS);
+    let exponent = ((2 * bits + 1) as i32 as f32).to_bits() >> 23;
+    ((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | (128 + QUICK_BITS - exponent)
+}
+
+/// A task's sketches are young, so a branch here would go either way.
+#[inline]
+fn raise(register: &mut u8, mark: u32) {
+    *register = ((mark % (1 << RANK_BITS)) as u8).max(*register);
+}
+
 impl HyperLogLog {
     #[inline]
     pub fn add(&mut self, hash: u64) {
-        let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
-        self.mark(((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank);
+        self.mark(mark_of(hash));
+    }
+
+    /// Adds each word to the sketch of its group, of which there are at most [`FEW_SKETCHES`]. The registers are found
+    /// once for all rows, and the rows of sparse sketches are left for afterwards.
+    pub fn add_to_few(sketches: &mut [Self], groups: &[u32], words: &[i64]) {
+        const AT_ONCE: usize = 512;
+        let mut later = Vec::new();
+        let mut dense: [Option<&mut [u8; REGISTERS]>; FEW_SKETCHES] = [const { None }; _];
+        for (group, sketch) in sketches.iter_mut().enumerate() {
+            if let Self::Dense(registers) = sketch {
+                dense[group] = registers.first_chunk_mut();
+            }
+        }
+        // Behind each hash's long chain of steps, few registers would be fetched at once.
+        let mut marks = [0; AT_ONCE];
+        for (groups, words) in groups.chunks(AT_ONCE).zip(words.chunks(AT_ONCE)) {
+            let marks = &mut marks[..words.len()];
+            marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = quick_mark_of(mix(word as u64)));
+            if marks.iter().fold(false, |any, mark| any | (mark % (1 << RANK_BITS) > QUICK_BITS)) {
+                marks.iter_mut().zip(words).for_each(|(mark, &word)| *mark = mark_of(mix(word as u64)));
+            }
+            for (&group, &mark) in groups.iter().zip(&*marks) {
+                match &mut dense[group as usize % FEW_SKETCHES] {
+                    Some(registers) => raise(&mut registers[(mark >> (32 - BITS)) as usize], mark),
+                    None => later.push((group, mark)),
+                }
+            }
+        }
+        later.into_iter().for_each(|(group, mark)| sketches[group as usize].mark(mark));
     }
 
     #[inline]
     fn mark(&mut self, mark: u32) {
         let Self::Dense(registers) = self else { return self.mark_sparse(mark) };
-        let (register, rank) =
-            (&mut registers[(mark >> (32 - BITS)) as usize], (mark % (1 << RANK_BITS)) as u8);
-        // A task's sketches are young, so a branch here would go either way.
-        *register = rank.max(*register);
+        raise(&mut registers[(mark >> (32 - BITS)) as usize], mark);
     }
 
     #[inline(never)]
@@ -161,7 +210,6 @@ fn read_marks<'de, D: Deserializer<'de>>(from: D) -> Result<HashTable<u32>, D::E
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kernel::words::mix;
 
     #[test]
     fn registers_of_every_rank_survive_the_wire() {
@@ -169,6 +217,17 @@ mod tests {
             (0..REGISTERS as u64).map(|place| (mix(place) % 52 * (place / 100 % 2)) as u8).collect();
         let sent = postcard::to_stdvec(&HyperLogLog::Dense(registers.clone())).unwrap();
         assert!(matches!(postcard::from_bytes(&sent), Ok(HyperLogLog::Dense(back)) if back == registers));
+    }
+
+    #[test]
+    fn quick_marks_are_the_same_or_show_that_they_are_not() {
+        for hash in
+            (0..64_000).map(|seed| mix(seed) & !(u64::MAX >> BITS) | mix(!seed) >> BITS >> (seed % 51))
+        {
+            let is_high = |mark: u32| mark % (1 << RANK_BITS) > QUICK_BITS;
+            assert!(quick_mark_of(hash) == mark_of(hash) || is_high(quick_mark_of(hash)), "{hash:x}");
+            assert_eq!(is_high(quick_mark_of(hash)), is_high(mark_of(hash)));
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod accumulator;
 mod exact;
 pub(crate) mod frequent;
+mod grouping;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
@@ -23,10 +24,11 @@ use arrow::array::ArrayRef;
 use expr::{Numeric, ValueType, conform};
 use serde::{Deserialize, Serialize};
 
-pub use self::accumulator::Accumulator;
+pub use self::accumulator::{Accumulator, Present};
 pub(crate) use self::exact::Dyadic;
 use self::exact::Exact;
 use self::frequent::Frequent;
+pub use self::grouping::Grouping;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 use self::numeric_sum::NumericSum;
