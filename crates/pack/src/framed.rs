@@ -15,7 +15,7 @@ pub const PLACE_BITS: u8 = BLOCK.ilog2() as u8;
 pub const MOST_MARKS: usize = CHUNK - 1;
 
 /// Added to a frame's width if its offsets are in tiers.
-const TIERED: u8 = 128;
+pub const TIERED: u8 = 128;
 
 /// Numbers in one frame: the low 32 bits of their offsets, then the rest.
 #[derive(Clone, Copy, Default)]

@@ -19,6 +19,7 @@ mod plane;
 mod presence;
 mod selection;
 mod selection_codec;
+mod skewed;
 mod text;
 mod tiers;
 mod varint;
@@ -28,6 +29,7 @@ pub use outline::Outline;
 pub use packed::Packed;
 pub use presence::Presence;
 pub use selection::Selection;
+pub use skewed::Skew;
 
 /// The most values in a [`Packed`], and the most lines in a [`Selection`].
 pub const MAX_LEN: usize = 1 << 26;

@@ -68,6 +68,10 @@ pub struct Options {
     // against 176 and 1,230, and 155 and 1,005, with hedges. So no gain was shown. See journal/tail-of-a-cell.md.
     /// A holder is waited for until its call fails, however slow it is or was.
     pub no_hedges: bool,
+    // Unset by default, since a top-k then screens where that pays. `false` costs `top_networks` over three times
+    // the bytes: set it to time the plain way. `true` only costs, and is for tests. See journal/screening.md.
+    /// Whether a top-k's tasks bound their groups first, and number only the rows that matter.
+    pub screen: Option<bool>,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
     // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
@@ -136,6 +140,7 @@ impl Engine {
             )*};
         }
         serve!(Round, Census, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
+        serve!(member::Grade, member::Screen);
         serve!(Arrange, Classify, Forward, Piece);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));

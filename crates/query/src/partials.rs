@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Partial, Reply};
+use aggregate::{Ask, Job, Lack, Reply, Scanned};
 use host::{Cache, Priority};
 use layout::Digest;
 use parking_lot::Mutex;
@@ -35,20 +35,26 @@ const MOST_LENGTHY: usize = 256;
 const INLINE_BYTES: usize = 8 << 10;
 
 /// Puts `ask` to the partial result `name`, which `work` computes unless it has been kept. Its effort counts only in the
-/// round that first asked for it.
-pub(crate) async fn answer(
+/// round that first asked for it. If the kept result is of screened rows, `work` may be asked for what it lacks.
+pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     node: &Node,
     name: Digest,
     origin: &Origin,
     job: &Arc<Job>,
     ask: &Arc<Ask>,
-    work: impl Future<Output = Result<Done<Partial>, Failure>>,
+    work: impl FnOnce(Arc<Ask>) -> F,
 ) -> Result<Done<Reply>, Failure> {
     let (started, round, name) = (Instant::now(), origin.round, digest_of(&(name, ask.pass())));
-    let kept = match node.partials.get(name) {
-        Some(kept) => kept,
-        None => {
-            let Done { value: partial, effort } = work.await?;
+    let mut rest = None;
+    let kept = match node.partials.get(name).map(|kept| (kept.partial.lack(ask), kept)) {
+        Some((Lack::Nothing, kept)) => kept,
+        Some((Lack::Groups(ask), kept)) => {
+            let ask = Arc::new(ask);
+            rest = Some((work(ask.clone()).await?, ask));
+            kept
+        }
+        Some((Lack::Everything, _)) | None => {
+            let Done { value: partial, effort } = work(ask.clone()).await?;
             let (bytes, asked) = (partial.bytes(), ask.clone());
             let partial = match ask.is_of_a_later_pass() {
                 true => read(node, bytes, move || partial.for_pass(&asked)).await?,
@@ -68,8 +74,17 @@ pub(crate) async fn answer(
     } else if ask.is_of_a_later_pass() {
         effort.rows = 0;
     }
+    let rest = rest.map(|(Done { value, effort: more }, ask)| {
+        effort.add(Effort { rows: 0, ..more });
+        (value, ask)
+    });
+    let bytes = kept.bytes + rest.as_ref().map_or(0, |(rest, _)| rest.bytes());
     let (job, ask, source) = (job.clone(), ask.clone(), kept.clone());
-    let reply = read(node, kept.bytes, move || source.partial.answer(&job, &ask)).await?;
+    let answer = move || match (source.partial.answer(&job, &ask)?, rest) {
+        (reply, None) => Ok(reply),
+        (reply, Some((rest, ask))) => Reply::merge(vec![reply, rest.answer(&job, &ask)?]),
+    };
+    let reply = read(node, bytes, answer).await?;
     if reply.ends_early() && !origin.options.background {
         node.partials.put(name, kept, stay.max(FOR_NEXT_ROUND));
     }
@@ -102,7 +117,7 @@ struct Entry {
 
 /// Several rounds of a query may be in flight at once, so they share it.
 struct Kept {
-    partial: Partial,
+    partial: Scanned,
     bytes: usize,
     effort: Effort,
     round: u32,
@@ -113,10 +128,10 @@ impl Partials {
     /// Several pages are asked for at once. If they all miss a task's result, one computes it while the others wait here.
     /// A hedge avoids other peers, and so does not wait.
     pub async fn turn(&self, task: Digest, portion: &Portion, ask: &Ask) -> Option<OwnedMutexGuard<()>> {
-        let name = digest_of(&(task, ask.pass()));
-        if ask.page() == 0 || self.get(name).is_some() {
+        if ask.page() == 0 || self.has(task, ask) {
             return None;
         }
+        let name = digest_of(&(task, ask.pass()));
         let lock = {
             let mut computing = self.computing.lock();
             computing.retain(|_, lock| lock.strong_count() > 0);
@@ -150,8 +165,10 @@ impl Partials {
         outcome
     }
 
+    /// Whether `ask` can be answered without reading rows.
     pub fn has(&self, task: Digest, ask: &Ask) -> bool {
-        self.get(digest_of(&(task, ask.pass()))).is_some()
+        self.get(digest_of(&(task, ask.pass())))
+            .is_some_and(|kept| matches!(kept.partial.lack(ask), Lack::Nothing))
     }
 
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {

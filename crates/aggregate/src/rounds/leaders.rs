@@ -13,12 +13,16 @@
 //! reach, and then every group that still might. If the slack alone reaches that score it asks once
 //! more with a threshold, as TPUT does, and after that gives up. Bounds are rounded upward, so all
 //! groups that tie with the last winner are fetched too, and later sort keys can decide.
+//!
+//! A task may also [screen](super::screen) its rows. What it says is then a bound, and it is asked for exact scores only
+//! if bounds do not do.
 
 use expr::words::Words;
 use serde::{Deserialize, Serialize};
 
 use super::pages::light_bytes;
 use super::reach::Reach;
+use super::screen::Weights;
 use super::{Groups, Pager, Question, Reply, Scatter};
 use crate::kernel::group::Numberer;
 use crate::kernel::words::indices;
@@ -33,6 +37,8 @@ const FULL_DEPTH: usize = 1 << 16;
 const MERGED_DEPTHS: usize = 16;
 const MOST_MERGED: usize = 1 << 19;
 const MOST_CANDIDATES: usize = 1 << 15;
+/// Where rows are screened each fetch may take a pass over them, so so many more are fetched at once.
+const LIKELY_IF_SCREENED: usize = 2048;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
 const WHOLE_TASK_BYTES: usize = 32 << 10;
@@ -104,9 +110,11 @@ impl Ranking {
 /// Asks a task for at most `depth` groups that score more than `threshold`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Leaders {
-    ranking: Ranking,
-    depth: usize,
+    pub ranking: Ranking,
+    pub depth: usize,
     threshold: f64,
+    /// How many groups are wanted, if tasks may screen their rows.
+    pub winners: Option<usize>,
     /// The reply need not cross the network before it is merged.
     pub is_local: bool,
 }
@@ -125,10 +133,21 @@ pub(super) struct Standings {
     /// Infinite if some score has no bound.
     slack: f64,
     reach: Option<Reach>,
+    /// If some task has screened its rows.
+    doubts: Option<Doubts>,
     tasks: u64,
     ask: Leaders,
     /// The reply also holds every group's states.
     pub is_whole: bool,
+}
+
+/// How much of each excess, and of the slack, is only a bound on unread rows. It guides the root, and proves nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Doubts {
+    /// In 255ths of each.
+    #[serde(with = "crate::wire::bulk")]
+    shares: Vec<u8>,
+    slack: f64,
 }
 
 /// The `n`th greatest, from 0.
@@ -161,6 +180,7 @@ impl Leaders {
             excesses: named.iter().map(|&(_, score)| round_up(self.ranking.excess(score, slack))).collect(),
             slack,
             reach: self.ranking.adds.then(|| Reach::of(&partial.keys, slack)).flatten(),
+            doubts: None,
             tasks: 1,
             ask: self,
             is_whole,
@@ -168,6 +188,25 @@ impl Leaders {
         let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
         let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
         Ok(Reply { standings: Some(standings), ..partial.into() })
+    }
+
+    /// The reply for the rows that a task has left unread.
+    pub fn of_unread(self, weights: &Weights, unit: f64) -> Result<Reply> {
+        if weights.hashes.len() != weights.excesses.len() {
+            return Err(Error::Mismatch);
+        }
+        let slack = f64::from(weights.slack) * unit;
+        let standings = Standings {
+            hashes: weights.hashes.clone(),
+            excesses: weights.excesses.iter().map(|&weight| round_up(f64::from(weight) * unit)).collect(),
+            slack,
+            reach: None,
+            doubts: Some(Doubts { shares: vec![u8::MAX; weights.hashes.len()], slack }),
+            tasks: 0,
+            ask: self,
+            is_whole: false,
+        };
+        Ok(Reply { standings: Some(standings), ..Reply::default() })
     }
 
     /// Where keys repeat, their scores are first pooled by hash, which bounds every key in a pool.
@@ -244,15 +283,23 @@ impl Standings {
             return parts.pop();
         }
         let (ranking, mut numberer, mut excesses) = (parts[0].ask.ranking, Numberer::new(1), Vec::new());
+        let (is_screened, mut doubts) = (parts.iter().any(|part| part.doubts.is_some()), Vec::new());
         for part in &parts {
             let mut numbers = Vec::new();
             numberer.number(&[Words::dense(&part.hashes[..])], part.hashes.len(), &mut numbers);
             excesses.resize(numberer.len(), ranking.absent());
-            for (number, &excess) in numbers.into_iter().zip(&part.excesses) {
+            for (&number, &excess) in numbers.iter().zip(&part.excesses) {
                 excesses[number as usize] = ranking.combine(excesses[number as usize], excess.into());
             }
+            doubts.resize(if is_screened { numberer.len() } else { 0 }, 0.0);
+            numbers.iter().zip(part.doubts()).for_each(|(&number, doubt)| doubts[number as usize] += doubt);
         }
+        let share = |(doubt, excess): (&f64, &f64)| (255.0 * doubt / excess).round() as u8;
         Some(Self {
+            doubts: is_screened.then(|| Doubts {
+                shares: doubts.iter().zip(&excesses).map(share).collect(),
+                slack: parts.iter().flat_map(|part| &part.doubts).map(|doubts| doubts.slack).sum(),
+            }),
             hashes: numberer.finish().columns.remove(0).words,
             excesses: excesses.into_iter().map(round_up).collect(),
             slack: parts.iter().fold(ranking.absent(), |slack, part| ranking.combine(slack, part.slack)),
@@ -265,6 +312,25 @@ impl Standings {
 
     fn excesses(&self) -> Vec<f64> {
         self.excesses.iter().map(|&excess| excess.into()).collect()
+    }
+
+    /// The part of each excess that is in doubt. There are none if no rows were screened.
+    fn doubts(&self) -> impl Iterator<Item = f64> {
+        let shares = self.doubts.iter().flat_map(|doubts| &doubts.shares);
+        shares.zip(&self.excesses).map(|(&share, &excess)| f64::from(share) / 255.0 * f64::from(excess))
+    }
+
+    /// The least excess of the groups to fetch first, for so many winners.
+    fn least_likely(&self, limit: usize) -> f64 {
+        let excesses = self.excesses();
+        let beyond = |likely| nth_greatest(&excesses, likely).map_or(f64::NEG_INFINITY, f64::next_up);
+        // Screened tasks may have to read their rows again for any group, so none is fetched that cannot win.
+        let certain: Vec<f64> =
+            excesses.iter().zip(self.doubts()).map(|(excess, doubt)| excess - doubt).collect();
+        match nth_greatest(&certain, limit - 1).map(|bar| bar * 0.99 - self.slack) {
+            Some(least) if least > 0.0 => least.max(beyond(2 * limit + LIKELY_IF_SCREENED)),
+            _ => beyond(2 * limit + 128),
+        }
     }
 
     /// The named groups whose excess is at least this.
@@ -304,6 +370,9 @@ fn cut_down(reply: &mut Reply, whole_bytes: usize, named: usize) {
     let (excesses, ranking) = (standings.excesses(), standings.ask.ranking);
     if let Some(forgotten) = nth_greatest(&excesses, named) {
         let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);
+        if let Some(Doubts { shares, .. }) = &mut standings.doubts {
+            *shares = kept.clone().filter_map(|named| shares.get(named).copied()).collect();
+        }
         (standings.hashes, standings.excesses) = kept
             .map(|named| (standings.hashes[named], round_up(ranking.excess(excesses[named], forgotten))))
             .unzip();
@@ -316,6 +385,7 @@ fn cut_down(reply: &mut Reply, whole_bytes: usize, named: usize) {
 struct Candidates<'a> {
     scatter: &'a dyn Scatter,
     job: &'a Job,
+    may_screen: bool,
     asked: hashbrown::HashSet<u64>,
     partial: Partial,
 }
@@ -327,7 +397,7 @@ impl Candidates<'_> {
         if new.is_empty() || self.asked.len() > MOST_CANDIDATES {
             return Ok(new.is_empty());
         }
-        let groups = Groups::listed(new);
+        let groups = Groups::listed(new).screening(self.may_screen);
         let mut pager = Pager::new(self.scatter, self.job, &groups, None);
         while let Some((page, _)) = pager.next().await? {
             self.partial = Partial::merge(vec![std::mem::take(&mut self.partial), page])?;
@@ -350,35 +420,47 @@ pub(crate) async fn leaders(
     if !(1..=MOST_CANDIDATES / 4).contains(&limit) {
         return Ok(None);
     }
-    let mut candidates = Candidates { scatter, job, asked: Default::default(), partial: Partial::default() };
+    let may_screen = ranking.may_screen(job);
+    let mut candidates =
+        Candidates { scatter, job, may_screen, asked: <_>::default(), partial: <_>::default() };
     let depth = (limit * DEPTH_PER_WINNER).clamp(LEAST_DEPTH, FULL_DEPTH);
-    let mut ask = Leaders { ranking, depth, threshold: ranking.absent(), is_local: false };
+    let winners = may_screen.then_some(limit);
+    let mut ask = Leaders { ranking, depth, threshold: ranking.absent(), winners, is_local: false };
     loop {
         let reply = scatter.scatter(job, &Question::Leaders(ask).into()).await?;
         let Some(standings) = reply.standings.filter(|standings| !standings.is_whole) else {
             return Ok(Some(reply.partial));
         };
-        let likely = 2 * limit + 128;
-        let least = nth_greatest(&standings.excesses(), likely).map_or(f64::NEG_INFINITY, f64::next_up);
+        let unread = standings.doubts.as_ref().map(|doubts| doubts.slack);
         if standings.slack == f64::INFINITY
-            || !candidates.fetch(standings.above(least)).await?
-            || candidates.partial.is_empty()
+            || !candidates.fetch(standings.above(standings.least_likely(limit))).await?
         {
             return Ok(None);
+        }
+        if candidates.partial.is_empty() {
+            if unread.is_none() {
+                return Ok(None);
+            }
+            ask.winners = None;
+            continue;
         }
         let mut scores = Vec::new();
         ranking.score_each(&candidates.partial, |_, score| scores.push(score))?;
         let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
         let bar = bar - bar.abs() * ROUNDING;
         let slack = standings.reach.iter().map(Reach::slack).fold(standings.slack, f64::min);
-        if slack < bar {
-            let had_room = candidates.fetch(standings.above(ranking.excess(bar, slack))).await?;
+        let rivals = || standings.above(ranking.excess(bar, slack));
+        if slack < bar && (unread.is_none() || rivals().count() < MOST_CANDIDATES / 2) {
+            let had_room = candidates.fetch(rivals()).await?;
             return Ok(had_room.then_some(candidates.partial));
         }
-        if ask.depth == FULL_DEPTH || bar <= 0.0 || !ranking.adds {
+        if ask.depth == FULL_DEPTH && unread.is_none() || bar <= 0.0 || !ranking.adds {
             return Ok(None);
         }
-        // Half of the bar is left for mergers' slack, and for a finer cut into tasks.
-        ask = Leaders { depth: FULL_DEPTH, threshold: bar / 2.0 / standings.tasks as f64, ..ask };
+        // Bounds get a second attempt if the unread rows leave room for it.
+        let unread = unread.filter(|&unread| ask.depth < FULL_DEPTH && slack >= bar && unread < bar * 0.75);
+        // Half of that room is left for mergers' slack, and for a finer cut into tasks.
+        let threshold = (bar - unread.unwrap_or(0.0)) / 2.0 / standings.tasks.max(1) as f64;
+        ask = Leaders { depth: FULL_DEPTH, threshold, winners: unread.and(winners), ..ask };
     }
 }

@@ -8,6 +8,7 @@ mod leaders;
 mod pages;
 mod quantile;
 mod reach;
+pub(crate) mod screen;
 
 use async_trait::async_trait;
 use layout::Table;
@@ -161,7 +162,7 @@ pub struct Reply {
 
 impl Kind {
     /// Whether a group's state stays small however many rows it has.
-    pub(crate) fn is_light(self) -> bool {
+    pub fn is_light(self) -> bool {
         !matches!(self, Self::Frequencies | Self::Distinct | Self::Ranks)
     }
 }

@@ -83,17 +83,33 @@ pub(super) enum Axis {
 pub(crate) struct Groups {
     range: Hashes,
     listed: Option<Vec<[u8; 8]>>,
+    /// A task need read only the rows of those listed: see [`super::screen`].
+    may_screen: bool,
 }
 
 impl Groups {
-    pub const ALL: Self = Self { range: Hashes::ALL, listed: None };
+    pub const ALL: Self = Self { range: Hashes::ALL, listed: None, may_screen: false };
 
     pub fn listed(hashes: impl IntoIterator<Item = u64>) -> Self {
-        Self { range: Hashes::ALL, listed: Some(hashes.into_iter().map(u64::to_le_bytes).collect()) }
+        Self::ALL.relisted(hashes)
+    }
+
+    pub(super) fn relisted(&self, hashes: impl IntoIterator<Item = u64>) -> Self {
+        Self { listed: Some(hashes.into_iter().map(u64::to_le_bytes).collect()), ..*self }
+    }
+
+    pub(super) fn screening(self, may_screen: bool) -> Self {
+        Self { may_screen, ..self }
+    }
+
+    /// Their hashes, if a task need read no other rows.
+    pub(super) fn screened(&self) -> Option<impl Iterator<Item = u64>> {
+        let listed = self.listed.as_ref().filter(|_| self.may_screen)?;
+        Some(listed.iter().copied().map(u64::from_le_bytes).filter(|&hash| self.range.contains(hash)))
     }
 
     pub(super) fn within(range: Hashes) -> Self {
-        Self { range, listed: None }
+        Self { range, ..Self::ALL }
     }
 
     /// Which of `keys` these are, each with its hash.

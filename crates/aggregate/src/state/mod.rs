@@ -53,6 +53,11 @@ impl States {
         })
     }
 
+    /// Those of some of `len` groups, in another order. Only for a kind that [`Kind::is_light`].
+    pub fn take(&self, groups: &[u32], len: usize) -> Self {
+        Self(self.0.take(groups, len))
+    }
+
     pub fn counts(counts: Vec<u64>) -> Self {
         Self(State::Counts(counts))
     }

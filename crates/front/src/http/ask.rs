@@ -41,6 +41,7 @@ struct Question {
     route: Option<query::Route>,
     rollups: Option<bool>,
     hedges: Option<bool>,
+    screen: Option<bool>,
     trace: Option<bool>,
     once: Option<peer::Ticket>,
 }
@@ -85,6 +86,7 @@ impl Question {
                 route: self.route,
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
+                screen: self.screen,
                 background: false,
                 trace: self.trace == Some(true),
             },

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Partial, Reply, States};
+use aggregate::{Ask, Job, Partial, Reply, Scanned, States};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Priority;
@@ -19,6 +19,7 @@ use net::{Health, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
 
+use super::screen::{Screen, Screened};
 use super::steps as step;
 use crate::error::{Failure, unable};
 use crate::failover::first_of;
@@ -44,7 +45,7 @@ impl Task {
         job: &Arc<Job>,
         ask: &Arc<Ask>,
     ) -> Result<Done<Reply>, Failure> {
-        let work = async {
+        let work = async |ask: Arc<Ask>| {
             if self.portion.size == Size::Large {
                 memory::to_begin(node).await?;
             }
@@ -54,9 +55,9 @@ impl Task {
                 if self.portion.is_awaited_from(node.net.me(), &lead.table, steps.anchor) {
                     node.reader.local(&self.portion.share.scan, relay).await?;
                 }
-                lead.partial(&steps, ask).await?
+                lead.partial(&steps, &ask).await?
             } else if relay == node.net.me() {
-                lead.assemble(&steps).await?
+                lead.assemble(&steps).await?.into()
             } else {
                 return Err(unable("a lead was given a task that it is blind to"));
             };
@@ -69,7 +70,7 @@ impl Task {
         };
         let name = self.portion.name(job);
         let _turn = node.partials.turn(name, &self.portion, ask).await;
-        let work = node.partials.unless_lengthy(name, &self.portion, work);
+        let work = |ask| node.partials.unless_lengthy(name, &self.portion, work(ask));
         partials::answer(node, name, &self.portion.origin, job, ask, work).await
     }
 }
@@ -98,11 +99,11 @@ impl<'a> Lead<'a> {
         Ok((Lead { node, task, job, table, effort: Mutex::default(), last_resort: None }, steps))
     }
 
-    async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Partial, Failure> {
+    async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Scanned, Failure> {
         let job = self.job;
         let rows = self.select(steps).await?;
         if step::count(&rows) == 0 {
-            return Ok(Partial::default());
+            return Ok(Scanned::default());
         }
 
         let numbers_here = self.is_best_for(steps.keys) || !self.sees(steps.keys);
@@ -120,16 +121,40 @@ impl<'a> Lead<'a> {
             measures: near.iter().flat_map(|tally| tally.measures.clone()).collect(),
             for_fold: !far.is_empty(),
         };
-        let fold = |numbers: Numbers, groups| {
-            try_join_all(far.iter().map(|tally| self.fold(tally, &rows, numbers.clone(), groups)))
+        let fold = async |rows: Rows, numbers: Numbers, groups| {
+            try_join_all(far.iter().map(|tally| self.fold(tally, &rows, numbers.clone(), groups))).await
         };
+        let partial = |numbered: Numbered, folded: Vec<Vec<States>>| {
+            if numbered.states.len() != near.iter().map(|tally| tally.places.len()).sum::<usize>() {
+                return Err(unable("a numbering returned other measures"));
+            }
+            let places = near.iter().chain(&far).flat_map(|tally| &tally.places);
+            let mut states: Vec<_> = job.measures.iter().map(|_| None).collect();
+            for (&place, taken) in places.zip(numbered.states.into_iter().chain(folded.into_iter().flatten()))
+            {
+                states[place] = Some(taken);
+            }
+            Ok(Partial::of_some(numbered.keys, states))
+        };
+
+        if let Some((aim, unit)) = self.screening(steps, ask, &rows).await? {
+            let request = |portion| Screen { number: number(portion), aim: aim.clone() };
+            let Screened { rows: read, numbered, unread } =
+                self.screen(numbers_here, steps.keys, request).await?;
+            let folded = match numbered.keys.len() {
+                0 => return Ok(Scanned::new(Partial::default(), unread, unit)),
+                groups => fold(read, numbered.numbers.clone(), groups).await?,
+            };
+            return Ok(Scanned::new(partial(numbered, folded)?, unread, unit));
+        }
+
         let tallied = async {
             let number = self.number(numbers_here, steps.keys, number);
             if job.keys.is_empty() {
-                return tokio::try_join!(number, fold(None, 1));
+                return tokio::try_join!(number, fold(rows.clone(), None, 1));
             }
             let numbered = number.await?;
-            let folded = fold(numbered.numbers.clone(), numbered.keys.len()).await?;
+            let folded = fold(rows.clone(), numbered.numbers.clone(), numbered.keys.len()).await?;
             Ok::<_, Failure>((numbered, folded))
         };
         let prepared = join_all(far.iter().map(|tally| self.prepare(tally, &rows)));
@@ -138,16 +163,7 @@ impl<'a> Lead<'a> {
             tallied = tallied => tallied?,
             never = prepared.then(|_| std::future::pending()) => never,
         };
-
-        if numbered.states.len() != near.iter().map(|tally| tally.places.len()).sum::<usize>() {
-            return Err(unable("a numbering returned other measures"));
-        }
-        let places = near.iter().chain(&far).flat_map(|tally| &tally.places);
-        let mut states: Vec<_> = job.measures.iter().map(|_| None).collect();
-        for (&place, taken) in places.zip(numbered.states.into_iter().chain(folded.into_iter().flatten())) {
-            states[place] = Some(taken);
-        }
-        Ok(Partial::of_some(numbered.keys, states))
+        Ok(partial(numbered, folded)?.into())
     }
 
     /// The rows that pass the job's whole filter.

@@ -6,8 +6,11 @@ mod census;
 mod lead;
 mod pace;
 mod portion;
+mod ranks;
+mod screen;
 mod source;
 mod steps;
 mod sum;
 
 pub(crate) use self::apart::Inboxes;
+pub(crate) use self::screen::{Grade, Screen};

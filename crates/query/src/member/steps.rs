@@ -137,6 +137,17 @@ impl Filter {
 
 impl Number {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Done { value: (value, ()), effort } = self.after(node, asker, |_, rows| Ok((rows, ()))).await?;
+        Ok(Done { value, effort })
+    }
+
+    /// Numbers only the rows that `narrow` leaves, which reads the same columns.
+    pub(super) async fn after<T: Send + 'static>(
+        self,
+        node: &Node,
+        asker: PeerId,
+        narrow: impl FnOnce(&Source, Rows) -> Result<(Rows, T), Failure> + Send + 'static,
+    ) -> Result<Done<(Numbered, T)>, Failure> {
         let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
         let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, keys.iter().chain(arguments(&measures)), &[])?;
@@ -148,7 +159,7 @@ impl Number {
         }
         let memory = node.host.memory().clone();
         let number = move |source: &Source, rows: Rows| {
-            let keyed = !keys.is_empty();
+            let ((rows, narrowed), keyed) = (narrow(source, rows)?, !keys.is_empty());
             let mut grouper = Grouper::new(&keys, &source.table)?.repeating(may_repeat);
             let mut accumulators = accumulators(&measures, &source.table)?;
             let mut packed = vec![Packed::default(); rows.len()];
@@ -177,7 +188,9 @@ impl Number {
             }
             let groups = grouper.len();
             let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
-            Ok(Numbered { keys: grouper.finish()?, numbers: keyed.then(|| Arc::new(packed)), states })
+            let numbered =
+                Numbered { keys: grouper.finish()?, numbers: keyed.then(|| Arc::new(packed)), states };
+            Ok((if for_fold { numbered.ranked(&measures) } else { numbered }, narrowed))
         };
         portion.with_columns(node, table, columns, rows, number).await
     }

@@ -144,7 +144,11 @@ impl<'a> Cover<'a> {
         let read = Read { group: self.keeper.id, builds: self.builds.clone(), readings };
         let Round { origin, job, ask, .. } = relay.round;
         let (name, mut report) = (digest_of(&(origin.claim.query, job, &read)), Report::default());
-        let decode = self.decode(relay, &read, &mut report);
+        let noted = &mut report;
+        let decode = async |_| {
+            let Done { value, effort } = self.decode(relay, &read, noted).await?;
+            Ok(Done { value: value.into(), effort })
+        };
         let ask = &Arc::new(ask.locally());
         let done = partials::answer(relay.node, name, origin, job, ask, decode).await?;
         report.count(Route::Coded, done.effort.rows);

@@ -7,4 +7,5 @@ mod fuzz;
 mod hostile;
 mod plain;
 mod rounds;
+mod screening;
 mod tasks;

@@ -11,7 +11,7 @@ use rand::prelude::*;
 use crate::plain::{self, Value};
 use crate::tasks::{Data, Tasks, Traffic};
 
-fn data(rows: usize, seed: u64, mut row: impl FnMut(&mut StdRng, i64) -> (i64, Option<i64>)) -> Data {
+pub fn data(rows: usize, seed: u64, mut row: impl FnMut(&mut StdRng, i64) -> (i64, Option<i64>)) -> Data {
     let random = &mut StdRng::seed_from_u64(seed);
     let (keys, values): (Vec<_>, Vec<_>) = (0..rows as i64).map(|i| row(random, i)).unzip();
     let names: StringArray = keys.iter().map(|key| Some(format!("key {key}"))).collect();
@@ -25,11 +25,11 @@ fn data(rows: usize, seed: u64, mut row: impl FnMut(&mut StdRng, i64) -> (i64, O
 }
 
 /// Up to 2^20, with Zipf's exponent 1.
-fn zipf(random: &mut StdRng) -> i64 {
+pub fn zipf(random: &mut StdRng) -> i64 {
     random.random_range(0.0..20f64).exp2() as i64
 }
 
-fn query(data: &Data, keys: &[&str], aggregates: &[(Function, &str)]) -> Aggregation {
+pub fn query(data: &Data, keys: &[&str], aggregates: &[(Function, &str)]) -> Aggregation {
     Aggregation {
         table: data.table.id,
         filter: Vec::new(),

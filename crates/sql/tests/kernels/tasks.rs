@@ -54,7 +54,7 @@ impl Data {
     }
 
     /// The table as a peer knows it that has admitted some of its strings as labels.
-    fn with_labels(&self, table: &Table, random: &mut StdRng) -> Table {
+    pub fn with_labels(&self, table: &Table, random: &mut StdRng) -> Table {
         let mut table = table.clone();
         for (id, array) in self.table.schema.ids().zip(&self.columns) {
             let Some(texts) = array.as_string_opt::<i32>() else { continue };
@@ -65,7 +65,7 @@ impl Data {
         table
     }
 
-    fn batch(&self, table: &Table, columns: &[ColumnId], rows: &[u32], as_runs: bool) -> Batch {
+    pub fn batch(&self, table: &Table, columns: &[ColumnId], rows: &[u32], as_runs: bool) -> Batch {
         let input = |&id: &ColumnId| {
             let array =
                 take(&self.columns[usize::from(id.0)], &UInt32Array::from(rows.to_vec()), None).unwrap();
@@ -97,7 +97,7 @@ impl Data {
     }
 
     /// What a task does, in batches of any size.
-    fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
+    pub fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
         let early = self.with_labels(&self.table, random);
         let table = Arc::new(self.with_labels(&early, random));
         let mut grouper = Grouper::new(&job.keys, &table)?.repeating(ask.lets_keys_repeat(job));
@@ -214,7 +214,7 @@ impl<'a> Tasks<'a> {
     }
 }
 
-fn send<T: Serialize + DeserializeOwned>(message: &T) -> (T, usize) {
+pub fn send<T: Serialize + DeserializeOwned>(message: &T) -> (T, usize) {
     let bytes = postcard::to_stdvec(message).unwrap();
     (postcard::from_bytes(&bytes).unwrap(), bytes.len())
 }
