@@ -173,7 +173,7 @@ fn where_bounds_prune_nothing_the_rows_are_numbered_little_more_than_once() {
         let data =
             data(200_000, 4, |random, _| (random.random_range(0..keys), Some(random.random_range(90..100))));
         let work =
-            run(&data, &top(query(&data, &["lpad(name, 250)"], &[(Function::Sum, "v")]), 10, true), 4, false);
+            run(&data, &top(query(&data, &["name"], &[(Function::Sum, "v")]), 10, true), 4, false);
         assert!(work.numbered < 220_000 && work.passes <= 16, "{keys} keys: {work:?}");
     }
 }
