@@ -26,6 +26,8 @@ pub use job::{Between, Job, Kind, Measure};
 pub use kernel::batch::{Batch, Input, Predicate};
 pub use kernel::group::{Grouper, Keys};
 pub use kernel::probe::Sieve;
-pub use rounds::screen::{Depth, Grader, Grades, Lack, Passes, Pools, Scanned, Screen, Screening, Unread};
+pub use rounds::screen::{
+    Depth, Grader, Grades, Lack, Passes, Peek, Pooled, Pools, Scanned, Screen, Screening, Unread,
+};
 pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
 pub use state::{Accumulator, Counter, PairSums, Partial, States, Statistic};

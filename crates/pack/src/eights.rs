@@ -1,9 +1,9 @@
-//! Two steps on eight numbers at once, which the compiler does not find for itself.
+//! Steps on eight numbers at once, which the compiler does not find for itself.
 
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
-pub use self::avx2::{unpacker, weave};
+pub use self::avx2::{at_most, squeeze, unpacker, weave};
 #[cfg(not(all(target_arch = "x86_64", target_feature = "avx2")))]
-pub use self::portable::{unpacker, weave};
+pub use self::portable::{at_most, squeeze, unpacker, weave};
 
 /// Eight numbers, and a base to add to each.
 pub type Side = ([u32; 8], u32);
@@ -21,6 +21,21 @@ mod portable {
             let (set, clear) = (set.0[rank].wrapping_add(set.1), clear.0[place - rank].wrapping_add(clear.1));
             std::hint::select_unpredictable(bits >> place & 1 == 1, set, clear)
         })
+    }
+
+    /// The numbers whose bits are set, and then zeros or any of the numbers.
+    pub fn squeeze(numbers: [u32; 8], bits: u8) -> [u32; 8] {
+        let (mut kept, mut len) = ([0; 8], 0);
+        for (place, number) in numbers.into_iter().enumerate() {
+            kept[len] = number;
+            len += usize::from(bits >> place & 1);
+        }
+        kept
+    }
+
+    /// A bit for each number: whether it is at most `span` above `first`, wrapping around.
+    pub fn at_most(numbers: [u32; 8], first: u32, span: u32) -> u8 {
+        (0..).zip(numbers).fold(0, |bits, (bit, n)| bits | u8::from(n.wrapping_sub(first) <= span) << bit)
     }
 
     /// Unpacks numbers of 1 to 32 bits.
@@ -62,6 +77,31 @@ mod avx2 {
         blend_varying_i8_m256i(placed(clear), placed(set), sources).into()
     }
 
+    /// The places of a byte's set bits, one in each byte.
+    static SET_PLACES: [u64; 256] = {
+        let (mut places, mut cell) = ([0; 256], 0);
+        while cell < 256 * 8 {
+            let (bits, place) = ((cell / 8) as u64, (cell % 8) as u64);
+            places[cell / 8] |=
+                (place * (bits >> place & 1)) << (8 * (bits & ((1 << place) - 1)).count_ones());
+            cell += 1;
+        }
+        places
+    };
+
+    #[inline(always)]
+    pub fn squeeze(numbers: [u32; 8], bits: u8) -> [u32; 8] {
+        let places = convert_to_i32_m256i_from_lower8_i8_m128i([SET_PLACES[usize::from(bits)], 0].into());
+        shuffle_av_i32_all_m256i(numbers.into(), places).into()
+    }
+
+    #[inline(always)]
+    pub fn at_most(numbers: [u32; 8], first: u32, span: u32) -> u8 {
+        let above = sub_i32_m256i(numbers.into(), [first; 8].into());
+        let inside = cmp_eq_mask_i32_m256i(min_u32_m256i(above, [span; 8].into()), above);
+        move_mask_m256(cast_to_m256_from_m256i(inside)) as u8
+    }
+
     /// Each number lies in two neighbouring words of the first eight. One that ends in the first shifts the second away.
     #[inline(always)]
     pub fn unpacker(width: usize) -> impl Fn(&Stretch) -> [u32; 8] {
@@ -84,6 +124,9 @@ proptest::proptest! {
     #[test]
     fn the_portable_versions_agree(set: Side, clear: Side, bits: u8, bytes: Stretch, width in 1..=32usize) {
         assert_eq!(portable::weave(set, clear, bits), weave(set, clear, bits));
+        let kept = ..bits.count_ones() as usize;
+        assert_eq!(portable::squeeze(set.0, bits)[kept], squeeze(set.0, bits)[kept]);
+        assert_eq!(portable::at_most(set.0, set.1, clear.1), at_most(set.0, set.1, clear.1));
         assert_eq!(portable::unpacker(width)(&bytes), unpacker(width)(&bytes));
     }
 }

@@ -143,16 +143,23 @@ fn count_ones(bytes: &[u8]) -> usize {
 
 /// Moves out the numbers that `frame` holds, and says which they were. That cannot be predicted, so it is no branch.
 fn take_held(numbers: &mut Vec<u32>, frame: Frame) -> (Vec<u32>, Vec<u8>) {
-    let holds = |number: u32| u64::from(number).wrapping_sub(frame.base as u64) <= frame.max_offset();
-    let bits = |eight: &[u32]| (0..).zip(eight).fold(0, |bits, (bit, &n)| bits | u8::from(holds(n)) << bit);
-    let sieve = numbers.chunks(8).map(bits).collect();
-    let (mut held, mut taken) = (vec![0; numbers.len()], 0);
-    for place in 0..numbers.len() {
-        let number = numbers[place];
-        (held[taken], numbers[place - taken]) = (number, number);
-        taken += usize::from(holds(number));
+    use crate::eights::{at_most, squeeze};
+
+    let (len, first) = (numbers.len(), frame.base as u32);
+    let span = frame.max_offset().min((u32::MAX - first).into()) as u32;
+    if span == u32::MAX {
+        return (std::mem::take(numbers), Vec::new());
+    }
+    numbers.resize(len.next_multiple_of(8), 0);
+    let (mut held, mut sieve, mut taken) = (vec![0; numbers.len()], vec![0; len.div_ceil(8)], 0);
+    for (place, bits) in (0..).step_by(8).zip(&mut sieve) {
+        let eight = *numbers[place..].first_chunk().expect("they were padded");
+        *bits = at_most(eight, first, span) & (u8::MAX >> (place + 8).saturating_sub(len));
+        held[taken..][..8].copy_from_slice(&squeeze(eight, *bits));
+        numbers[place - taken..][..8].copy_from_slice(&squeeze(eight, !*bits));
+        taken += bits.count_ones() as usize;
     }
     held.truncate(taken);
-    numbers.truncate(numbers.len() - taken);
+    numbers.truncate(len - taken);
     (held, sieve)
 }

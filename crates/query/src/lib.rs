@@ -140,7 +140,7 @@ impl Engine {
             )*};
         }
         serve!(Round, Census, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
-        serve!(member::Grade, member::Screen);
+        serve!(member::Peek, member::Grade, member::Screen);
         serve!(Arrange, Classify, Forward, Piece);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Lack, Reply, Scanned};
+use aggregate::{Ask, Job, Lack, Pooled, Reply, Scanned};
 use host::{Cache, Priority};
 use layout::Digest;
 use parking_lot::Mutex;
@@ -30,6 +30,10 @@ const LEAST_STAY: Duration = Duration::from_millis(250);
 const MOST_STAY: Duration = Duration::from_secs(300);
 /// What took long is kept for this many times as long.
 const STAY_FACTOR: u32 = 20;
+/// Pools take two bytes a row, and no round may come for them.
+const POOLS_STAY: Duration = Duration::from_secs(5);
+/// A result that took less is computed again sooner than a timer for it would wake its peer.
+const WORTH_KEEPING: Duration = Duration::from_millis(2);
 const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
@@ -66,8 +70,8 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
     let least = if is_first && !ask.is_last() { FOR_NEXT_ROUND } else { LEAST_STAY };
     let stay = (kept.took * STAY_FACTOR).clamp(least, MOST_STAY);
-    if !origin.options.background {
-        node.partials.put(name, kept.clone(), stay);
+    if !origin.options.background && (!ask.is_last() || kept.took >= WORTH_KEEPING) {
+        node.partials.put(name, Held::Result(kept.clone()), stay);
     }
     if !is_first {
         effort = Effort { rebuilt: effort.rebuilt, ..Effort::default() };
@@ -86,7 +90,7 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     };
     let reply = read(node, bytes, answer).await?;
     if reply.ends_early() && !origin.options.background {
-        node.partials.put(name, kept, stay.max(FOR_NEXT_ROUND));
+        node.partials.put(name, Held::Result(kept), stay.max(FOR_NEXT_ROUND));
     }
     Ok(Done { value: reply, effort })
 }
@@ -112,7 +116,23 @@ pub(crate) struct Partials {
 struct Entry {
     name: Digest,
     until: Instant,
-    kept: Arc<Kept>,
+    held: Held,
+}
+
+#[derive(Clone)]
+enum Held {
+    Result(Arc<Kept>),
+    /// By the holder of a screened task's keys.
+    Pools(Pooled),
+}
+
+impl Entry {
+    fn bytes(&self) -> usize {
+        match &self.held {
+            Held::Result(kept) => kept.bytes,
+            Held::Pools(pooled) => pooled.bytes(),
+        }
+    }
 }
 
 /// Several rounds of a query may be in flight at once, so they share it.
@@ -172,16 +192,28 @@ impl Partials {
     }
 
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {
-        self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
+        if let Held::Result(kept) = self.held(name)? { Some(kept) } else { None }
+    }
+
+    pub fn pools(&self, task: Digest) -> Option<Pooled> {
+        if let Held::Pools(pooled) = self.held(task)? { Some(pooled) } else { None }
+    }
+
+    pub fn keep_pools(self: &Arc<Self>, task: Digest, pooled: Pooled) {
+        self.put(task, Held::Pools(pooled), POOLS_STAY);
+    }
+
+    fn held(&self, name: Digest) -> Option<Held> {
+        self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.held.clone())
     }
 
     /// Keeps it for `stay` from now.
-    fn put(self: &Arc<Self>, name: Digest, kept: Arc<Kept>, stay: Duration) {
+    fn put(self: &Arc<Self>, name: Digest, held: Held, stay: Duration) {
         let until = Instant::now() + stay;
         let mut entries = self.kept.lock();
         entries.retain(|entry| entry.name != name);
         let place = entries.partition_point(|entry| entry.until <= until);
-        entries.insert(place, Entry { name, until, kept });
+        entries.insert(place, Entry { name, until, held });
         drop(entries);
         self.shrink_to(BUDGET);
         let partials = self.clone();
@@ -194,12 +226,12 @@ impl Partials {
 
 impl Cache for Partials {
     fn bytes(&self) -> usize {
-        self.kept.lock().iter().map(|entry| entry.kept.bytes).sum()
+        self.kept.lock().iter().map(Entry::bytes).sum()
     }
 
     fn shrink_to(&self, bytes: usize) {
         let mut entries = self.kept.lock();
-        while entries.iter().map(|entry| entry.kept.bytes).sum::<usize>() > bytes {
+        while entries.iter().map(Entry::bytes).sum::<usize>() > bytes {
             entries.pop_front();
         }
     }

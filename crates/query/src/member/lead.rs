@@ -137,10 +137,11 @@ impl<'a> Lead<'a> {
             Ok(Partial::of_some(numbered.keys, states))
         };
 
-        if let Some((aim, unit)) = self.screening(steps, ask, &rows).await? {
-            let request = |portion| Screen { number: number(portion), aim: aim.clone() };
+        if let Some((aim, unit)) = self.screening(steps, ask, &rows, numbers_here).await? {
+            let task = self.task.portion.name(job);
+            let request = |portion| Screen { task, number: number(portion), aim: aim.clone() };
             let Screened { rows: read, numbered, unread } =
-                self.screen(numbers_here, steps.keys, request).await?;
+                self.at_keys(numbers_here, steps.keys, request, Screen::run).await?;
             let folded = match numbered.keys.len() {
                 0 => return Ok(Scanned::new(Partial::default(), unread, unit)),
                 groups => fold(read, numbered.numbers.clone(), groups).await?,
@@ -149,7 +150,7 @@ impl<'a> Lead<'a> {
         }
 
         let tallied = async {
-            let number = self.number(numbers_here, steps.keys, number);
+            let number = self.at_keys(numbers_here, steps.keys, number, Number::run);
             if job.keys.is_empty() {
                 return tokio::try_join!(number, fold(rows.clone(), None, 1));
             }
@@ -236,16 +237,22 @@ impl<'a> Lead<'a> {
         Ok(Arc::new(self.call(test.families, request).await?))
     }
 
-    async fn number(
+    /// Does a step that reads the `keys`: `here`, with `run`, or else at their best place.
+    pub async fn at_keys<R, T, F>(
         &self,
         here: bool,
         keys: FamilySet,
-        request: impl Fn(Portion) -> Number,
-    ) -> Result<Numbered, Failure> {
+        request: impl Fn(Portion) -> R,
+        run: impl FnOnce(R, &'a Node, PeerId) -> F,
+    ) -> Result<T, Failure>
+    where
+        R: Request<Reply = Result<Done<T>, Failure>>,
+        F: Future<Output = R::Reply>,
+    {
         if !here {
             return self.call(keys, request).await;
         }
-        let done = request(self.task.portion.clone()).run(self.node, self.node.net.me()).await?;
+        let done = run(request(self.task.portion.clone()), self.node, self.node.net.me()).await?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
     }

@@ -13,4 +13,4 @@ mod steps;
 mod sum;
 
 pub(crate) use self::apart::Inboxes;
-pub(crate) use self::screen::{Grade, Screen};
+pub(crate) use self::screen::{Grade, Peek, Screen};

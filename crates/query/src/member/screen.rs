@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use aggregate::{Ask, Depth, Grader, Grades, Kind, Pools, Screening, Unread};
+use aggregate::{Ask, Depth, Grader, Grades, Kind, Passes, Pools, Screening, Unread};
 use expr::Expr;
-use layout::FamilySet;
+use host::Priority;
+use layout::Digest;
 use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
@@ -22,9 +23,23 @@ use crate::protocol::{Done, Number, Numbered, Portion, Rows};
 
 /// Fewer rows are numbered in less time than another step takes.
 const FEWEST_ROWS: usize = 1 << 15;
-/// A unit is chosen from about so many rows, which are read in runs of so many words of a bitmap.
+/// Samples are of about so many rows, which are read in runs of so many words of a bitmap.
 const SAMPLE: usize = 8192;
 const SAMPLED_WORDS: usize = 16;
+
+/// Asks whether a screen would leave many rows unread, judging by these.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Peek {
+    portion: Portion,
+    rows: Rows,
+    keys: Vec<Expr>,
+    depth: Depth,
+}
+
+impl Request for Peek {
+    type Reply = Result<Done<bool>, Failure>;
+    const NAME: &'static str = "query.peek";
+}
 
 /// Bounds the values that `rows` add to a sum.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +59,8 @@ impl Request for Grade {
 /// Does a numbering for only some of its rows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Screen {
+    /// See [`Portion::name`].
+    pub task: Digest,
     pub number: Number,
     pub aim: Aim,
 }
@@ -76,6 +93,7 @@ impl Lead<'_> {
         steps: &Steps,
         ask: &Ask,
         rows: &Rows,
+        numbers_here: bool,
     ) -> Result<Option<(Aim, f64)>, Failure> {
         let is_far =
             steps.keys.len() > 1 || steps.tallies.iter().any(|it| !steps.keys.contains_all(it.families));
@@ -94,6 +112,13 @@ impl Lead<'_> {
         let Some(tally) = steps.tallies.iter().find(|tally| tally.places.contains(&place)) else {
             return Ok(None);
         };
+        if self.task.portion.origin.options.screen.is_none() {
+            let (rows, keys): (Rows, _) = (Arc::new(sample(rows)), &self.job.keys);
+            let request = |portion| Peek { portion, rows: rows.clone(), keys: keys.clone(), depth };
+            if !self.at_keys(numbers_here, steps.keys, request, Peek::run).await? {
+                return Ok(None);
+            }
+        }
         let measure = &self.job.measures[place];
         let Some(argument) = measure.argument.as_ref().filter(|_| measure.kind != Kind::Count) else {
             return Ok(Some((Aim::Bounding(None, depth), 1.0)));
@@ -103,19 +128,22 @@ impl Lead<'_> {
         let graded = self.call(tally.families, request).await?;
         Ok(graded.map(|(grades, unit)| (Aim::Bounding(Some(grades), depth), unit)))
     }
+}
 
-    pub(super) async fn screen(
-        &self,
-        here: bool,
-        keys: FamilySet,
-        request: impl Fn(Portion) -> Screen,
-    ) -> Result<Screened, Failure> {
-        if !here {
-            return self.call(keys, request).await;
-        }
-        let done = request(self.task.portion.clone()).run(self.node, self.node.net.me()).await?;
-        self.effort.lock().add(done.effort);
-        Ok(done.value)
+impl Peek {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Peek { portion, rows, keys, depth } = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, &keys, &[])?;
+        let columns = portion.needs(&table).columns(&keys);
+        let peek = move |source: &Source, rows: Rows| {
+            let (mut peek, wanted) = (aggregate::Peek::new(&keys, &source.table)?, read_by(&keys));
+            for (stripe, lines) in selected(&rows) {
+                source.batches(stripe, lines, &wanted, keys.len(), |batch| Ok(peek.add(batch)?))?;
+            }
+            Ok(peek.is_promising(depth))
+        };
+        portion.with_columns(node, table, columns, rows, peek).await
     }
 }
 
@@ -148,33 +176,49 @@ impl Grade {
 
 impl Screen {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let Screen { number, aim } = self;
-        let (keys, insist) = (number.keys.clone(), number.portion.origin.options.screen == Some(true));
+        let Screen { task, number, aim } = self;
+        if let (Aim::Only(pools), Some(pooled)) = (&aim, node.partials.pools(task)) {
+            let ((mut passes, unread), rows) = (pooled.only(pools.clone()), number.rows.clone());
+            let priority = Priority::Scan(number.portion.origin.claim);
+            let rows = node.host.compute(priority, move || let_through(rows, &mut passes)).await?;
+            let Done { value: numbered, effort } =
+                Number { rows: rows.clone(), ..number }.run(node, asker).await?;
+            return Ok(Done { value: Screened { rows, numbered, unread: Some(unread) }, effort });
+        }
+        let (keys, options) = (number.keys.clone(), number.portion.origin.options);
+        // A lone column of integers is read again about as quickly.
+        let are_dear = !matches!(&keys[..], [key] if key.as_column().is_some() && key.ty.fits_word());
         let narrow = move |source: &Source, rows: Rows| {
             let (table, all, wanted) = (&source.table, count(&rows), read_by(&keys));
-            let mut screen = match aim {
+            let mut screen = match &aim {
                 Aim::Bounding(grades, depth) => {
-                    aggregate::Screen::bounding(&keys, table, all, grades.as_ref(), depth)?
+                    aggregate::Screen::bounding(&keys, table, all, grades.as_ref(), *depth)?
                 }
-                Aim::Only(pools) => aggregate::Screen::only(&keys, table, all, pools)?,
+                Aim::Only(pools) => aggregate::Screen::only(&keys, table, all, pools.clone())?,
             };
             for (stripe, lines) in selected(&rows) {
                 source.batches(stripe, lines, &wanted, keys.len(), |batch| Ok(screen.add(batch)?))?;
             }
-            let Some((mut passes, unread)) = screen.finish(insist) else {
-                return Ok((rows.clone(), (rows, None)));
+            let Some((mut passes, unread)) = screen.finish(options.screen == Some(true)) else {
+                return Ok((rows.clone(), (rows, None, None)));
             };
-            let mut read = Arc::unwrap_or_clone(rows);
-            for lines in &mut read {
-                lines.narrow(&passes.next(lines.count())?);
-                lines.shed();
-            }
-            let read = Arc::new(read);
-            Ok((read.clone(), (read, Some(unread))))
+            let read = let_through(rows, &mut passes)?;
+            Ok((read.clone(), (read, Some(unread), are_dear.then_some(passes.pooled))))
         };
-        let Done { value: (numbered, (rows, unread)), effort } = number.after(node, asker, narrow).await?;
+        let Done { value: (numbered, (rows, unread, pooled)), effort } =
+            number.after(node, asker, narrow).await?;
+        pooled.into_iter().for_each(|pooled| node.partials.keep_pools(task, pooled));
         Ok(Done { value: Screened { rows, numbered, unread }, effort })
     }
+}
+
+fn let_through(rows: Rows, passes: &mut Passes) -> Result<Rows, Failure> {
+    let mut read = Arc::unwrap_or_clone(rows);
+    for lines in &mut read {
+        lines.narrow(&passes.next(lines.count())?);
+        lines.shed();
+    }
+    Ok(Arc::new(read))
 }
 
 fn selected(rows: &[Selection]) -> impl Iterator<Item = (usize, &Selection)> {
@@ -192,7 +236,9 @@ fn sample(rows: &[Selection]) -> Vec<Selection> {
             }
             runs += 1;
         }
-        Selection::from_words(words, lines.len())
+        let mut thinned = Selection::from_words(words, lines.len());
+        thinned.shed();
+        thinned
     };
     rows.iter().map(thin).collect()
 }

@@ -146,7 +146,7 @@ impl Number {
         self,
         node: &Node,
         asker: PeerId,
-        narrow: impl FnOnce(&Source, Rows) -> Result<(Rows, T), Failure> + Send + 'static,
+        narrow: impl Fn(&Source, Rows) -> Result<(Rows, T), Failure> + Send + Sync + 'static,
     ) -> Result<Done<(Numbered, T)>, Failure> {
         let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
         let table = node.table(&portion.share.scan, asker).await?;

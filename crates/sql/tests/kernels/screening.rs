@@ -172,8 +172,7 @@ fn where_bounds_prune_nothing_the_rows_are_numbered_little_more_than_once() {
     for keys in [50, 5_000, 150_000] {
         let data =
             data(200_000, 4, |random, _| (random.random_range(0..keys), Some(random.random_range(90..100))));
-        let work =
-            run(&data, &top(query(&data, &["name"], &[(Function::Sum, "v")]), 10, true), 4, false);
+        let work = run(&data, &top(query(&data, &["name"], &[(Function::Sum, "v")]), 10, true), 4, false);
         assert!(work.numbered < 220_000 && work.passes <= 16, "{keys} keys: {work:?}");
     }
 }

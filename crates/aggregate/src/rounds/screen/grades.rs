@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
-use crate::kernel::words::each_where;
+use crate::kernel::words::indices;
 use crate::state::Total;
 use crate::{Batch, Error, Result};
 
 /// By grade. Rows of the last are always read, so they weigh nothing.
 const WEIGHTS: [u8; 5] = [1, 4, 16, 64, 0];
+const LAST_STEP: u32 = WEIGHTS.len() as u32 - 2;
 /// The rows, of a thousand, that should be worth more than the unit. From 100 to 250 the bytes are much the same.
 const OVER_THE_UNIT: usize = 140;
 /// The bits of a unit's mantissa that are kept. With all of them it would be one row's value.
@@ -38,22 +39,26 @@ pub struct Grades {
 }
 
 impl Grades {
-    /// Of each of so many `rows`.
-    pub(super) fn weights(&self, rows: usize) -> Result<Vec<u8>> {
+    /// The weight of each of so many `rows`, and those of them that have no bound.
+    pub(super) fn weights(&self, rows: usize) -> Result<(Vec<u8>, Vec<u32>)> {
         if self.gaps.len() != self.steps.len() || self.gaps.len() > rows {
             return Err(Error::Mismatch);
         }
-        let (mut weights, mut gaps, mut steps, mut row) = (vec![WEIGHTS[0]; rows], Vec::new(), Vec::new(), 0);
-        self.gaps.decode_narrow(0..self.gaps.len(), &mut gaps);
+        let (mut weights, mut marked, mut steps, mut next) =
+            (vec![WEIGHTS[0]; rows], Vec::new(), Vec::new(), 0);
+        self.gaps.decode_narrow(0..self.gaps.len(), &mut marked);
         self.steps.decode_narrow(0..self.steps.len(), &mut steps);
-        for (gap, step) in gaps.into_iter().zip(steps) {
-            row += gap as usize;
+        for (gap, &step) in marked.iter_mut().zip(&steps) {
+            let row = next + *gap as usize;
             let (Some(weight), Some(&its)) = (weights.get_mut(row), WEIGHTS[1..].get(step as usize)) else {
                 return Err(Error::Mismatch);
             };
-            (*weight, row) = (its, row + 1);
+            (*weight, *gap, next) = (its, row as u32, row + 1);
         }
-        Ok(weights)
+        Ok((
+            weights,
+            indices(&steps, |step| step == LAST_STEP).iter().map(|&at| marked[at as usize]).collect(),
+        ))
     }
 }
 
@@ -139,19 +144,19 @@ impl Grader {
         // A group with nothing but NULLs would win. Otherwise a NULL may have any grade.
         self.has_no_bound |= self.nulls_first && words.nulls.is_some();
         let ([unit, limits @ ..], words) = (self.limits, &words.values[..]);
-        each_where(
-            words,
-            |word| word > unit,
-            |place| {
-                let step = limits.iter().map(|&limit| u32::from(words[place] > limit)).sum();
-                self.gaps.push((self.rows + place - self.next) as u32);
-                self.steps.push(step);
-                self.next = self.rows + place + 1;
-                if step as usize == limits.len() {
-                    self.unbounded += value(words[place]);
-                }
-            },
+        let marked = indices(words, |word| word > unit);
+        let (over, first): (Vec<i64>, _) =
+            (marked.iter().map(|&place| words[place as usize]).collect(), self.steps.len());
+        self.steps.extend(
+            over.iter().map(|&word| limits.iter().map(|&limit| u32::from(word > limit)).sum::<u32>()),
         );
+        let unbounded = indices(&self.steps[first..], |step| step == LAST_STEP);
+        self.unbounded += unbounded.iter().map(|&place| value(over[place as usize])).sum::<f64>();
+        if let (Some(&first), Some(&last)) = (marked.first(), marked.last()) {
+            self.gaps.push((self.rows + first as usize - self.next) as u32);
+            self.gaps.extend(marked[1..].iter().zip(&marked).map(|(place, before)| place - before - 1));
+            self.next = self.rows + last as usize + 1;
+        }
         self.rows += words.len();
         self.sum += match self.argument.ty() {
             ValueType::Double => words.iter().copied().map(value).sum(),
@@ -163,8 +168,10 @@ impl Grader {
     /// The grades and their unit, unless the rows must all be read.
     pub fn finish(self) -> Option<(Grades, f64)> {
         let (mut of_gaps, mut of_steps) = ([0; COUNTED_GAPS], [0; WEIGHTS.len() - 1]);
-        self.gaps.iter().for_each(|&gap| of_gaps[(gap as usize).min(COUNTED_GAPS - 1)] += 1);
-        self.steps.iter().for_each(|&step| of_steps[step as usize] += 1);
+        self.gaps.iter().step_by(7).for_each(|&gap| of_gaps[(gap as usize).min(COUNTED_GAPS - 1)] += 1);
+        for (step, rows) in (0..).zip(&mut of_steps) {
+            *rows = self.steps.iter().map(|&its| u32::from(its == step)).sum();
+        }
         let weigh = |(&rows, &weight): (&u32, &u8)| f64::from(rows) * f64::from(weight);
         let weight =
             (self.rows - self.gaps.len()) as f64 + of_steps.iter().zip(&WEIGHTS[1..]).map(weigh).sum::<f64>();

@@ -11,12 +11,14 @@
 
 mod grades;
 mod pools;
+mod seeds;
 
 use expr::{Expr, ValueType};
 use serde::{Deserialize, Serialize};
 
 pub use self::grades::{Grader, Grades};
-pub use self::pools::{Passes, Pools, Screen};
+pub use self::pools::{Passes, Pooled, Pools, Screen};
+pub use self::seeds::Peek;
 use super::leaders::Ranking;
 use super::{Ask, Groups, Part, Question, Reply};
 use crate::{Job, Kind, Measure, Partial, Result};
