@@ -12,7 +12,7 @@ from .tables import Table
 # So that most tables have both sealed stripes and an open one.
 FLAGS = ["--stripe-rows", 500]
 # Keys of a request that change how it is answered, and must never change the answer.
-PLANS = [{}, {}, {"route": "coded"}, {"route": "two_phase"}, {"route": "rebuilt"}, {"rollups": False}]
+PLANS = [{}, {"screen": True}, {"route": "coded"}, {"route": "two_phase"}, {"route": "rebuilt"}, {"rollups": False, "screen": True}]
 
 
 class Round:

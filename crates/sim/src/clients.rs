@@ -130,6 +130,8 @@ impl World {
                 no_rollups: self.dice.one_in(3),
                 ..Default::default()
             };
+            // No task here has enough rows to screen them of its own accord.
+            let routing = query::Options { screen: routing.no_rollups.then_some(true), ..routing };
             let snapshot = self.dice.one_in(5).then(|| self.old_snapshot()).flatten();
             let mut ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
             if self.has_drops.get() && self.dice.one_in(3) {

@@ -67,6 +67,9 @@ async fn answers(cluster: &Cluster, route: Option<Route>) -> Vec<String> {
         let text = arrow::util::pretty::pretty_format_batches(&batches).unwrap().to_string();
         answers.extend(text.lines().map(|line| format!("{question}: {line}")));
     }
+    for question in crate::SCREENED {
+        answers.push(format!("{question}: {:?}", cluster.screened(question, route).await.output.batches));
+    }
     answers.sort();
     answers
 }

@@ -121,6 +121,10 @@ impl Cluster {
         self.sql_at(PeerId(0), text, query::Options { route, ..Default::default() }).await
     }
 
+    async fn screened(&self, text: &str, route: Option<Route>) -> Answer {
+        self.sql_at(PeerId(0), text, query::Options { route, screen: Some(true), ..Default::default() }).await
+    }
+
     async fn sql_at(&self, root: PeerId, text: &str, routing: query::Options) -> Answer {
         let root = &self.peers[root.0 as usize].peer;
         let (permit, options) =
@@ -265,6 +269,14 @@ const OF_SINGLE_ROWS: [&str; 8] = [
     "SELECT max(a), max(b), max(c) FROM three WHERE a % 50 = 0",
 ];
 
+/// The cells are of either sign, and values that cancel would not be graded.
+const SCREENED: [&str; 4] = [
+    "SELECT a, sum(greatest(c, 0)) AS total FROM three GROUP BY a ORDER BY total DESC LIMIT 3",
+    "SELECT c, sum(a) AS total FROM three WHERE a > 0 GROUP BY c ORDER BY total DESC LIMIT 3",
+    "SELECT b, count(*) AS n, max(a) FROM three GROUP BY b ORDER BY n DESC LIMIT 2",
+    "SELECT c, d, sum(b) AS total FROM four WHERE b > 0 GROUP BY c, d ORDER BY total DESC LIMIT 3",
+];
+
 /// Panics, naming the `message`, if `question` completes a record at some peer by an aggregate in such a message. The three
 /// tests that are expected to fail by this also show that the spies can read keys and states.
 async fn assert_no_record_by(message: &str, question: &str) {
@@ -312,6 +324,26 @@ async fn aggregates_of_single_rows_complete_no_record_at_a_lead_or_a_holder() {
         dead.inspect(|&dead| cluster.peers[dead].peer.net().shutdown());
         for question in OF_SINGLE_ROWS {
             cluster.sql(question, route).await;
+        }
+        cluster.forget_what_relays_got();
+        cluster.assert_no_complete_record();
+    }
+}
+
+/// A top-k's grades bound every row's value, and go to a holder that may be blind to the measure.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn screening_completes_no_record_at_a_lead_or_a_holder() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    cluster.ask_everything(Some(Route::Rebuilt)).await;
+    for (route, dead) in [(None, None), (Some(Route::Rebuilt), None), (None, Some(4)), (None, Some(9))] {
+        dead.inspect(|&dead| cluster.peers[dead].peer.net().shutdown());
+        for question in SCREENED {
+            cluster.screened(question, route).await;
+        }
+        for step in ["query.grade", "query.screen"] {
+            let was_sent = |watched: &Watched| watched.inbox.lock().iter().any(|(name, _)| *name == step);
+            assert!(cluster.peers.iter().any(was_sent), "no {step}");
         }
         cluster.forget_what_relays_got();
         cluster.assert_no_complete_record();

@@ -1,0 +1,1 @@
+# A top-k across families that bounds first
