@@ -30,7 +30,7 @@ const SAMPLED_WORDS: usize = 16;
 /// Asks whether a screen would leave many rows unread, judging by these.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Peek {
-    portion: Portion,
+    pub portion: Portion,
     rows: Rows,
     keys: Vec<Expr>,
     depth: Depth,
@@ -44,7 +44,7 @@ impl Request for Peek {
 /// Bounds the values that `rows` add to a sum.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Grade {
-    portion: Portion,
+    pub portion: Portion,
     rows: Rows,
     argument: Expr,
     nulls_first: bool,
