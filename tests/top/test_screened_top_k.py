@@ -15,7 +15,7 @@ DRAW = """
         CASE WHEN hash(i, 3) % 4 > 0 THEN (hash(i, 4) % 9000)::INT END AS rtt,
         (hash(i, 5) % 20)::INT AS app, floor(pow(3000, unit(i, 6)))::INT AS client
     FROM (SELECT i, floor(pow(60000, unit(i, 7)))::INT AS rank, floor(exp(8 * (unit(i, 8) + unit(i, 9) + unit(i, 10))))::BIGINT AS size
-        FROM range(?, ?) t(i))"""
+        FROM range({}, {}) t(i))"""
 NETWORKS = "SELECT network, sum(bytes) AS total FROM flows GROUP BY 1 ORDER BY total DESC, 1 LIMIT 20"
 QUESTIONS = [
     NETWORKS,
@@ -35,7 +35,7 @@ def reference(cluster):
     reference.create("flows", COLUMNS, FAMILIES)
     reference.duck().execute("CREATE MACRO unit(i, salt) AS hash(hash(i) // 2 + salt) / 18446744073709551616.0")
     for first in range(0, ROWS, APPEND_ROWS):
-        reference.append("flows", reference.duck().execute(DRAW, [first, first + APPEND_ROWS]).to_arrow_table())
+        reference.append("flows", reference.duck().sql(DRAW.format(first, first + APPEND_ROWS)).to_arrow_table())
     return reference
 
 

@@ -11,7 +11,7 @@ use crate::protocol::Numbered;
 /// Groups are ranked by about so many rows.
 const SAMPLE: usize = 1 << 16;
 /// Ranking takes about as long as sending so many bits, for each row, and for each group.
-const BITS_FOR_A_ROW: u64 = 2;
+const BITS_FOR_A_ROW: u64 = 3;
 const BITS_FOR_A_GROUP: u64 = 16;
 
 impl Numbered {

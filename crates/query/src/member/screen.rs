@@ -16,13 +16,15 @@ use serde::{Deserialize, Serialize};
 use super::lead::Lead;
 use super::source::{Source, read_by};
 use super::steps::count;
-use crate::Node;
+use crate::{Node, memory};
 use crate::error::{Failure, unable};
 use crate::plan::Steps;
 use crate::protocol::{Done, Number, Numbered, Portion, Rows};
 
 /// Fewer rows are numbered in less time than another step takes.
 const FEWEST_ROWS: usize = 1 << 15;
+/// Its weight and its pool, and its grade while that is unpacked.
+const BYTES_FOR_A_ROW: usize = 5;
 /// Samples are of about so many rows, which are read in runs of so many words of a bitmap.
 const SAMPLE: usize = 8192;
 const SAMPLED_WORDS: usize = 16;
@@ -185,6 +187,7 @@ impl Screen {
                 Number { rows: rows.clone(), ..number }.run(node, asker).await?;
             return Ok(Done { value: Screened { rows, numbered, unread: Some(unread) }, effort });
         }
+        memory::to_grow(node.host.memory(), count(&number.rows) * BYTES_FOR_A_ROW, number.rows.len())?;
         let (keys, options) = (number.keys.clone(), number.portion.origin.options);
         // A lone column of integers is read again about as quickly.
         let are_dear = !matches!(&keys[..], [key] if key.as_column().is_some() && key.ty.fits_word());
