@@ -68,7 +68,7 @@ pub struct Options {
     // against 176 and 1,230, and 155 and 1,005, with hedges. So no gain was shown. See journal/tail-of-a-cell.md.
     /// A holder is waited for until its call fails, however slow it is or was.
     pub no_hedges: bool,
-    // Unset by default, since a top-k then screens where that pays. `false` costs `top_networks` over three times
+    // Unset by default, since a top-k then screens where that pays. `false` costs `top_networks` over twice
     // the bytes: set it to time the plain way. `true` only costs, and is for tests. See journal/screening.md.
     /// Whether a top-k's tasks bound their groups first, and number only the rows that matter.
     pub screen: Option<bool>,
@@ -168,6 +168,7 @@ impl Engine {
     /// Forgets the rollups and the look-up tables that were read.
     pub fn shed_cache(&self) {
         self.0.rollups.shed_cache();
+        self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
     }
 

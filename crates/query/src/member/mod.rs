@@ -8,6 +8,7 @@ mod pace;
 mod portion;
 mod ranks;
 mod screen;
+mod sift;
 mod source;
 mod steps;
 mod sum;

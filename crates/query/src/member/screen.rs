@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use super::lead::Lead;
 use super::source::{Source, read_by};
 use super::steps::count;
-use crate::{Node, memory};
 use crate::error::{Failure, unable};
 use crate::plan::Steps;
 use crate::protocol::{Done, Number, Numbered, Portion, Rows};
+use crate::{Node, memory};
 
 /// Fewer rows are numbered in less time than another step takes.
 const FEWEST_ROWS: usize = 1 << 15;
@@ -89,26 +89,26 @@ impl Request for Screen {
 }
 
 impl Lead<'_> {
-    /// How to screen `rows`, if at all, and what a unit of weight will be worth.
-    pub(super) async fn screening(
+    pub(super) fn may_screen(&self, steps: &Steps, ask: &Ask, rows: &Rows) -> Option<Screening> {
+        let (screening, rows) = (ask.screening()?, count(rows));
+        let is_far =
+            steps.keys.len() > 1 || steps.tallies.iter().any(|it| !steps.keys.contains_all(it.families));
+        let pays = is_far && !steps.keys.is_empty() && rows >= FEWEST_ROWS;
+        let is_wanted = self.task.portion.origin.options.screen.unwrap_or(pays);
+        (is_wanted && rows <= aggregate::Screen::MOST_ROWS).then_some(screening)
+    }
+
+    /// How to screen `rows`, if their values let it pay, and what a unit of weight will be worth.
+    pub(super) async fn aim(
         &self,
+        screening: Screening,
         steps: &Steps,
-        ask: &Ask,
         rows: &Rows,
         numbers_here: bool,
     ) -> Result<Option<(Aim, f64)>, Failure> {
-        let is_far =
-            steps.keys.len() > 1 || steps.tallies.iter().any(|it| !steps.keys.contains_all(it.families));
-        let pays = is_far && !steps.keys.is_empty() && count(rows) >= FEWEST_ROWS;
-        if !self.task.portion.origin.options.screen.unwrap_or(pays)
-            || count(rows) > aggregate::Screen::MOST_ROWS
-        {
-            return Ok(None);
-        }
-        let (place, nulls_first, depth) = match ask.screening() {
-            None => return Ok(None),
-            Some(Screening::Only(pools)) => return Ok(Some((Aim::Only(pools), 0.0))),
-            Some(Screening::Bounding { measure, nulls_first, depth }) => (measure, nulls_first, depth),
+        let (place, nulls_first, depth) = match screening {
+            Screening::Only(pools) => return Ok(Some((Aim::Only(pools), 0.0))),
+            Screening::Bounding { measure, nulls_first, depth } => (measure, nulls_first, depth),
         };
         // Another part of the job may have that measure.
         let Some(tally) = steps.tallies.iter().find(|tally| tally.places.contains(&place)) else {
