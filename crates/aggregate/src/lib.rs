@@ -30,4 +30,4 @@ pub use rounds::screen::{
     Depth, Grader, Grades, Lack, Passes, Peek, Pooled, Pools, Scanned, Screen, Screening, Unread,
 };
 pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
-pub use state::{Accumulator, Counter, PairSums, Partial, States, Statistic};
+pub use state::{Accumulator, Counter, Grouping, PairSums, Partial, Present, States, Statistic};

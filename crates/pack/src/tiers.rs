@@ -10,13 +10,15 @@
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::block::BLOCK;
+use crate::block::{BLOCK, BLOCK_WORDS, Ranks, bits_within};
 use crate::eights::weave;
 use crate::frame::Frame;
 use crate::plane::{Plane, Room};
+use crate::selection::{is_clear, narrow};
 use crate::varint::{self, Cursor};
 
 pub const MOST_SPLITS: usize = 3;
+pub const MOST_PICKED: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub struct Tiers<'a> {
@@ -76,20 +78,66 @@ impl<'a> Tiers<'a> {
         Ok(Tier { base, own, sieve, rest: Tiers { bytes: cursor.0, len: left } })
     }
 
-    /// One number, which for a few is cheaper than unpacking them all.
-    pub fn get(mut self, mut place: usize) -> u32 {
-        while self.len > 0 {
+    /// The numbers at up to [`MOST_PICKED`] places, which is cheaper than unpacking them all. Whether a number is in
+    /// a tier cannot be predicted, so that is no branch.
+    pub fn pick(mut self, places: &[u16]) -> [u32; MOST_PICKED] {
+        let mut numbers = [0; MOST_PICKED];
+        // Each is an index into `numbers`, and a place among those that are left or are in this tier.
+        let (mut left, mut mine) = ([(0u16, 0u16); MOST_PICKED], [(0u16, 0u16); MOST_PICKED]);
+        left.iter_mut().zip((0..).zip(places)).for_each(|(left, (index, &place))| *left = (index, place));
+        let mut count = places.len();
+        while count > 0 && self.len > 0 {
             let Tier { base, own, sieve, rest } = self.first().expect("it was read");
-            let Some((before, &[bits, ..])) = sieve.split_at_checked(place / 8) else {
-                return base.wrapping_add(own.get(place));
-            };
-            let rank = count_ones(before) + (bits & ((1 << (place % 8)) - 1)).count_ones() as usize;
-            if bits >> (place % 8) & 1 == 1 {
-                return base.wrapping_add(own.get(rank));
+            let (mut taken, mut passed) = (0, 0);
+            if rest.len == 0 {
+                (mine, taken) = (left, count);
+            } else {
+                let ranks = Ranks::new(&words_of(sieve));
+                for next in 0..count {
+                    let (index, place) = left[next % MOST_PICKED];
+                    let (rank, is_mine) = ranks.of(usize::from(place) % BLOCK);
+                    mine[taken % MOST_PICKED] = (index, rank as u16);
+                    left[passed % MOST_PICKED] = (index, place - rank as u16);
+                    (taken, passed) = (taken + usize::from(is_mine), passed + usize::from(!is_mine));
+                }
             }
-            (self, place) = (rest, place - rank);
+            for &(index, rank) in &mine[..taken] {
+                numbers[usize::from(index) % MOST_PICKED] = base.wrapping_add(own.get(rank.into()));
+            }
+            (self, count) = (rest, passed);
         }
-        0
+        numbers
+    }
+
+    /// A bit for each number: whether it is in `first..=last`. Nothing is woven but the bits, and a tier whose base and
+    /// width settle it is not unpacked.
+    pub fn between(&self, first: u32, last: u32, room: &mut Room) -> [u64; BLOCK_WORDS] {
+        let Tier { base, own, sieve, rest } = self.first().expect("it was read");
+        let most = base.saturating_add(own.most());
+        let mine = if most < first || last < base {
+            [0; _]
+        } else if first <= base && most <= last {
+            [u64::MAX; _]
+        } else {
+            let len = self.len - rest.len;
+            own.unpack(0..len, room);
+            room[len..][..8].fill(0);
+            bits_within(&room[..len.next_multiple_of(8)], first.wrapping_sub(base), last - first)
+        };
+        if rest.len == 0 {
+            return mine;
+        }
+        let spread = |mut places: [u64; BLOCK_WORDS], bits: [u64; BLOCK_WORDS]| {
+            if is_clear(&bits) {
+                return bits;
+            }
+            narrow(&mut places, &bits);
+            places
+        };
+        let sieve = words_of(sieve);
+        let (mine, others) =
+            (spread(sieve, mine), spread(sieve.map(|word| !word), rest.between(first, last, room)));
+        std::array::from_fn(|index| mine[index] | others[index])
     }
 
     /// Puts at least the numbers of `range` at their own places in `out`.
@@ -126,13 +174,27 @@ impl<'a> Tiers<'a> {
         own.unpack(next_mine..ends.0, mine);
 
         let eight = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
-        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps]) {
+        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps.clone()]) {
             *woven = weave((eight(mine, next_mine), base), (eight(others, next_other), other_base), bits);
             let taken = bits.count_ones() as usize;
             (next_mine, next_other) = (next_mine + taken, next_other + 8 - taken);
         }
+        // Forged counts or bits must not show what an earlier scan left in the rooms.
+        let padding = (steps.end * 8).saturating_sub(self.len);
+        if (next_mine, next_other) != (ends.0, ends.1 + padding)
+            || padding > 0 && sieve[steps.end - 1] >> (8 - padding) != 0
+        {
+            out[range].fill(0);
+        }
         0
     }
+}
+
+#[inline]
+fn words_of(sieve: &[u8]) -> [u64; BLOCK_WORDS] {
+    let mut words = [[0; 8]; BLOCK_WORDS];
+    words.as_flattened_mut()[..sieve.len()].copy_from_slice(sieve);
+    words.map(u64::from_le_bytes)
 }
 
 fn count_ones(bytes: &[u8]) -> usize {
