@@ -6,9 +6,12 @@ mod census;
 mod lead;
 mod pace;
 mod portion;
+mod ranks;
+mod screen;
 mod sift;
 mod source;
 mod steps;
 mod sum;
 
 pub(crate) use self::apart::Inboxes;
+pub(crate) use self::screen::{Grade, Peek, Screen};

@@ -138,6 +138,17 @@ impl Filter {
 
 impl Number {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Done { value: (value, ()), effort } = self.after(node, asker, |_, rows| Ok((rows, ()))).await?;
+        Ok(Done { value, effort })
+    }
+
+    /// Numbers only the rows that `narrow` leaves, which reads the same columns.
+    pub(super) async fn after<T: Send + 'static>(
+        self,
+        node: &Node,
+        asker: PeerId,
+        narrow: impl Fn(&Source, Rows) -> Result<(Rows, T), Failure> + Send + Sync + 'static,
+    ) -> Result<Done<(Numbered, T)>, Failure> {
         let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
         let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, keys.iter().chain(arguments(&measures)), &[])?;
@@ -149,7 +160,7 @@ impl Number {
         }
         let memory = node.host.memory().clone();
         let number = move |source: &Source, rows: Rows| {
-            let keyed = !keys.is_empty();
+            let ((rows, narrowed), keyed) = (narrow(source, rows)?, !keys.is_empty());
             let grouper = Grouper::new(&keys, &source.table)?.repeating(may_repeat);
             let mut grouping = Grouping::new(grouper, &measures, &source.table)?;
             if !for_fold {
@@ -179,7 +190,8 @@ impl Number {
                 growth.weigh(grouping.bytes())?;
             }
             let (keys, states) = grouping.finish()?;
-            Ok(Numbered { keys, numbers: keyed.then(|| Arc::new(packed)), states })
+            let numbered = Numbered { keys, numbers: keyed.then(|| Arc::new(packed)), states };
+            Ok((if for_fold { numbered.ranked(&measures) } else { numbered }, narrowed))
         };
         portion.with_columns(node, table, columns, rows, number).await
     }
