@@ -103,6 +103,11 @@ pub struct Settings {
     /// Have every query wait for slow holders
     #[arg(long, help_heading = "Load")]
     pub no_hedges: bool,
+    // Off by default, since `top_networks` then moves over twice the bytes. Set it to weigh those against the CPU that
+    // screening takes. See journal/screening.md.
+    /// Have every top-k number all its rows
+    #[arg(long, help_heading = "Load")]
+    pub no_screen: bool,
     // Off by default, so that each query takes its cheapest route. Set it to test or time another. It gains nothing.
     // See journal/routes.md.
     /// Force this route wherever it can serve
@@ -244,8 +249,8 @@ impl Settings {
     /// What goes with every query. Nothing unless asked for, as older versions refuse keys that they lack.
     pub(super) fn query_options(&self) -> Value {
         let route = self.route.as_deref().map(|route| ("route", Value::from(route)));
-        let off =
-            [("rollups", self.no_rollups), ("hedges", self.no_hedges)].into_iter().filter(|(_, off)| *off);
+        let keys = [("rollups", self.no_rollups), ("hedges", self.no_hedges), ("screen", self.no_screen)];
+        let off = keys.into_iter().filter(|(_, off)| *off);
         Value::from_iter(route.into_iter().chain(off.map(|(key, _)| (key, false.into()))))
     }
 
