@@ -32,7 +32,7 @@ use tokio::time::Instant;
 pub use account::Account;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, reserve};
-pub use disk::{Disk, File, LocalDisk, is_shortage};
+pub use disk::{Disk, File, LocalDisk, Version, is_shortage};
 pub use flow::{Priority, Tier, Timetable};
 pub use haste::{gives_up_haste, is_in_haste, lock_unless_in_haste};
 pub use machine::{Job, LocalMachine, Machine};

@@ -11,6 +11,7 @@ mod groups;
 mod last_appends;
 mod late;
 mod order;
+mod parts;
 mod producers;
 mod recent;
 mod recovery;
@@ -22,6 +23,7 @@ mod sql_views;
 mod tests;
 mod trash;
 mod upgrade;
+mod volumes;
 
 use std::sync::Arc;
 
@@ -34,8 +36,10 @@ use serde::{Deserialize, Serialize};
 use self::arrivals::Arrivals;
 use self::cells::Applicant;
 use self::order::Touched;
+pub use self::parts::Part;
 use self::producers::Producers;
 use self::recent::Recent;
+pub use self::volumes::Sealed;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Receipt};
 use crate::dates::{Dates, FreedNames};
@@ -67,10 +71,13 @@ pub struct State {
     recent: Recent,
     touched: Touched,
     freed_names: FreedNames,
-    /// The snapshot of the newest append that has expired and been forgotten.
+    /// The snapshot of the newest append whose stripe has been folded, or has expired and been forgotten.
     newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
     serial: u64,
+    /// The last that each cell has given to a stripe, if it counts its own.
+    #[serde(default)]
+    stripe_serials: OrdMap<CellId, u64>,
     /// When each table that has been in the trash came back.
     #[serde(default)]
     restored: OrdMap<TableId, Snapshot>,
@@ -96,15 +103,18 @@ impl State {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        // With its place in the builds of a few rollups.
-        const STRIPE: usize = 320;
-        const ENTRY: usize = 32;
+        // With its places in the indexes.
+        const STRIPE: usize = 360;
+        const ENTRY: usize = 12;
         const RECORD: usize = 128;
         let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
-        let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
+        let open = self.holdings.values().flat_map(|holdings| holdings.stripes.unsealed());
         let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
         let records = self.common.peers.len() + self.recent.len();
-        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
+        let folded: usize = self.holdings.values().map(|holdings| holdings.folded.bytes()).sum();
+        // Their room counts neither the gaps in their map nor their names' rounding.
+        let producers = self.producer_bytes() / 4 * 5;
+        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + producers
     }
 
     pub fn producer_bytes(&self) -> usize {
@@ -231,6 +241,7 @@ impl State {
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+            Command::Fold { table, stripes, in_a_volume } => self.fold(table, stripes, in_a_volume),
         }
     }
 

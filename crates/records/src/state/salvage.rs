@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use layout::{
-    AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, StripeName, Summary, Table, TableId,
-};
+use layout::{AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeName, Summary, Table, TableId};
 
 use super::recovery::MOVES_GAP;
 use super::{Decision, State};
@@ -38,10 +36,6 @@ impl State {
             for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
                 let table = self.trash_rows(&salvage, definition, summary.rows);
                 salvage.tables.insert(table, definition.id);
-                let digests = entries.iter().scan(Digest::EMPTY, |digest, &entry| {
-                    *digest = digest.then(entry);
-                    Some((entry, *digest))
-                });
                 let stripe = Stripe {
                     id: name.id,
                     table,
@@ -58,7 +52,8 @@ impl State {
                     sealed: Slot::all().filter(|_| entries.is_empty()).collect(),
                     arrived: SlotSet::EMPTY,
                     past: past.clone(),
-                    entries: (!entries.is_empty()).then(|| Box::new(digests.collect())),
+                    keeps_name: true,
+                    entries: (!entries.is_empty()).then(|| Box::new(entries.into_iter().collect())),
                 };
                 self.change_cell(cell, CellChange::Salvaged(Arc::new(stripe), tail.map(Arc::new)));
             }
@@ -98,7 +93,7 @@ impl State {
             Found::Stripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
             Found::Tail { name, summary, entries } => {
                 let tail = view.stripe(name.id).map(|kept| Tail { kept: kept.name(), entries });
-                let name = StripeName { id: StripeId(view.cell.id(self.next_serial())), ..name };
+                let name = StripeName { id: self.next_stripe(view.cell), ..name };
                 vec![Rows { name, summary, entries: Vec::new(), tail }]
             }
             Found::Appends(appends) => {
@@ -115,11 +110,7 @@ impl State {
                     && !super::appends::would_overflow(&last.summary, &summary, columns)
             };
             let mut rows = stripes.pop_if(takes_it).unwrap_or_else(|| {
-                let name = StripeName {
-                    id: StripeId(cell.id(self.next_serial())),
-                    appends: 0,
-                    digest: Digest::EMPTY,
-                };
+                let name = StripeName { id: self.next_stripe(cell), appends: 0, digest: Digest::EMPTY };
                 Rows { name, summary: Summary::default(), entries: Vec::new(), tail: None }
             });
             let entry = Entry { append, snapshot: self.snapshot };
