@@ -24,6 +24,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The trash, and clocks that jump](trash.md)
 - [An independent check of the trash and of the upgrade](trash-and-upgrade-checked.md)
 - [A simulated year](a-year.md)
+- [A year of stripes in a voter's memory](volumes.md)
 
 ## Appends
 
@@ -81,9 +82,11 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The shape of a query that is not linear](routes.md)
 - [What the raw routes cost](scanning.md)
 - [Skipping by summaries at a real holder's size, and a third look at the heavy queries](cost-of-a-row.md)
+- [Bringing the cost of a row nearer its floor](near-the-floor.md)
 - [Grouping and measuring rows](grouping.md)
 - [SQL out of the data path](sql-out-of-the-data-path.md)
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
+- [A top-k across families that bounds first](screening.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
 - [Sums that cancel, and sketches](sketches.md)
 - [A coded second phase, against rebuilding the measure](second-phase.md)

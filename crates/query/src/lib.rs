@@ -68,6 +68,10 @@ pub struct Options {
     // against 176 and 1,230, and 155 and 1,005, with hedges. So no gain was shown. See journal/tail-of-a-cell.md.
     /// A holder is waited for until its call fails, however slow it is or was.
     pub no_hedges: bool,
+    // Unset by default, since a top-k then screens where that pays. `false` costs `top_networks` over twice
+    // the bytes: set it to time the plain way. `true` only costs, and is for tests. See journal/screening.md.
+    /// Whether a top-k's tasks bound their groups first, and number only the rows that matter.
+    pub screen: Option<bool>,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
     // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
@@ -147,8 +151,8 @@ impl Engine {
                 });
             )*};
         }
-        serve_steps!(Trim, Filter, Number, Prepare, Fold);
-        serve!(Round, Census, Sum, Batch, Spent);
+        serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
+        serve!(Round, Census, Sum, Batch, Spent, member::Screen);
         serve!(Arrange, Classify, Forward, Piece);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
@@ -164,6 +168,7 @@ impl Engine {
     /// Forgets the rollups and the look-up tables that were read.
     pub fn shed_cache(&self) {
         self.0.rollups.shed_cache();
+        self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
     }
 

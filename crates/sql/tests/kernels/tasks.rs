@@ -54,7 +54,7 @@ impl Data {
     }
 
     /// The table as a peer knows it that has admitted some of its strings as labels.
-    fn with_labels(&self, table: &Table, random: &mut StdRng) -> Table {
+    pub fn with_labels(&self, table: &Table, random: &mut StdRng) -> Table {
         let mut table = table.clone();
         for (id, array) in self.table.schema.ids().zip(&self.columns) {
             let Some(texts) = array.as_string_opt::<i32>() else { continue };
@@ -65,7 +65,7 @@ impl Data {
         table
     }
 
-    fn batch(&self, table: &Table, columns: &[ColumnId], rows: &[u32], as_runs: bool) -> Batch {
+    pub fn batch(&self, table: &Table, columns: &[ColumnId], rows: &[u32], as_runs: bool) -> Batch {
         let input = |&id: &ColumnId| {
             let array =
                 take(&self.columns[usize::from(id.0)], &UInt32Array::from(rows.to_vec()), None).unwrap();
@@ -97,12 +97,14 @@ impl Data {
     }
 
     /// What a task does, in batches of any size.
-    fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
+    pub fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
         let early = self.with_labels(&self.table, random);
         let table = Arc::new(self.with_labels(&early, random));
-        let mut grouper = Grouper::new(&job.keys, &table)?.repeating(ask.lets_keys_repeat(job));
-        let mut accumulators =
-            job.measures.iter().map(|each| Accumulator::new(each, &table)).collect::<Result<Vec<_>>>()?;
+        let grouper = Grouper::new(&job.keys, &table)?.repeating(ask.lets_keys_repeat(job));
+        // Any guess at the rows is allowed, and decides which keys may be their own numbers.
+        let guess = rows.len() << (rows.len() % 12);
+        let mut grouping =
+            Grouping::new(grouper, &job.measures, &table)?.by_itself(&job.keys, &job.measures, &table, guess);
         for rows in rows.chunks(random.random_range(rows.len() / 8 + 1..=rows.len() + 1)) {
             let (stored, as_runs) = (if random.random() { &early } else { &*table }, random.random());
             let batch = |exprs: &[Expr], rows: &[u32]| {
@@ -125,24 +127,27 @@ impl Data {
                 rows = pick(&rows, &passing(test, &rows)?);
             }
             let mut numbers = Vec::new();
-            grouper.number(&batch(&job.keys, &rows), &mut numbers)?;
-            for (measure, accumulator) in job.measures.iter().zip(&mut accumulators) {
+            grouping.number(&batch(&job.keys, &rows), &mut numbers)?;
+            let groups = grouping.groups();
+            for (measure, accumulator) in job.measures.iter().zip(&mut grouping.accumulators) {
                 let kept = measure
                     .filter
                     .as_ref()
                     .map_or(Ok((0..rows.len()).collect()), |test| passing(test, &rows))?;
                 let batch = batch(measure.argument.as_slice(), &pick(&rows, &kept));
-                accumulator.update(&batch, Some(&pick(&numbers, &kept)), grouper.len())?;
+                let (mut present, numbers) = (Present::default(), pick(&numbers, &kept));
+                let (batch, numbers) = present.rows_for(accumulator, &batch, Some(&numbers));
+                accumulator.update(batch, numbers, groups)?;
             }
         }
-        let groups = grouper.len();
-        let finish = |(accumulator, measure): (Accumulator, &Measure)| {
-            let states = accumulator.finish(groups);
+        let (keys, states) = grouping.finish()?;
+        let groups = keys.len();
+        let finish = |(states, measure): (States, &Measure)| {
             let as_rolled_up = measure.kind.is_linear() && random.random();
             if as_rolled_up { States::from_counters(measure, groups, states.counters()?) } else { Ok(states) }
         };
-        let states = accumulators.into_iter().zip(&job.measures).map(finish).collect::<Result<_>>()?;
-        Ok(Partial::new(grouper.finish()?, states))
+        let states = states.into_iter().zip(&job.measures).map(finish).collect::<Result<_>>()?;
+        Ok(Partial::new(keys, states))
     }
 }
 
@@ -214,7 +219,7 @@ impl<'a> Tasks<'a> {
     }
 }
 
-fn send<T: Serialize + DeserializeOwned>(message: &T) -> (T, usize) {
+pub fn send<T: Serialize + DeserializeOwned>(message: &T) -> (T, usize) {
     let bytes = postcard::to_stdvec(message).unwrap();
     (postcard::from_bytes(&bytes).unwrap(), bytes.len())
 }
