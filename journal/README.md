@@ -47,6 +47,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The catalog: commits, the latest snapshot, and the feed](catalog.md)
 - [Voters that come back](voters.md)
 - [The log holds effects](logged-effects.md)
+- [Nothing passes over all stripes](stripe-indexes.md)
+- [One copy of the state, and what a voter writes](voter-memory.md)
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)

@@ -1,0 +1,77 @@
+# One copy of the state, and what a voter writes
+
+The code is `crates/consensus/src/raft/{parts,saved}.rs`, `seat/fetch.rs`, `crates/records/src/entries.rs` and `host::Memory`. `tools/fleet_voters.py` measures it.
+
+## The problem
+
+With 300,000 stripes and 3.2 million open appends, real voters had 203 MiB at rest. One that restarted took 476, the leader 724 while four did, and all took 713 after a blackout.
+The leader encoded a whole copy for each peer that fetched. That peer held the bytes, their decoding, and its own old state, which it had read only to learn where its log ended.
+Nothing warned, since the catalog was on top of the budget. And checkpoints were four times the log, so at 3,600 commits a second a switch's flash would have taken 150 GB a day.
+
+[Folding](volumes.md) lets a year fit at all, but it fits only once.
+
+## Memory
+
+**The state goes in parts:** a core, then each cell, then the producers by the thousand. Each is a record of the checkpoint's file, and the same records are what a voter sends. They are made when they are asked for, from a clone that shares everything with the live state.
+
+| other ways to stream (argued) | why not |
+| --- | --- |
+| Serialise into a channel | Serde pushes, so a thread must wait for the network. The simulation has no threads that wait |
+| Serialise anew for each piece, and skip what was sent | Quadratic: seconds of CPU for each fetch |
+| Spool to a file | It writes the whole state for each fetch, and needs room on a disk that may be full |
+
+Streaming alone would have left three second copies, which came to light only by following each path:
+
+- **A voter's own old state.** It is dropped before another's is fetched. To learn whether its checkpoint is further on, a voter reads only the first record.
+- **One for each fetcher after a blackout,** when the source does not run Raft and reads its disk each time. What it has read is now kept for 15 s, and used again if the files' checksum is the same.
+- **A follower that is sent a checkpoint** has its live state meanwhile. Leaving Raft to copy it would free that, but could cost a bare quorum its leader. So each part, as it comes, shares the volumes and names that the other state has too.
+
+**Open appends** took 38 bytes each, and 22 in a checkpoint, of which 8 were a running digest that can be worked out. In blocks of 64 they take about 10 (computed). The random id is 8 of those, so little is left to gain.
+
+**The catalog counts in the budget,** but work is always left 48 MiB. Without that floor a voter with a large catalog would refuse every scan for good, as in [bug 409](bugs/409-producers-fill-a-voter.md). Past that point status warns.
+
+## Writes
+
+45 GB a day are 520 kB a second. A commit is about 110 bytes, so the plain log alone would take 400 of them. A whole checkpoint of 137 MB could then be written every 19 minutes, and the log in between would be 450 MB.
+
+| | |
+| --- | --- |
+| Keep that log on the disk only, and apply it while it is read (argued) | A blackout would replay 4 million commits, or 1.5 million if they are compressed: 4 to 12 s of CPU. Mending the log's file from memory would no longer work |
+| A file for each volume (argued) | Thousands of files to check and to mend, and `consensus` would have to know what the state holds |
+| **Compress each entry, and write a checkpoint as a patch** (built) | The patch knows nothing of the state. It cuts records where a rolling hash says, and copies the stretches that the base has |
+
+A new base is written once the patches have together grown by its size. Every ten minutes a voter used to write all its files anew against rot, which alone would be 20 GB a day. A large base is now read from the device instead.
+
+| GB a day, with a year's state | |
+| --- | ---: |
+| as built, measured | **44** |
+| without the compression, which about halves a commit (computed) | 62 |
+| without patches, which were 11 MiB against 131 (computed) | 170 |
+| with the rewrite against rot (computed) | 64 |
+
+The measured figure is the kernel's count of whole pages, so it has what each sync rounds up. It lacks the file system's own journal.
+
+## Measured
+
+`tools/fleet_voters.py target/release DIR --seconds 240`, once: 13 real voters with 9,000 peers, 26 million stripes and 800,000 open appends, which grew to 1.7 million since nobody seals them.
+All 28 processes shared two cores of a busy machine. Five voters were on a disk and eight in memory. No query ran.
+
+| | most RssAnon of any voter, MiB | until all vote, s | the most CPU of one, s |
+| --- | ---: | ---: | ---: |
+| the first start | 216 | 8.4 | 1.2 |
+| 3,600 commits a second, none failed | 249 | | |
+| four restart under those | **265** | 8.5 | 2.0 |
+| a blackout under those | **267** | **19.4** | 3.0 |
+
+**The target of 256 MiB is missed, by 4%.** A restart now adds 7% to a voter's memory, where it added 130 to 260%. But the state is larger than was reckoned: four bytes a stripe would be 100 MiB, and the file has 131.
+In memory the folded stripes take about 160 (the voter's own count, less the rest). The log since the last checkpoint is up to 16 MiB more, and halving that would pass the 45 GB.
+The voter counted 197 to 206 MiB as its catalog, so status would warn from about the eighth month, and queries could add their 48 MiB.
+
+The blackout's 19 s are 13 voters' work on two cores. Each took 3 s of CPU, so on machines of their own they should be back within 10 s. That was not run.
+On links of 1 Gbit/s, a leader needs over 4 s to send four copies, and after a blackout up to twelve peers may fetch from one.
+
+## What is left
+
+- Make piles smaller: see [volumes.md](volumes.md). That is the shortest way to the target.
+- A returning voter fetches all 131 MiB, though it has nearly all of them. It could send the hashes of its base's stretches, and be sent a patch. It also writes a new base at each start.
+- The simulation's states are too small for a patch, and its disks give files no versions. Only the tests in `saved.rs` and this benchmark reach that code. A follower that is sent a large checkpoint was not measured.
