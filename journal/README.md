@@ -50,6 +50,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)
 - [Two recoveries at once](two-recoveries.md)
+- [Taking the arbiters off the leader](shares.md)
+- [Elections among slow voters](elections.md)
 
 ## Placement and repair
 

@@ -46,6 +46,11 @@ fn every_promise_holds_while_slips_are_taken_back_and_the_clocks_jump() {
     assert!(lines.iter().all(|line| !line.contains(" slips=0 ")), "a run had no slip");
 }
 
+#[test]
+fn voters_that_are_given_up_alive_answer_nothing() {
+    simulate(0, 8, &["--give-up"]);
+}
+
 /// They showed bugs 416, 418 and 430. Later code may give them other faults.
 #[test]
 fn so_it_does_with_the_seeds_that_once_failed() {
