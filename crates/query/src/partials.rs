@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Partial, Reply};
+use aggregate::{Ask, Job, Lack, Pooled, Reply, Scanned};
 use host::{Cache, Priority};
 use layout::Digest;
 use parking_lot::Mutex;
@@ -30,25 +30,35 @@ const LEAST_STAY: Duration = Duration::from_millis(250);
 const MOST_STAY: Duration = Duration::from_secs(300);
 /// What took long is kept for this many times as long.
 const STAY_FACTOR: u32 = 20;
+/// Pools take two bytes a row, and no round may come for them.
+const POOLS_STAY: Duration = Duration::from_secs(5);
+/// A result that took less is computed again sooner than a timer for it would wake its peer.
+const WORTH_KEEPING: Duration = Duration::from_millis(2);
 const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
 
 /// Puts `ask` to the partial result `name`, which `work` computes unless it has been kept. Its effort counts only in the
-/// round that first asked for it.
-pub(crate) async fn answer(
+/// round that first asked for it. If the kept result is of screened rows, `work` may be asked for what it lacks.
+pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     node: &Node,
     name: Digest,
     origin: &Origin,
     job: &Arc<Job>,
     ask: &Arc<Ask>,
-    work: impl Future<Output = Result<Done<Partial>, Failure>>,
+    work: impl FnOnce(Arc<Ask>) -> F,
 ) -> Result<Done<Reply>, Failure> {
     let (started, round, name) = (Instant::now(), origin.round, digest_of(&(name, ask.pass())));
-    let kept = match node.partials.get(name) {
-        Some(kept) => kept,
-        None => {
-            let Done { value: partial, effort } = work.await?;
+    let mut rest = None;
+    let kept = match node.partials.get(name).map(|kept| (kept.partial.lack(ask), kept)) {
+        Some((Lack::Nothing, kept)) => kept,
+        Some((Lack::Groups(ask), kept)) => {
+            let ask = Arc::new(ask);
+            rest = Some((work(ask.clone()).await?, ask));
+            kept
+        }
+        Some((Lack::Everything, _)) | None => {
+            let Done { value: partial, effort } = work(ask.clone()).await?;
             let (bytes, asked) = (partial.bytes(), ask.clone());
             let partial = match ask.is_of_a_later_pass() {
                 true => read(node, bytes, move || partial.for_pass(&asked)).await?,
@@ -60,18 +70,27 @@ pub(crate) async fn answer(
     let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
     let least = if is_first && !ask.is_last() { FOR_NEXT_ROUND } else { LEAST_STAY };
     let stay = (kept.took * STAY_FACTOR).clamp(least, MOST_STAY);
-    if !origin.options.background {
-        node.partials.put(name, kept.clone(), stay);
+    if !origin.options.background && (!ask.is_last() || kept.took >= WORTH_KEEPING) {
+        node.partials.put(name, Held::Result(kept.clone()), stay);
     }
     if !is_first {
         effort = Effort { rebuilt: effort.rebuilt, ..Effort::default() };
     } else if ask.is_of_a_later_pass() {
         effort.rows = 0;
     }
+    let rest = rest.map(|(Done { value, effort: more }, ask)| {
+        effort.add(Effort { rows: 0, ..more });
+        (value, ask)
+    });
+    let bytes = kept.bytes + rest.as_ref().map_or(0, |(rest, _)| rest.bytes());
     let (job, ask, source) = (job.clone(), ask.clone(), kept.clone());
-    let reply = read(node, kept.bytes, move || source.partial.answer(&job, &ask)).await?;
+    let answer = move || match (source.partial.answer(&job, &ask)?, rest) {
+        (reply, None) => Ok(reply),
+        (reply, Some((rest, ask))) => Reply::merge(vec![reply, rest.answer(&job, &ask)?]),
+    };
+    let reply = read(node, bytes, answer).await?;
     if reply.ends_early() && !origin.options.background {
-        node.partials.put(name, kept, stay.max(FOR_NEXT_ROUND));
+        node.partials.put(name, Held::Result(kept), stay.max(FOR_NEXT_ROUND));
     }
     Ok(Done { value: reply, effort })
 }
@@ -97,12 +116,28 @@ pub(crate) struct Partials {
 struct Entry {
     name: Digest,
     until: Instant,
-    kept: Arc<Kept>,
+    held: Held,
+}
+
+#[derive(Clone)]
+enum Held {
+    Result(Arc<Kept>),
+    /// By the holder of a screened task's keys.
+    Pools(Pooled),
+}
+
+impl Entry {
+    fn bytes(&self) -> usize {
+        match &self.held {
+            Held::Result(kept) => kept.bytes,
+            Held::Pools(pooled) => pooled.bytes(),
+        }
+    }
 }
 
 /// Several rounds of a query may be in flight at once, so they share it.
 struct Kept {
-    partial: Partial,
+    partial: Scanned,
     bytes: usize,
     effort: Effort,
     round: u32,
@@ -113,10 +148,10 @@ impl Partials {
     /// Several pages are asked for at once. If they all miss a task's result, one computes it while the others wait here.
     /// A hedge avoids other peers, and so does not wait.
     pub async fn turn(&self, task: Digest, portion: &Portion, ask: &Ask) -> Option<OwnedMutexGuard<()>> {
-        let name = digest_of(&(task, ask.pass()));
-        if ask.page() == 0 || self.get(name).is_some() {
+        if ask.page() == 0 || self.has(task, ask) {
             return None;
         }
+        let name = digest_of(&(task, ask.pass()));
         let lock = {
             let mut computing = self.computing.lock();
             computing.retain(|_, lock| lock.strong_count() > 0);
@@ -150,21 +185,35 @@ impl Partials {
         outcome
     }
 
+    /// Whether `ask` can be answered without reading rows.
     pub fn has(&self, task: Digest, ask: &Ask) -> bool {
-        self.get(digest_of(&(task, ask.pass()))).is_some()
+        self.get(digest_of(&(task, ask.pass())))
+            .is_some_and(|kept| matches!(kept.partial.lack(ask), Lack::Nothing))
     }
 
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {
-        self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
+        if let Held::Result(kept) = self.held(name)? { Some(kept) } else { None }
+    }
+
+    pub fn pools(&self, task: Digest) -> Option<Pooled> {
+        if let Held::Pools(pooled) = self.held(task)? { Some(pooled) } else { None }
+    }
+
+    pub fn keep_pools(self: &Arc<Self>, task: Digest, pooled: Pooled) {
+        self.put(task, Held::Pools(pooled), POOLS_STAY);
+    }
+
+    fn held(&self, name: Digest) -> Option<Held> {
+        self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.held.clone())
     }
 
     /// Keeps it for `stay` from now.
-    fn put(self: &Arc<Self>, name: Digest, kept: Arc<Kept>, stay: Duration) {
+    fn put(self: &Arc<Self>, name: Digest, held: Held, stay: Duration) {
         let until = Instant::now() + stay;
         let mut entries = self.kept.lock();
         entries.retain(|entry| entry.name != name);
         let place = entries.partition_point(|entry| entry.until <= until);
-        entries.insert(place, Entry { name, until, kept });
+        entries.insert(place, Entry { name, until, held });
         drop(entries);
         self.shrink_to(BUDGET);
         let partials = self.clone();
@@ -177,12 +226,12 @@ impl Partials {
 
 impl Cache for Partials {
     fn bytes(&self) -> usize {
-        self.kept.lock().iter().map(|entry| entry.kept.bytes).sum()
+        self.kept.lock().iter().map(Entry::bytes).sum()
     }
 
     fn shrink_to(&self, bytes: usize) {
         let mut entries = self.kept.lock();
-        while entries.iter().map(|entry| entry.kept.bytes).sum::<usize>() > bytes {
+        while entries.iter().map(Entry::bytes).sum::<usize>() > bytes {
             entries.pop_front();
         }
     }

@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use aggregate::{Batch, Input, Predicate, Sieve};
+use aggregate::{Batch, Between, Input, Predicate, Sieve};
 use expr::Expr;
-use layout::{ColumnId, Directory, Table};
+use layout::{ColumnId, Directory, HOUR, MINUTE, Table, Type};
 use pack::Selection;
 use rebuild::{Opened, SliceData};
 
 use super::pace::Pace;
 use crate::error::Failure;
 use crate::memory::UNWEIGHED_VALUES;
-use crate::plan::hour_of;
 
 /// A whole stripe's vectors would push the table of groups out of the cache.
 const BATCH_ROWS: usize = 4096;
@@ -53,6 +52,10 @@ impl Source {
 
     /// Deselects the rows of a stripe that fail a test. Its sieve judges those that it can while they are packed.
     pub fn retain(&self, stripe: usize, test: &Compiled, rows: &mut Selection) -> Result<(), Failure> {
+        if let Some(Between { column, lo, hi }) = test.range {
+            self.pace.go_on(stripe, rows.count())?;
+            return Ok(self.data.retain_between(stripe, column, lo, hi, rows)?);
+        }
         let mut passed = None;
         if let Some(Sieve { column, tags }) = &test.sieve {
             let before = rows.count();
@@ -66,14 +69,21 @@ impl Source {
             }
         }
         let columns = self.open(stripe, rows, &test.columns)?;
-        rows.narrow(&test.predicate.test(&self.batch(stripe, rows, &columns)?)?);
+        rows.narrow_in_parts(test.rows_at_once, |part| {
+            Ok::<_, Failure>(test.predicate.test(&self.batch(stripe, part, &columns)?)?)
+        })?;
         passed.iter().for_each(|passed| rows.or(passed));
         Ok(())
     }
 
     pub fn compile(&self, test: &Expr) -> Result<Compiled, Failure> {
         let predicate = Predicate::new(test, &self.table)?;
-        Ok(Compiled { sieve: predicate.sieve(), columns: read_by([test]), predicate })
+        let range = Between::of_test(test).filter(|range| self.columns.contains(&range.column));
+        let (columns, schema) = (read_by([test]), &self.table.schema);
+        // A test of one column, or of strings, may be worked out once for each value in what it is shown.
+        let is_by_row = columns.len() > 1 && columns.iter().all(|&id| schema.column(id).ty != Type::Varchar);
+        let rows_at_once = if is_by_row { BATCH_ROWS } else { pack::MAX_LEN };
+        Ok(Compiled { range, sieve: predicate.sieve(), columns, rows_at_once, predicate })
     }
 
     fn open(&self, stripe: usize, rows: &Selection, wanted: &[ColumnId]) -> Result<Columns<'_>, Failure> {
@@ -95,23 +105,15 @@ impl Source {
 /// A test, ready for any stripe.
 pub(crate) struct Compiled {
     predicate: Predicate,
+    /// If that is all of it. Only a `FILTER` is ever so, since a job has its ranges apart.
+    range: Option<Between>,
     sieve: Option<Sieve>,
     columns: Vec<ColumnId>,
+    rows_at_once: usize,
 }
 
 /// The time column as the directory knows it: the hour of each selected row's zone.
 fn hours(directory: &Directory, rows: &Selection) -> Input {
-    let (mut values, mut ends) = (Vec::new(), Vec::new());
-    let mut seen = 0;
-    for (_, zone) in directory.zones_of(rows) {
-        seen += rows.count_range(zone.lines) as u32;
-        let hour = zone.time.map(|(lo, _)| hour_of(lo));
-        if values.last() == Some(&hour) {
-            ends.pop();
-        } else {
-            values.push(hour);
-        }
-        ends.push(seen);
-    }
+    let (values, ends) = directory.runs_by_start(rows, HOUR / MINUTE);
     Input::Runs { values, ends }
 }

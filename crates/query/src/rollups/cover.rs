@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use aggregate::Partial;
-use catalog::{Build, BuildId, Group, RollupId, View};
+use catalog::{Build, BuildId, Group, RollupId, Run, View};
 use host::Priority;
-use layout::{Position, Slot, StripeId, Table};
+use layout::{Position, Slot, Table};
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
@@ -18,7 +18,7 @@ use crate::partials;
 use crate::plan::{Span, contains, overlaps, share_of};
 use crate::protocol::{Done, Effort, Round};
 use crate::quorum::{Quorum, digest_of, first_ten};
-use crate::relay::{Relay, Wanted};
+use crate::relay::{Relay, Sought, Wanted};
 use crate::report::{Decoding, Report, Route};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
@@ -56,8 +56,9 @@ pub(crate) struct Cover<'a> {
     candidate: &'a Candidate,
     keeper: &'a Group,
     builds: Vec<(BuildId, Option<Span>)>,
-    /// By id, each with the span that is read of its build.
-    stripes: Vec<(StripeId, Option<Span>)>,
+    /// In order, each with the span that is read of its build.
+    runs: Vec<(Run, Option<Span>)>,
+    stripes: usize,
     cells: u64,
     window: Option<Span>,
 }
@@ -67,13 +68,13 @@ impl<'a> Cover<'a> {
     pub fn best(
         relay: &'a Relay,
         view: &'a View,
-        wanted: &[Wanted],
+        sought: &Sought,
         unreadable: &[RollupId],
     ) -> Option<Cover<'a>> {
         let candidates = relay.rollups.iter().filter(|candidate| !unreadable.contains(&candidate.id));
         let covers = candidates.filter_map(|candidate| Cover::new(relay, view, candidate));
         let worth = covers.filter_map(|cover| {
-            let rows: u64 = wanted.iter().map(|stripe| cover.rows_of(stripe)).sum();
+            let rows: u64 = sought.iter().map(|stripe| cover.rows_of(&stripe)).sum();
             let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
             (rows > 0).then_some((saved, cover))
         });
@@ -84,7 +85,7 @@ impl<'a> Cover<'a> {
         let (window, keeper, chain) =
             (relay.bounds.time, view.keeper(candidate.id)?, view.chain(candidate.id));
         let mut cover =
-            Cover { candidate, keeper, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
+            Cover { candidate, keeper, builds: Vec::new(), runs: Vec::new(), stripes: 0, cells: 0, window };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         let seen = chain.iter().take_while(|build| build.last <= relay.round.snapshot);
         let first_wanted = |rows: Span| window.map_or(rows.0, |window| window.0.max(rows.0));
@@ -102,7 +103,8 @@ impl<'a> Cover<'a> {
             cover.builds.push((build.id, span));
             // The others are read only for their keys, and cover no stripe that is wanted.
             if window.is_none_or(|window| build.summary.time.is_some_and(|time| overlaps(window, time))) {
-                cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
+                cover.runs.extend(build.runs.iter().map(|&run| (run, span)));
+                cover.stripes += build.stripes;
             }
             for reading in candidate.fit.readings() {
                 let size = build.sheets[reading.sheet];
@@ -113,7 +115,7 @@ impl<'a> Cover<'a> {
                 cover.cells += u64::from(size.names) + share_of(apart, build.summary.time, span);
             }
         }
-        cover.stripes.sort_unstable();
+        cover.runs.sort_unstable();
         Some(cover)
     }
 
@@ -122,8 +124,8 @@ impl<'a> Cover<'a> {
     }
 
     fn span_of(&self, stripe: &Wanted) -> Option<Span> {
-        let found = self.stripes.binary_search_by_key(&stripe.name.id, |(id, _)| *id);
-        found.map_or(Some(NO_TIME), |place| self.stripes[place].1)
+        Run::find(&self.runs, |&(run, _)| run, stripe.name.id)
+            .map_or(Some(NO_TIME), |place| self.runs[place].1)
     }
 
     /// What is left for the stripe itself to answer, if anything.
@@ -147,7 +149,11 @@ impl<'a> Cover<'a> {
         let read = Read { group: self.keeper.id, builds: self.builds.clone(), readings };
         let Round { origin, job, ask, .. } = relay.round;
         let (name, mut report) = (digest_of(&(origin.claim.query, job, &read)), Report::default());
-        let decode = self.decode(relay, &read, &mut report);
+        let noted = &mut report;
+        let decode = async |_| {
+            let Done { value, effort } = self.decode(relay, &read, noted).await?;
+            Ok(Done { value: value.into(), effort })
+        };
         let ask = &Arc::new(ask.locally());
         let done = partials::answer(relay.node, name, origin, job, ask, decode).await?;
         report.count(Route::Coded, done.effort.rows);
@@ -166,7 +172,7 @@ impl<'a> Cover<'a> {
         report.note(Decoding {
             group: self.keeper.id,
             rollup: Some(self.candidate.name.clone()),
-            stripes: self.stripes.len(),
+            stripes: self.stripes,
             decoded: quorum.decoded(),
             parity: quorum.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
             checked: quorum.checked(),
