@@ -44,4 +44,15 @@ These four were not measured one by one.
 
 ## Measured
 
-MEASURED
+28 peers over loopback, on a busy machine. *Before* is 786362e6. *Now* also has the [shares](shares.md) and the timeouts that follow the cell's lag, and the three were not measured apart.
+
+| | before | now |
+| --- | --- | --- |
+| a `CREATE TABLE` sent as the leader is killed, ms | 269, 270, 271, 415 | 318, 329, 380, 422 |
+| as it is frozen | 457, 457, 511, 516 | 405, 407, 510, 517 |
+| every peer is stopped for 0.1 to 0.9 s after each 20 ms that it runs, for 30 s: new leaders | 8 | **0** |
+| tables that 8 clients created meanwhile | 0 | 16 |
+
+Voters stand at random within 200 ms, so four runs cannot tell whether a killed leader now takes longer. The waits on that path are the same.
+
+Both cases of `test_slow_voters.py` pass: round trips of 800 ms, and an election with syncs of 600 ms. Ping times above 1.7 s reach the limit of 10 s, and were not tried.

@@ -61,7 +61,7 @@ An entry's cost does not depend on what it holds. A busy leader keeps an average
 ## Measured
 
 140 peers over loopback on 12 cores of a busy machine, with 1,867 rows a second from 140 producers and 20,000 queries an hour. Each row is one window of 10 s, read from `/metrics`
-and the processes' CPU clocks. `bench` checked every answer. Counts repeat to 5%, and waits only roughly: f03f0682's successor 786362e6 had a mean acknowledgement of 22.8 and of 17.3 ms.
+and the processes' CPU clocks. `bench` checked every answer. Counts repeat to 5%, and waits only roughly: 786362e6 had a mean acknowledgement of 22.8 and of 17.3 ms.
 
 | | entries a second | the leader: calls a second, % of a core | the hottest other voter, % | the catalog's calls a second | acknowledgement: median, p99, ms |
 | --- | ---: | --- | ---: | ---: | --- |
@@ -71,20 +71,33 @@ and the processes' CPU clocks. `bench` checked every answer. Counts repeat to 5%
 | shares, by themselves | 57 | 3,485; 16 | 11 | 12,692 | 8, 21 |
 | shares and one round | 57 | 2,467; 13 | 10 | 7,085 | 6, 16 |
 | and the leader has no share; the second try at a gap | 50 | 1,887; 11 | 8 | 6,577 | 7, 54 |
-FINAL
+| the third try, and the [postman](small-appends-of-a-cell.md) | 20 | **798; 5.7** | 5 | 3,191 | 61, 95 |
 
 (1) With the first try at a gap.
 
-A dashboard's median went from 18 to 20 ms down to 14 to 16 with the shares alone.
+The last row has two changes that were not measured apart. The postman's round of 80 ms is 40 ms of its wait (computed), and brings a cell's commits in bursts, which is also why
+it has fewer entries than the gap allows. **So the acknowledgement is slower than before over loopback,** where the arbiters' calls were cheap. It was 226 ms on real machines.
 
-IDLE
+With shares, a dashboard's median fell from about 19 ms to about 15.
+
+| | before | now |
+| --- | --- | --- |
+| the leader at 3,600 commits and 6 reads a second from 64 cells, % of a core | 51 to 60 (an earlier harness, on other cores) | 8.2 to 8.6 in four runs |
+| a commit then: median, p99, ms | 64 to 74, 88 to 104 | 64, 100 |
+| 700 peers and 280 appends a second: the leader's calls a second, % of a core | at 560 peers, 15,800 to arbiters and 48 | 838, 6.4 |
+| calls to arbiters, for Raft and for marks, a second | 18,000 at 560 peers, and 20,700 at 1,260 | 2,930 at 700 |
+
+The first two rows are `cargo bench -p shardcount-catalog -- larchmont`. The last does not grow with the cluster. For the 505 appends a second of 1,260 peers it makes 5.8 calls each (computed), where it was 41 and the aim was 4.
+
+**Idle.** The leader polled all arbiters every 5 s, after a round of its own. It now does so once a minute while all answer as they are named, since one that restarts joins anyway. In 20 s soon after a load of
+140 peers, the leader made 82 calls a second where it had made 265, and the catalog 205 where it had made 312. Both windows had some commits. Raft's heartbeats, 60 a second, are the rest of the leader's.
 
 ## Checks
 
 - `catalog/src/arbiters/model.rs` has no clock, and lets a voter ask any arbiter and end its round at any time. With two voters (45,942 states), and with a voter that lags behind a change of the panel
   (540,520), nothing that begins after a recovery is confirmed. It catches four planted bugs: joining a round under way, keeping the last count, adding numbers for seats, and overlooking later panels.
   Both settings together had too many states. The model was written with the code, and has only one asker and no restarts.
-- The simulation never had voters that were given up and lived on. `simulate --give-up` has, and `tests/plant.py` plants three bugs for it. It has no rows, so it does not reach the appends that are written
+- The simulation never had voters that were given up and lived on. `simulate --give-up` has, and `tests/plant.py` plants three bugs for it. Each is caught by the first seed. It has no rows, so it does not reach the appends that are written
   ahead: `catalog/tests/arbiters.rs` does. That test at first froze half of the peers while the panel was still the 14 seeds, of whom the voters are a quorum, and so saw an acknowledgement.
 
 ## What it costs, and what is left
@@ -93,4 +106,5 @@ IDLE
 - Voters that were given up or cut off from the arbiters may commit up to a second of appends, which are never acknowledged.
 - An entry still has 24 calls of Raft's. Half are notices of the commit, which the call for the share could carry if openraft let us leave them out.
 - An entry that has any other command than an append's still takes two rounds, and its appends wait for both.
-- Nothing here ran on real machines.
+- With a gap of 50 ms a commit can still wait twice, since a voter holds those of its cells back for 20 ms. The leader could tell the voters when its next entry leaves.
+- Nothing here ran on real machines, nor under faults with more than 42 peers.
