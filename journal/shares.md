@@ -15,7 +15,7 @@ requests share a round.
 | | verdict |
 | --- | --- |
 | One voter other than the leader asks all | Built and measured. It moves the hot spot to another machine, which also has a full share of every scan. |
-| **Each voter asks its share, and the asker adds up** | Chosen. The same four hops as before, and no machine makes more than 8 calls for a round. |
+| **Each voter asks its share, and the asker adds up** | Chosen. The same four hops as before, and no machine calls more than 8 arbiters in a round. |
 | A deeper tree of delegates | Not built. The voters are a tree of depth two already, and are called anyway. A third level adds two hops. |
 | Members vouch on the replies that they send anyway | Not built. An append reaches 14 peers, who are no quorum of anything that `recover` must reach. A query does reach all, but reads were 5% of the calls. |
 | A small quorum: 20 of a fixed 24, with `recover` needing 5 of those besides its majority | Not built. A round would take 24 calls. With peers out at random `recover` would hardly fail more often (computed: 1 in 10 million at three tenths out). But it could be refused with most peers up, which is against its promise. |
