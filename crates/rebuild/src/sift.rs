@@ -87,7 +87,7 @@ impl Reader {
         let had_rows = rows.iter().any(|rows| !rows.is_empty());
         for (stripe, fragment) in self.own_fragments(context).enumerate() {
             let (key, rows) = ((scan.stripes[stripe], target, column), &mut rows[stripe]);
-            if self.summaries.rule_out(&key, sought) {
+            if self.summaries.rule_out(&context.view, &key, sought) {
                 *rows = Selection::default();
             } else if fragment.is_some_and(|fragment| fragment.lines() == rows.len())
                 && !rows.is_empty()

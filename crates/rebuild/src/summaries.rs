@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
-use layout::{ColumnId, Digest, GroupId, Slice, Slot, StripeName};
+use layout::{ColumnId, Digest, GroupId, Slice, Slot, Snapshot, StripeName};
 use net::{PeerId, Request};
 use pack::Presence;
 use parking_lot::Mutex;
@@ -47,6 +47,8 @@ pub(crate) struct Summaries {
 struct Kept {
     filters: BTreeMap<Key, Arc<Presence>>,
     bytes: usize,
+    /// As of when they came. After a later `recover`, a stripe's id may be another's.
+    recovered_at: Option<Snapshot>,
 }
 
 #[derive(Default)]
@@ -80,16 +82,20 @@ impl Request for Summary {
 
 impl Summaries {
     /// Whether the slice is known to have none of these low symbols.
-    pub fn rule_out(&self, key: &Key, sought: &[i64]) -> bool {
+    pub fn rule_out(&self, view: &View, key: &Key, sought: &[i64]) -> bool {
         let kept = self.kept.lock();
-        kept.filters.get(key).is_some_and(|filter| sought.iter().all(|&symbol| filter.lacks(symbol)))
+        let filter = kept.filters.get(key).filter(|_| kept.recovered_at == view.recovered_at());
+        filter.is_some_and(|filter| sought.iter().all(|&symbol| filter.lacks(symbol)))
     }
 
     /// Has the filter of this peer's own slice sent soon, unless it has been.
     pub fn offer(&self, fragment: &store::Fragment, slice: Slice, column: ColumnId, filter: Arc<Presence>) {
         let (name, outbox) = (*fragment.name(), &mut *self.outbox.lock());
-        if outbox.offered.len() >= MOST_OFFERED || outbox.unsent.len() >= MOST_UNSENT {
+        if outbox.unsent.len() >= MOST_UNSENT {
             return;
+        }
+        if outbox.offered.len() >= MOST_OFFERED {
+            outbox.offered.clear();
         }
         if fragment.lines() >= FEWEST_LINES && outbox.offered.insert((name, column)) {
             outbox.unsent.push(Offer { name, slice, column, filter });
@@ -185,6 +191,9 @@ impl Reader {
         let is_sound = digest == digest_of(&(&scan, column, &filters));
         let position = position.filter(|_| is_sound).ok_or(ReadError::Inconsistent)?;
         let kept = &mut *self.summaries.kept.lock();
+        if kept.recovered_at != context.view.recovered_at() {
+            *kept = Kept { recovered_at: context.view.recovered_at(), ..Kept::default() };
+        }
         for (name, filter) in scan.stripes.into_iter().zip(filters) {
             kept.bytes += cost(&filter);
             kept.bytes -= kept.filters.insert((name, position, column), filter).map_or(0, |old| cost(&old));
