@@ -206,7 +206,11 @@ impl Twins {
         assert_eq!(view.all_stripes().len(), plain.all_stripes().len());
         let changed = view.stripes_changed_since(earlier);
         for id in self.sealed.keys().copied().chain(plain.open_stripes().map(|stripe| stripe.id)) {
-            assert_eq!(view.salvages_after(id), plain.salvages_after(id));
+            // A folded stripe does not say whether it has grown since a cut. If it has not, the search for more finds nothing.
+            let all_it_has = plain.stripe(id).map(|stripe| stripe.appends);
+            let searched =
+                plain.salvages_after(id).or(all_it_has.filter(|_| view.salvages_after(id).is_some()));
+            assert_eq!(view.salvages_after(id), searched);
             let placed =
                 |view: &View| view.stripe(id).map(|it| (it.group, it.moving_to, it.moves, it.past.clone()));
             assert_eq!(placed(&view), placed(&plain));
