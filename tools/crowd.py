@@ -9,11 +9,14 @@ third of its time, and those are not checked. `idle` asks nothing. After each st
 were marked down though nobody had hit them, and the calls between peers.
 """
 import argparse
+import contextlib
 import http.client
 import json
 import math
+import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -40,6 +43,7 @@ class Crowd:
     def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
         self.cluster, self.arguments, self.directory = cluster, arguments, Path(cluster.directory)
         self.read_to: dict[Path, int] = {}
+        self.restarted: list[int] = []
 
     def bench(self, *flags: object, home: Path | None = None) -> "subprocess.Popen[bytes]":
         home = home or self.directory
@@ -73,9 +77,19 @@ class Crowd:
         return self.report(self.ask())
 
     def rough(self) -> Json:
-        report = self.report(self.ask("--rough", "--outage", 20))
-        self.cluster.peers = json.loads((self.directory / "cluster.json").read_text())["peers"]
-        return report
+        run = self.ask("--rough", "--outage", 20)
+        try:
+            return self.report(run)
+        finally:
+            # `dev` does not stop the peers that `bench` has restarted.
+            peers = json.loads((self.directory / "cluster.json").read_text())["peers"]
+            self.restarted += [new["pid"] for old, new in zip(self.cluster.peers, peers, strict=True) if old["pid"] != new["pid"]]
+            self.cluster.peers = peers
+
+    def stop_restarted(self) -> None:
+        for pid in {peer["pid"] for peer in self.cluster.peers}.intersection(self.restarted):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
     def flood(self) -> Json:
         home, third = self.directory / "flood", self.arguments.seconds // 3
@@ -84,7 +98,8 @@ class Crowd:
             shutil.copy(self.directory / name, home)
         usual, begins = self.ask(), WARM_UP + third
         time.sleep(begins)
-        flags = ["--append-rate", 0, "--rate", 2 * self.arguments.rate, "--duration", third, "--grace", 20, "--no-check"]
+        flags = ["--append-rate", 0, "--rate", 2 * self.arguments.rate, "--duration", third, "--no-check"]
+        flags += ["--settle-limit", 0, "--grace", 20]
         more = self.report(self.bench(*flags, home=home), home)["queries"]
         report = self.report(usual)
         more = [query | {"due_seconds": query["due_seconds"] + begins} for query in more]
@@ -165,8 +180,11 @@ def main() -> None:
             crowd = Crowd(cluster, arguments)
             if not (directory / "bench.ledger").exists():
                 crowd.load()
-            for step in arguments.steps:
-                crowd.watch(getattr(crowd, step))
+            try:
+                for step in arguments.steps:
+                    crowd.watch(getattr(crowd, step))
+            finally:
+                crowd.stop_restarted()
 
 
 if __name__ == "__main__":

@@ -99,7 +99,7 @@ impl<'a> Race<'a> {
         let is_copy = asked.len() > 1 && asked.contains(&newest);
         let may_add = self.next.is_none() && asked.len() < transport.peers();
         let longest_silence = self.retries.longest_silence(self.began.elapsed());
-        let moment_ends = newest_began + self.client.policy.silence * 2;
+        let moment_ends = newest_began + self.retries.withdrawn_within();
         let ended = async { select_all(self.running.iter_mut().map(|(_, attempt)| attempt)).await };
         let woke = async { transport.heard_between(asked[0], newest_began, moment_ends).await };
         // A timer takes a millisecond even if its time has come.

@@ -19,6 +19,9 @@ pub(crate) const RESERVE: u32 = 100;
 pub(crate) const UNPAID_PAUSE: Duration = Duration::from_secs(1);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// Silence is common if over this share of about so many requests have met it.
+const MANY_SILENCES: f32 = 0.25;
+const LAST_FEW: f32 = 20.0;
 /// So many peers that take no connection are passed over at once, whatever the policy.
 const MOST_DEAD_PEERS: usize = 16;
 
@@ -61,22 +64,27 @@ impl Policy {
 }
 
 /// Shared by all of a client's requests. It counts in requests, of which a retry costs several.
-pub(crate) struct Budget(Mutex<u32>);
+pub(crate) struct Budget {
+    balance: Mutex<u32>,
+    /// The share of the last few requests that have met a silence.
+    silences: Mutex<f32>,
+}
 
 impl Budget {
     const FULL: u32 = RESERVE * REQUESTS_A_RETRY;
 
     pub fn full() -> Budget {
-        Budget(Mutex::new(Self::FULL))
+        Budget { balance: Mutex::new(Self::FULL), silences: Mutex::default() }
     }
 
     fn earn(&self) {
-        let mut balance = self.0.lock();
+        *self.silences.lock() *= 1.0 - 1.0 / LAST_FEW;
+        let mut balance = self.balance.lock();
         *balance = (*balance + 1).min(Self::FULL);
     }
 
     fn pay(&self) -> bool {
-        let mut balance = self.0.lock();
+        let mut balance = self.balance.lock();
         balance.checked_sub(REQUESTS_A_RETRY).map(|rest| *balance = rest).is_some()
     }
 }
@@ -122,7 +130,14 @@ impl Retries<'_> {
     /// The pause before an attempt beside those whose peers are silent.
     pub fn after_silence(&mut self) -> Duration {
         let is_first = !std::mem::replace(&mut self.met_silence, true);
+        *self.budget.silences.lock() += if is_first { 1.0 / LAST_FEW } else { 0.0 };
         if is_first || self.budget.pay() { Duration::ZERO } else { UNPAID_PAUSE }
+    }
+
+    /// For how long a second attempt is withdrawn if the first peer shows life. When many requests meet a silence its cause is
+    /// load, the second peer is no better, and the cluster would do everything twice.
+    pub fn withdrawn_within(&self) -> Duration {
+        self.policy.silence * if *self.budget.silences.lock() > MANY_SILENCES { 20 } else { 2 }
     }
 
     /// If trying another peer has not helped, the likely cause is a slow machine or network, which haste only makes worse.
@@ -136,8 +151,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn copies_are_withdrawn_for_longer_while_silence_is_common() {
+        let budget = Budget::full();
+        let requests = |count, is_silent| {
+            let request = |_| {
+                let mut retries = Retries::new(Policy::EAGER, &budget, 14);
+                _ = bool::then(is_silent, || retries.after_silence());
+                retries.withdrawn_within().as_millis()
+            };
+            (0..count).map(request).max()
+        };
+        assert_eq!([requests(4, true), requests(4, true)], [Some(100), Some(1_000)]);
+        requests(20, false);
+        assert_eq!(requests(1, true), Some(100));
+    }
+
+    #[test]
     fn without_a_budget_refusals_are_retried_slowly_but_dead_and_silent_peers_are_passed_over() {
-        let empty = Budget(Mutex::new(0));
+        let empty = Budget { balance: Mutex::new(0), ..Budget::full() };
         let mut retries = Retries::new(Policy::EAGER, &empty, 14);
         let broken = Failure::Unreachable { address: String::new(), cause: String::new(), connected: true };
         assert_eq!(retries.after_failure(&broken, Duration::ZERO), Some(Duration::ZERO));

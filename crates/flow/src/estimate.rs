@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::{Load, STRAGGLERS};
+use crate::{CROWDED, CellLag, Load, STRAGGLERS};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
 const MOST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,7 +44,7 @@ const REFRESH: Duration = Duration::from_millis(1);
 pub struct Estimates<P> {
     peers: BTreeMap<P, Record>,
     own_lag: Duration,
-    cell_lag: Option<(Duration, Instant)>,
+    cell_lag: Option<(CellLag<P>, Instant)>,
     usual: Option<(Usual, Instant)>,
     pruned: Option<Instant>,
 }
@@ -98,13 +98,21 @@ impl Estimate {
         self.lag <= LEAST_TIMEOUT && self.load.disk.max(self.load.short) <= LEAST_SLOW_WAIT
     }
 
+    /// How much longer than others it is waited for, because it has more to do on crowded cores. Whoever took over from it
+    /// would fall as far behind. Among prompt peers one that lags is a straggler, and gets nothing.
+    pub fn allowance(&self, usual: &Usual) -> Duration {
+        let behind =
+            if usual.lag < CROWDED { Duration::ZERO } else { self.load.lag.saturating_sub(usual.lag) };
+        (behind * LAGS).min(MOST_TIMEOUT)
+    }
+
     /// One that is known to be far away is given the time that it needs.
     pub fn is_silent(&self, usual: &Usual) -> bool {
-        self.silence > usual.timeout.max((self.round_trip * 2).min(MOST_TIMEOUT))
+        self.silence > usual.timeout.max((self.round_trip * 2).min(MOST_TIMEOUT)) + self.allowance(usual)
     }
 
     pub fn has_slow_link(&self, usual: &Usual) -> bool {
-        self.lag > usual.timeout.max(LEAST_SLOW)
+        self.lag > usual.timeout.max(LEAST_SLOW) + self.allowance(usual)
     }
 
     /// Whether its disk, or its queue of short work, keeps it waiting far longer than the others' do.
@@ -160,8 +168,7 @@ impl<P: Ord + Copy> Estimates<P> {
         self.own_lag = lag;
     }
 
-    /// Takes [`usual_of`] the lags of the cell's peers.
-    pub fn hear_of_cell(&mut self, lag: Duration, now: Instant) {
+    pub fn hear_of_cell(&mut self, lag: CellLag<P>, now: Instant) {
         (self.cell_lag, self.usual) = (Some((lag, now)), None);
     }
 
@@ -190,8 +197,14 @@ impl<P: Ord + Copy> Estimates<P> {
         let (waited, silence) = record.asked.map_or_else(Default::default, |(asked, trips)| {
             ((now - asked) / trips, (now - asked.max(record.heard.unwrap_or(asked))) / trips)
         });
-        let load = latest.map(|latest| latest.load).unwrap_or_default();
+        let mut load = latest.map(|latest| latest.load).unwrap_or_default();
+        let told = self.cell_lag(now).and_then(|cell| cell.busiest.iter().find(|(busy, _)| *busy == peer));
+        load.lag = told.map_or(load.lag, |&(_, lag)| lag.max(load.lag));
         Estimate { silence, round_trip, lag: round_trip.max(waited), load, heard: record.heard }
+    }
+
+    fn cell_lag(&self, now: Instant) -> Option<&CellLag<P>> {
+        self.cell_lag.as_ref().filter(|(_, when)| now - *when < CELL_MEMORY).map(|(cell, _)| cell)
     }
 
     pub fn usual(&mut self, now: Instant) -> Usual {
@@ -216,9 +229,8 @@ impl<P: Ord + Copy> Estimates<P> {
             answers.filter(move |it| is_within(it.when, span)).map(move |it| part(it.load))
         };
         let round_trip = reached(self.peers.values().filter_map(round_trip), UNUSUAL);
-        let cell_lag = self.cell_lag.filter(|&(_, when)| is_within(when, CELL_MEMORY));
         let lag = usual_of(reported(RECENT, |load| load.lag)).max(self.own_lag);
-        let lag = cell_lag.map_or(lag, |(cell, _)| cell.max(lag)).min(MOST_TIMEOUT);
+        let lag = self.cell_lag(now).map_or(lag, |cell| cell.usual.max(lag)).min(MOST_TIMEOUT);
         let usual = Usual {
             timeout: (round_trip * MARGIN).max(lag * LAGS).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
             lag,
@@ -235,7 +247,7 @@ impl<P: Ord + Copy> Estimates<P> {
 }
 
 /// The longest of some peers' `times` that is not unusual.
-pub fn usual_of(times: impl Iterator<Item = Duration>) -> Duration {
+pub(crate) fn usual_of(times: impl Iterator<Item = Duration>) -> Duration {
     reached(times, UNUSUAL)
 }
 
@@ -294,11 +306,22 @@ mod tests {
     #[test]
     fn a_lone_ping_is_given_the_time_that_the_cell_needs_until_that_is_prompt_again() {
         let (mut estimates, start) = (Estimates::default(), epoch());
-        estimates.hear_of_cell(ms(100), start);
+        estimates.hear_of_cell(CellLag { usual: ms(100), busiest: Vec::new() }, start);
         assert!(estimates.ping(0, Duration::ZERO, start));
         assert_eq!(silent(&mut estimates, start + ms(390)), []);
-        estimates.hear_of_cell(Duration::ZERO, start + ms(391));
+        estimates.hear_of_cell(CellLag::default(), start + ms(391));
         assert_eq!(silent(&mut estimates, start + ms(392)), [0]);
+    }
+
+    #[test]
+    fn a_peer_that_lags_more_than_its_cell_is_waited_for_only_if_that_is_crowded() {
+        for (others, expected) in [(20, &[1][..]), (1, &[0, 1])] {
+            let (mut estimates, start) = (Estimates::default(), epoch());
+            let lags = (0..14).map(|peer| (peer, ms(if peer == 0 { 200 } else { others })));
+            estimates.hear_of_cell(CellLag::of(lags.collect()), start);
+            assert!(estimates.ping(0, Duration::ZERO, start) && estimates.ping(1, Duration::ZERO, start));
+            assert_eq!(silent(&mut estimates, start + ms(500)), expected);
+        }
     }
 
     #[test]

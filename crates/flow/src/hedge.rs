@@ -127,7 +127,9 @@ impl<P: Ord + Copy> Hedge<P> {
             (self.most.saturating_sub(TRIFLE) * GRACE).min(most_grace).min(MOST_GRACE) + usual.lag * LAGS;
         let is_absent = |peer: &Estimate| {
             let is_unheard = !peer.silence.is_zero() && peer.heard.is_none_or(|heard| heard < self.began);
-            is_unheard && round_trip.is_some_and(|round_trip| peer.silence >= round_trip + grace)
+            is_unheard
+                && round_trip
+                    .is_some_and(|round_trip| peer.silence >= round_trip + grace + peer.allowance(usual))
         };
         let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
             let borne = match self.broken.contains(peer) {
@@ -135,7 +137,9 @@ impl<P: Ord + Copy> Hedge<P> {
                 true => round_trip.unwrap_or_default().max(LEAST_SLOW + usual.lag).min(usual.timeout),
                 false => usual.timeout + (self.most / 2).min(MOST_GRACE),
             };
-            is_absent(estimate) || estimate.lag > borne || estimate.has_slow_machine(usual)
+            is_absent(estimate)
+                || estimate.lag > borne + estimate.allowance(usual)
+                || estimate.has_slow_machine(usual)
         };
         let broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         self.note_broken(broken);

@@ -5,11 +5,18 @@
 
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
+use crate::CROWDED;
+use crate::estimate::usual_of;
+
 /// A timer is up to this late on an idle machine.
 const GRAIN: Duration = Duration::from_millis(2);
 /// One timer that is later may only mean that the process was frozen.
 const DOUBTFUL: Duration = Duration::from_millis(250);
 const HALF_LIFE: Duration = Duration::from_secs(1);
+/// A cell has three feeders, a postman, a detector and perhaps some voters.
+const BUSIEST: usize = 8;
 
 #[derive(Default)]
 pub struct Lag {
@@ -39,6 +46,30 @@ impl Lag {
             peak.mul_f32((-(now - then).div_duration_f32(HALF_LIFE)).exp2())
         };
         self.peak.filter(|(peak, _)| !peak.is_zero()).map(fade).unwrap_or_default()
+    }
+}
+
+/// The lags of a cell's peers, for those who hear from few of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellLag<P> {
+    pub usual: Duration,
+    /// A crowded core is shared evenly, so the few peers with duties for the whole cell fall far further behind.
+    pub busiest: Vec<(P, Duration)>,
+}
+
+impl<P> CellLag<P> {
+    pub fn of(mut lags: Vec<(P, Duration)>) -> Self {
+        let usual = usual_of(lags.iter().map(|&(_, lag)| lag));
+        lags.retain(|&(_, lag)| usual >= CROWDED && lag > usual);
+        lags.sort_by_key(|&(_, lag)| std::cmp::Reverse(lag));
+        lags.truncate(BUSIEST);
+        CellLag { usual, busiest: lags }
+    }
+}
+
+impl<P> Default for CellLag<P> {
+    fn default() -> Self {
+        CellLag { usual: Duration::ZERO, busiest: Vec::new() }
     }
 }
 

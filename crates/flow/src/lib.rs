@@ -24,9 +24,9 @@ mod timing;
 
 pub use admission::{CROWDED, has_room_beside};
 pub use batch::{Batcher, Batching};
-pub use estimate::{Estimate, Estimates, Usual, usual_of};
+pub use estimate::{Estimate, Estimates, Usual};
 pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
-pub use lag::Lag;
+pub use lag::{CellLag, Lag};
 pub use queue::{Claim, Load, Priority, Queue, Tier};
 pub use timetable::Timetable;
 pub use timing::Backoff;

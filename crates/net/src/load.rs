@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use flow::{Lag, Load};
+use flow::{CellLag, Lag, Load};
 use host::Account;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::Net;
 use crate::health::now;
+use crate::{Net, PeerId};
 
 /// The lag is sampled at every tick, which wakes the peer anyway, and at most this often besides.
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(100);
@@ -73,8 +73,8 @@ impl Net {
         Load { lag: state.lag.lately(now()), queries: state.queries.len() as u32, ..load }
     }
 
-    /// Tells what lag many peers of the cell have, by one who has heard from them all. It counts for a few seconds.
-    pub fn hear_of_cell(&self, lag: Duration) {
+    /// It counts for a few seconds.
+    pub fn hear_of_cell(&self, lag: CellLag<PeerId>) {
         self.0.estimates.lock().hear_of_cell(lag, now());
     }
 

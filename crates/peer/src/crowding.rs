@@ -13,6 +13,8 @@ use tokio::time::timeout;
 use crate::Peer;
 
 const ASKED: usize = 3;
+/// A query spends about half of its time waiting for other cells, and for the catalog.
+const UNSEEN: u32 = 2;
 /// A later answer refuses nothing: the query may be well under way.
 const REFUSE_WITHIN: Duration = Duration::from_millis(700);
 
@@ -23,28 +25,33 @@ impl Peer {
         if net.usual().lag < flow::CROWDED {
             return false;
         }
-        let (peers, share_the_queries) = self.those_who_see_the_queries();
+        let (peers, are_feeders) = self.those_who_see_the_queries();
         let ask = async |peer| {
             net.ping(peer, Duration::ZERO);
             net.answered(peer).await;
-            net.estimate(peer).load.queries
+            net.estimate(peer).load
         };
-        let (mut answers, mut queries) = (FuturesUnordered::from_iter(peers.into_iter().map(ask)), 0);
+        let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+        let (mut queries, mut lag) = (0, net.usual().lag);
         let hear = async {
-            while let Some(seen) = answers.next().await {
-                queries = if share_the_queries { queries + seen } else { queries.max(seen) };
-                if !flow::has_room_beside(queries, net.usual().lag) {
+            while let Some(load) = answers.next().await {
+                // Feeders are the first to fall behind, and every append waits for one.
+                (queries, lag) = match are_feeders {
+                    true => (queries + load.queries * UNSEEN, lag.max(load.lag)),
+                    false => (queries.max(load.queries), lag),
+                };
+                if !flow::has_room_beside(queries, lag) {
                     return true;
                 }
             }
             false
         };
         let refused = timeout(REFUSE_WITHIN, hear).await.unwrap_or(false);
-        tracing::debug!(queries, lag = ?net.usual().lag, refused, "the cell is crowded");
+        tracing::debug!(queries, ?lag, refused, "the cell is crowded");
         refused
     }
 
-    /// With whether each sees only its share.
+    /// With whether they are feeders, of which each sees only its share.
     fn those_who_see_the_queries(&self) -> (Vec<PeerId>, bool) {
         let view = self.0.catalog.view();
         if view.cells().len() > 1 {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use catalog::View;
+use flow::CellLag;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -23,8 +24,8 @@ const SMALL_CELL: usize = 64;
 pub(super) struct Heartbeat {
     /// Whether the detector has just begun, and wants [`Answer::debts`].
     pub is_new: bool,
-    /// What is usual among the last round's [`Answer::lag`]s.
-    pub lag: Duration,
+    /// By the last round's answers.
+    pub lag: CellLag<PeerId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,7 +76,7 @@ pub(super) fn has_rests(peers_of_cell: usize) -> bool {
 pub(super) struct Heartbeats {
     calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Answer)>>>,
     rounds: u32,
-    lag: Duration,
+    lag: CellLag<PeerId>,
     /// When each peer last answered.
     heard: BTreeMap<PeerId, Instant>,
     /// The answers that count for the next round too.
@@ -85,12 +86,12 @@ pub(super) struct Heartbeats {
 impl Heartbeats {
     /// The others of `cell` who answer by `deadline`, or are resting.
     pub async fn call(&mut self, net: &Net, cell: &[PeerId], deadline: Instant) -> BTreeMap<PeerId, Answer> {
-        let (is_new, lag, longest) = (self.rounds == 0, self.lag, net.stretched(LONGEST_ANSWER));
+        let (is_new, longest) = (self.rounds == 0, net.stretched(LONGEST_ANSWER));
         self.rounds += 1;
         let mut rested = std::mem::take(&mut self.resting);
         rested.retain(|peer, answer| cell.contains(peer) && !net.is_down(*peer) && answer.is_fresh());
         for &peer in cell.iter().filter(|&&peer| peer != net.me() && !rested.contains_key(&peer)) {
-            let net = net.clone();
+            let (net, lag) = (net.clone(), self.lag.clone());
             let call = async move {
                 let asked = Instant::now();
                 let answer = timeout(longest, net.call(peer, Heartbeat { is_new, lag })).await.ok()?.ok()?;
@@ -103,16 +104,16 @@ impl Heartbeats {
             answers.extend(answer);
         }
         self.heard.extend(answers.keys().map(|&peer| (peer, Instant::now())));
-        // Too few answers say nothing of the cell.
-        if answers.len() > layout::PARITY {
-            self.lag = flow::usual_of(answers.values().map(|answer| answer.lag));
-            net.hear_of_cell(self.lag);
-        }
-        // Half rest in each round, so that the lag is always fresh.
+        // Half rest in each round, so that news of the lag keeps coming.
         let rests = |peer: PeerId| has_rests(cell.len()) && peer.0 % 2 == self.rounds % 2;
         let resting = answers.iter().filter(|&(&peer, _)| rests(peer));
         self.resting = resting.map(|(&peer, answer)| (peer, answer.clone())).collect();
         rested.append(&mut answers);
+        // Too few answers say nothing of the cell.
+        if rested.len() > layout::PARITY {
+            self.lag = CellLag::of(rested.iter().map(|(&peer, answer)| (peer, answer.lag)).collect());
+            net.hear_of_cell(self.lag.clone());
+        }
         rested
     }
 
