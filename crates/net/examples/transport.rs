@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
 use nix::sys::signal::{Signal, kill};
+use nix::time::{ClockId, clock_getcpuclockid};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use shardcount_net::identity::{Authority, Credentials};
@@ -98,6 +99,27 @@ async fn speed(net: &Net, peers: &[PeerId]) {
     }
 }
 
+/// The processor's time for a call at both ends, when calls are rare enough to find its caches cold.
+async fn cost(net: &Net, peers: &[PeerId], children: &[Child]) {
+    let used = || {
+        let pids = children.iter().map(Child::id).chain([std::process::id()]);
+        let time = |pid| clock_getcpuclockid(Pid::from_raw(pid as i32)).and_then(ClockId::now).unwrap();
+        pids.map(|pid| Duration::from(time(pid))).sum::<Duration>()
+    };
+    let round = async || join_all(peers.iter().map(|&peer| timed(net, peer, 400))).await;
+    round().await;
+    for (pause, rounds) in [(Duration::from_millis(180), 30), (Duration::from_millis(2500), 3)] {
+        let before = used();
+        for _ in 0..rounds {
+            tokio::join!(round(), sleep(pause));
+        }
+        println!(
+            "a call to each every {pause:?}: {:.0?} a call",
+            (used() - before) / rounds / peers.len() as u32
+        );
+    }
+}
+
 async fn stalls(net: &Net, peers: &[PeerId], children: &[Child]) {
     report("noticing a freeze", 50, async |round| {
         let (peer, pid) = (peers[round % 4], Pid::from_raw(children[round % 4].id() as i32));
@@ -151,6 +173,7 @@ async fn main() {
         net.learn(peer, &address);
         timed(&pioneer, peer, 0).await;
     }
+    cost(&net, &peers, &children).await;
     speed(&net, &peers).await;
     stalls(&net, &peers, &children).await;
     for mut child in children {
