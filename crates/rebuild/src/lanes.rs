@@ -2,7 +2,7 @@
 //!
 //! Every member must send the same lines, so each works out the same [`Pick`] from the same directory.
 
-use std::sync::Arc;
+use std::borrow::Cow;
 
 use layout::{ColumnId, Directory, Lane, Part, Schema, Symbols, Type};
 use net::{PeerId, Request};
@@ -10,9 +10,13 @@ use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 use store::Fragment;
 
+use crate::encoded::Encoded;
 use crate::gather::Purpose;
 use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
 use crate::{Reader, Scan};
+
+/// A reply of fewer bytes is read sooner than another thread is woken.
+const SMALL_REPLY: usize = 32 << 10;
 
 /// Some columns of one stripe.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +24,16 @@ pub(crate) struct Want {
     pub columns: Vec<ColumnId>,
     /// `None` for every line.
     pub rows: Option<Selection>,
+    pub strings: Strings,
+}
+
+/// What travels of a column with a heap, when only some of its rows are wanted.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Strings {
+    /// A string's bytes can be found only from the tags before it in its zone, so whole zones do.
+    WithBytes,
+    /// That is enough if none of the rows has any bytes.
+    OnlyTags,
 }
 
 /// What one line of some columns takes at one member.
@@ -40,21 +54,29 @@ impl Width {
 }
 
 /// Which of a lane's symbols travel.
-pub(crate) enum Pick {
+pub(crate) enum Pick<'a> {
     First(usize),
-    Only(Selection),
+    Only(Cow<'a, Selection>),
 }
 
-impl Pick {
-    /// For a column's three lanes, over the first `zones` zones. A string's bytes can be found only
-    /// from the tags before it in its zone, so a column with a heap travels by whole zones.
-    pub fn of(column: ColumnId, directory: &Directory, zones: usize, rows: Option<&Selection>) -> [Pick; 3] {
+impl<'a> Pick<'a> {
+    /// For a column's three lanes, over the first `zones` zones.
+    pub fn of(
+        column: ColumnId,
+        directory: &Directory,
+        zones: usize,
+        rows: Option<&'a Selection>,
+        strings: Strings,
+    ) -> [Self; 3] {
         let lanes = Lane::of(column);
         let len = |lane| directory.span(lane, 0..zones).len();
         let Some(rows) = rows else { return lanes.map(|lane| Pick::First(len(lane))) };
+        if strings == Strings::OnlyTags && directory.has_heap(column) {
+            return [Pick::Only(Cow::Borrowed(rows)), Pick::First(0), Pick::Only(Cow::Borrowed(rows))];
+        }
         lanes.map(|lane| {
             if lane.part == Part::Null || !directory.has_heap(column) {
-                return Pick::Only(rows.clone());
+                return Pick::Only(Cow::Borrowed(rows));
             }
             let mut symbols = Selection::none(len(lane));
             let heap = |zone| directory.span(Lane { column, part: Part::High }, zone..zone + 1);
@@ -66,7 +88,7 @@ impl Pick {
             if lane.part == Part::Low {
                 symbols.or(rows);
             }
-            Pick::Only(symbols)
+            Pick::Only(Cow::Owned(symbols))
         })
     }
 
@@ -91,32 +113,52 @@ impl Pick {
 
     /// Undoes [`Pick::take`], with zeros for what was left out.
     pub fn spread(&self, symbols: &[i64]) -> Packed {
-        let Pick::Only(picked) = self else { return Packed::encode(symbols) };
-        let mut lane = vec![0; picked.len()];
-        picked.ones().zip(symbols).for_each(|(place, &symbol)| lane[place] = symbol);
-        Packed::encode(&lane)
+        match self {
+            Pick::First(_) => Packed::encode(symbols),
+            Pick::Only(picked) => Packed::scatter(picked, symbols),
+        }
     }
 }
 
-/// The picked symbols of a fragment's column, or `None` if they cannot be read.
-pub(crate) fn picked(fragment: &Fragment, column: ColumnId, rows: Option<&Selection>) -> Option<Symbols> {
+/// The picked symbols of a fragment's columns, or `None` if they cannot be read.
+pub(crate) fn picked(
+    fragment: &Fragment,
+    columns: &[ColumnId],
+    rows: Option<&Selection>,
+    strings: Strings,
+) -> Option<Vec<Symbols>> {
     if rows.is_some_and(|rows| rows.len() != fragment.lines()) {
         return None;
     }
     let directory = fragment.directory().ok()?;
-    let symbols = match rows {
-        Some(rows) => fragment.symbols_of(column, rows, directory.has_heap(column)),
-        None => fragment.symbols(column),
+    let is_read_whole =
+        |&column: &ColumnId| rows.is_none() || strings == Strings::WithBytes && directory.has_heap(column);
+    let is_heap = |lane: &Lane| lane.part == Part::High && directory.has_heap(lane.column);
+    // All in one read, since finding a few lines costs more than reading them.
+    let lanes = columns.iter().filter(|column| !is_read_whole(column)).flat_map(|&column| Lane::of(column));
+    let lanes: Vec<_> = lanes.filter(|lane| !is_heap(lane)).collect();
+    let mut excerpts =
+        rows.map(|rows| fragment.excerpts(&lanes, rows)).transpose().ok()?.into_iter().flatten();
+    let symbols = |column: &ColumnId| {
+        let picks = Pick::of(*column, &directory, fragment.zones(), rows, strings);
+        let mut taken: [Packed; 3] = Default::default();
+        for ((taken, pick), lane) in taken.iter_mut().zip(picks).zip(Lane::of(*column)) {
+            *taken = match is_read_whole(column) {
+                true => pick.take(&fragment.lane(lane).ok()?),
+                false if is_heap(&lane) => continue,
+                false => pick.take(&excerpts.next()?),
+            };
+        }
+        Some(Symbols::new(taken))
     };
-    let (symbols, [low, high, null]) = (symbols.ok()?, Pick::of(column, &directory, fragment.zones(), rows));
-    Some(Symbols::new([low.take(&symbols.low), high.take(&symbols.high), null.take(&symbols.null)]))
+    columns.iter().map(symbols).collect()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Lanes {
     pub scan: Scan,
     /// One for each stripe.
-    pub wants: Arc<Vec<Want>>,
+    pub wants: Encoded<Vec<Want>>,
     pub purpose: Purpose,
 }
 
@@ -129,11 +171,12 @@ impl Request for Lanes {
 impl Reader {
     pub(crate) async fn serve_lanes(self, from: PeerId, request: Lanes) -> ByStripe<Vec<Symbols>> {
         let context = self.context(&request.scan, Some(from)).await?;
-        let (diagonal, mine) = (context.table.schema.diagonal(), context.scan.slot_of(self.net.me()));
+        let mine = context.scan.slot_of(self.net.me());
         let columns: Vec<_> = request.wants.iter().flat_map(|want| want.columns.iter().copied()).collect();
         let families = context.families_of(&columns)?;
-        let may_decode = |slot| families.iter().all(|family| diagonal.may_decode(slot, family));
-        context.check_seat(from, |seat| seat.is_some_and(|slot| seat == mine || may_decode(slot)))?;
+        context.check_seat(from, |seat| {
+            seat.is_some_and(|slot| seat == mine || context.may_decode(slot, families))
+        })?;
 
         let fragments: Vec<_> = self.own_fragments(&context).collect();
         let bytes = |(stripe, (fragment, want)): (usize, (&Option<Fragment>, &Want))| {
@@ -141,18 +184,17 @@ impl Reader {
         };
         let bytes = fragments.iter().zip(request.wants.iter()).enumerate().filter_map(bytes).sum();
         let _room = self.room_for_reply(bytes, request.purpose).await?;
-        let priority = request.purpose.priority();
+        let purpose = request.purpose;
         let read = move || {
             let asked = digest_of(&request);
-            let part = |(fragment, want): (Option<Fragment>, &Want)| {
-                let fragment = fragment?;
-                let columns =
-                    want.columns.iter().map(|&column| picked(&fragment, column, want.rows.as_ref()));
-                let stamp = Stamp::of(request.scan.group, asked, &fragment);
-                Some(Stamped::new(stamp, columns.collect::<Option<_>>()?))
+            let part = |(fragment, want): (&Option<Fragment>, &Want)| {
+                let fragment = fragment.as_ref()?;
+                let columns = picked(fragment, &want.columns, want.rows.as_ref(), want.strings)?;
+                let stamp = Stamp::of(request.scan.group, asked, fragment);
+                Some(Stamped::new(stamp, columns))
             };
-            fragments.into_iter().zip(request.wants.iter()).map(part).collect()
+            fragments.iter().zip(request.wants.iter()).map(part).collect()
         };
-        Ok(self.host.compute(priority, read).await)
+        Ok(self.work(purpose, bytes < SMALL_REPLY, read).await)
     }
 }

@@ -111,9 +111,7 @@ impl Fragment {
     pub fn excerpts(&self, lanes: &[Lane], lines: &Selection) -> Result<Vec<Packed>> {
         match &self.source {
             Source::Open(..) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
-            Source::Sealed(sealed) => self.shared.read(sealed, |file| {
-                lanes.iter().map(|&lane| Ok(file.lane(lane, Some(lines))?.unwrap_or_default())).collect()
-            }),
+            Source::Sealed(sealed) => self.shared.excerpts(sealed, lanes, lines),
         }
     }
 
@@ -133,15 +131,14 @@ impl Fragment {
         Ok(Symbols { low, high: Packed::default(), null })
     }
 
-    /// Whether the lane is known to have none of these symbols, without reading it. `None` if nothing is known of it.
-    pub fn lacks(&self, lane: Lane, mut symbols: impl Iterator<Item = i64>) -> Option<bool> {
-        let Source::Sealed(sealed) = &self.source else { return Some(false) };
+    /// Which symbols the lane surely lacks, if it has been surveyed.
+    pub fn presence(&self, lane: Lane) -> Option<Arc<Presence>> {
+        let Source::Sealed(sealed) = &self.source else { return None };
         let known = self.shared.caches.presences.get(sealed.generation)?;
-        let (_, presence) = known.iter().find(|(known, _)| *known == lane)?;
-        Some(symbols.all(|symbol| presence.lacks(symbol)))
+        known.iter().find(|(known, _)| *known == lane).map(|(_, presence)| presence.clone())
     }
 
-    /// Notes which symbols a sealed lane has, for [`Fragment::lacks`]. The note never leaves this peer's memory.
+    /// Notes which symbols a sealed lane has, for [`Fragment::presence`]. The note is never stored.
     pub fn survey(&self, lane: Lane) -> Result<()> {
         let Source::Sealed(sealed) = &self.source else { return Ok(()) };
         let cache = &self.shared.caches.presences;
@@ -274,7 +271,7 @@ impl Shared {
         Some(SealedFile::read(file)?).filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
     }
 
-    fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
+    pub(crate) fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
         let file = self.caches.files.get(sealed.generation).map(Ok).unwrap_or_else(|| {
             let file = Arc::new(self.open_file(sealed, false)?);
             self.caches.files.keep(sealed.generation, &file, 1);
@@ -284,7 +281,7 @@ impl Shared {
         outcome.inspect_err(|&why| self.condemn(sealed.name.id, sealed.generation, why))
     }
 
-    fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
+    pub(crate) fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
         self.caches.directories.get(sealed.generation).map(Ok).unwrap_or_else(|| {
             let directory = Arc::new(self.read(sealed, SealedFile::directory)?);
             self.caches.directories.keep(sealed.generation, &directory, directory.byte_len() + 256);
