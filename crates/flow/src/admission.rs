@@ -11,10 +11,9 @@ use crate::Load;
 /// No query is admitted to a queue whose oldest job has waited longer.
 const MOST_SHORT_WAIT: Duration = Duration::from_millis(500);
 const MOST_LONG_WAIT: Duration = Duration::from_secs(2);
-/// So many queries may run at once, whatever the lag. Chance brings as many together on machines that are two thirds busy.
-const LEAST_QUERIES: u32 = 14;
-/// More may, while their number times the lag is less than this.
-const QUERIES_TIMES_LAG: Duration = Duration::from_secs(1);
+/// So many queries or more leave no room once their number times the lag has reached this. Fewer than any of them always do.
+/// Chance brings 14 together on machines that are two thirds busy, but a lag of hundreds of milliseconds is no chance.
+const FULL: [(u32, Duration); 2] = [(14, Duration::from_secs(1)), (6, Duration::from_secs(2))];
 /// With less lag nobody asks how many queries there are.
 pub const CROWDED: Duration = Duration::from_millis(10);
 
@@ -27,7 +26,7 @@ impl Load {
 
 /// Whether one more query may join those that are running.
 pub fn has_room_beside(queries: u32, lag: Duration) -> bool {
-    queries < LEAST_QUERIES || lag * queries < QUERIES_TIMES_LAG
+    FULL.iter().all(|&(least, product)| queries < least || lag * queries < product)
 }
 
 #[cfg(test)]
@@ -37,9 +36,9 @@ mod tests {
 
     #[test]
     fn neither_lag_nor_many_queries_refuse_one_but_both_do() {
-        assert!(has_room_beside(LEAST_QUERIES - 1, ms(2_000)));
+        assert!(has_room_beside(5, ms(2_000)) && has_room_beside(13, ms(100)));
         assert!(has_room_beside(500, ms(1)));
-        assert!(!has_room_beside(LEAST_QUERIES, ms(100)));
+        assert!(!has_room_beside(14, ms(100)) && !has_room_beside(6, ms(400)));
         assert!(!has_room_beside(100, CROWDED));
     }
 }

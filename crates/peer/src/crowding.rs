@@ -1,8 +1,10 @@
-//! Refusing a query at its root, before any cell has worked on it, while the peers' cores are crowded.
+//! Refusing a query at its root, before the cells have worked on it, while the peers' cores are crowded.
 //!
-//! A root sees too few queries to know how many are running. But each passes through one feeder of every cell, or, in a
-//! single cell, through nearly every member. So the root pings three of those while it reads its snapshot.
+//! A root sees too few queries to know how many are running. But each passes through one feeder of every cell, and they pile
+//! up in the slowest. In a single cell they pass through nearly every member. So the root pings such peers while it reads
+//! its snapshot.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,11 +14,10 @@ use tokio::time::timeout;
 
 use crate::Peer;
 
-const ASKED: usize = 3;
-/// A query spends about half of its time waiting for other cells, and for the catalog.
-const UNSEEN: u32 = 2;
-/// A later answer refuses nothing: the query may be well under way.
-const REFUSE_WITHIN: Duration = Duration::from_millis(700);
+/// Of a single cell.
+const MEMBERS_ASKED: usize = 3;
+/// A later answer refuses nothing: the query is well under way.
+const REFUSE_WITHIN: Duration = Duration::from_millis(900);
 
 impl Peer {
     /// Whether a query that arrives now should be refused.
@@ -25,39 +26,35 @@ impl Peer {
         if net.usual().lag < flow::CROWDED {
             return false;
         }
-        let (peers, are_feeders) = self.those_who_see_the_queries();
-        let ask = async |peer| {
+        let is_full = async |(peer, one_in): (PeerId, usize)| {
+            // The answer to a dial tells no load.
+            if net.connected_at(peer).is_none() {
+                net.connect(peer);
+                net.answered(peer).await;
+            }
             net.ping(peer, Duration::ZERO);
             net.answered(peer).await;
-            net.estimate(peer).load
+            let load = net.estimate(peer).load;
+            let (queries, lag) = (load.queries * one_in as u32, load.lag.max(net.usual().lag));
+            let is_full = !flow::has_room_beside(queries, lag);
+            tracing::debug!(%peer, queries, ?lag, is_full, "the cell is crowded");
+            is_full
         };
-        let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
-        let (mut queries, mut lag) = (0, net.usual().lag);
-        let hear = async {
-            while let Some(load) = answers.next().await {
-                // Feeders are the first to fall behind, and every append waits for one.
-                (queries, lag) = match are_feeders {
-                    true => (queries + load.queries * UNSEEN, lag.max(load.lag)),
-                    false => (queries.max(load.queries), lag),
-                };
-                if !flow::has_room_beside(queries, lag) {
-                    return true;
-                }
-            }
-            false
-        };
-        let refused = timeout(REFUSE_WITHIN, hear).await.unwrap_or(false);
-        tracing::debug!(queries, ?lag, refused, "the cell is crowded");
-        refused
+        let answers = FuturesUnordered::from_iter(self.those_who_see_the_queries().into_iter().map(is_full));
+        timeout(REFUSE_WITHIN, answers.any(ready)).await.unwrap_or(false)
     }
 
-    /// With whether they are feeders, of which each sees only its share.
-    fn those_who_see_the_queries(&self) -> (Vec<PeerId>, bool) {
+    /// Each sees one in so many. The feeders are those that this root asks first, as a rule.
+    fn those_who_see_the_queries(&self) -> Vec<(PeerId, usize)> {
         let view = self.0.catalog.view();
         if view.cells().len() > 1 {
-            return (view.feeders(view.cell()), true);
+            let relay = |cell| {
+                let feeders = view.feeders(cell);
+                Some((feeders[(self.id().0 as usize).checked_rem(feeders.len())?], feeders.len()))
+            };
+            return view.cells().filter_map(relay).collect();
         }
-        let members = view.homes().flat_map(|home| home.members);
-        (members.filter(|&peer| view.is_up(peer)).take(ASKED).collect(), false)
+        let members = view.homes().flat_map(|home| home.members).filter(|&peer| view.is_up(peer));
+        members.take(MEMBERS_ASKED).map(|member| (member, 1)).collect()
     }
 }
