@@ -109,6 +109,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Costly queries](costly-queries.md)
 - [Queries past capacity](overload.md)
 - [Slow clients](slow-clients.md)
+- [A rollup's builder with little memory](rollups-in-little-memory.md)
 
 ## Many peers
 
@@ -116,6 +117,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Queries over many cells, and many peers to a core](many-cells.md)
 - [The control plane among thousands of peers](fleet-control.md)
 - [Staying out of collapse with 36 peers to a core](crowded-machines.md)
+- [Patience from the whole cell, and refusing at the root](lag.md)
+- [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
 
 ## Testing and measuring

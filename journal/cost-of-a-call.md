@@ -35,10 +35,17 @@ Halving the cost would take a far shorter path: no task for a connection, no gen
 
 ## Idling
 
-| calls a second, for each of 1,260 peers | before | now | |
+| calls a second, for each peer | before | now | |
 | --- | --- | --- | --- |
 | heartbeats | 1.0 | 0.5 | In a cell of over 64, a peer that has answered rests for a round, and its answer counts twice. Half rest at a time. A broken connection ends the rest at once, so only a freeze shows a second later |
 | witnesses | 0.5 | 0.33 | Asked every 12 to 18 s, not every 10. Their word still counts for 30 s. Peers that started together used to ask together for ever |
 | echoes | 0.4 | 0.07 | One, on a connection that is open. The other two fellows are asked only if that took 10 ms |
-IDLE
+| pings | 0.59 | 0.58 | Both ends of a feed's long poll ping after a second of silence |
+| the feed's pulls | 0.32 | 0.33 | |
+| Raft and the arbiters | 0.41 | 0.24 | It does not grow with the peers |
+| **all** | **3.2** | **2.0** | |
+
+That is 280 peers without data, for 30 s, one run each. For 1,260 it comes to about 1.85, by arithmetic. **The aim was 1.65, and is missed.** The pings would do it: a long poll lasts 3 s and has a limit of its own,
+so a connection could wait for three silent ticks before it pings, and not one. That was left, because the same pings find a full link (`net::backlog`), and the change could not be tested under one in time.
+
 Rounds of two seconds would have been simpler than rests, but repair and the trash plan once a round.
