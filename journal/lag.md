@@ -39,7 +39,6 @@ bottleneck landed between the rows, so **no row shows one change by itself,** an
 | | calm, just restarted | 2,396, refused | 24 of 250 | 0.3% | 0 | | |
 | | rough, after that | 1,222, refused | 8 of 250 | 0.01% | 0 | 0 | 2,694 |
 | | three times the queries for 12 s | 5,568, 13,189 at worst | 86 of 197 | 1.4% | 0 | 0 | 2,229 |
-FINAL
 
 ## Wrong guesses
 

@@ -12,8 +12,8 @@ use crate::Load;
 const MOST_SHORT_WAIT: Duration = Duration::from_millis(500);
 const MOST_LONG_WAIT: Duration = Duration::from_secs(2);
 /// So many queries or more leave no room once their number times the lag has reached this. Fewer than any of them always do.
-/// Chance brings 14 together on machines that are two thirds busy, but a lag of hundreds of milliseconds is no chance.
-const FULL: [(u32, Duration); 2] = [(14, Duration::from_secs(1)), (6, Duration::from_secs(2))];
+/// Chance brings 15 together on machines that are two thirds busy, but a lag of hundreds of milliseconds is no chance.
+const FULL: [(u32, Duration); 2] = [(18, Duration::from_millis(1500)), (9, Duration::from_secs(3))];
 /// With less lag nobody asks how many queries there are.
 pub const CROWDED: Duration = Duration::from_millis(10);
 
@@ -36,9 +36,9 @@ mod tests {
 
     #[test]
     fn neither_lag_nor_many_queries_refuse_one_but_both_do() {
-        assert!(has_room_beside(5, ms(2_000)) && has_room_beside(13, ms(100)));
+        assert!(has_room_beside(8, ms(2_000)) && has_room_beside(17, ms(100)));
         assert!(has_room_beside(500, ms(1)));
-        assert!(!has_room_beside(14, ms(100)) && !has_room_beside(6, ms(400)));
-        assert!(!has_room_beside(100, CROWDED));
+        assert!(!has_room_beside(18, ms(100)) && !has_room_beside(9, ms(400)));
+        assert!(!has_room_beside(150, CROWDED));
     }
 }
