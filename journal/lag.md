@@ -39,6 +39,16 @@ bottleneck landed between the rows, so **no row shows one change by itself,** an
 | | calm, just restarted | 2,396, refused | 24 of 250 | 0.3% | 0 | | |
 | | rough, after that | 1,222, refused | 8 of 250 | 0.01% | 0 | 0 | 2,694 |
 | | three times the queries for 12 s | 5,568, 13,189 at worst | 86 of 197 | 1.4% | 0 | 0 | 2,229 |
+| and asking every cell, zones of minutes, cheaper rows | calm | 330, refused | 3 of 250 | 0 | 0 | 0 | 614 |
+| | three times the queries for 15 s | 2,552, 6,097 at worst | 147 of 230 | 0.2% | 0 | 0 | 1,667 |
+
+**The collapse is gone, and the aim of a p99 under 1 s is missed.** From the adaptive elections on, every run took its rows, and had no election. But this load keeps 8 to 8.4 of the 12 cores busy, about 4 of them with appends and idling,
+so a few heavy queries together fill the machine for a second or two. The profile is flat, and the I/O threads are four fifths of it ([cost-of-a-call.md](cost-of-a-call.md)).
+
+In the last flood 5.5 queries a second were answered, as many as are usually asked. Refusals took 0.7 s at the median and 3.5 s at worst, with the client's second attempt. Acknowledgements took up to 9 s. By the progress lines
+all was as before some 8 s after its end. The tool's two clocks were 6 s apart in that run, which has been mended, so its counts for the flood are rough. The highest rate without a refusal was not searched for.
+
+That run refused from 14 queries with a product of 1 s, or 6 with 2 s. Since it refused three in the calm, **the limits are now 18 with 1.5 s, or 9 with 3 s, and those were not run.**
 
 ## Wrong guesses
 
@@ -62,6 +72,13 @@ A peer counts the queries whose calls it is serving, which `net` knows from thei
 
 **The benchmark's client was changed.** In a flood it asked nearly every query twice, since every root is silent for 50 ms at some moment. It still does, but while over a quarter of its requests meet a silence it withdraws the copy
 if the first peer stirs within a second, and not only within 100 ms. That was not measured by itself.
+
+**What is left.**
+
+- A refusal races with the query's first round, and often loses, so refused queries still cost much. A root should wait for the answers while the lag is high.
+- One full feeder refuses a third of all roots. With 64 cells a single starved machine may do that, and should rather be passed over.
+- An append that the post holds up goes to its 14 members directly, at several times the cost, just when cores are short. The last flood hedged 4,000 appends and moved 700 fragments, and the calm before it moved 389.
+- After a restart all writers dial at once, 770 to 1,200 times a second, and the first half minute is an overload.
 
 ## Waiting and asking
 

@@ -96,7 +96,8 @@ class Crowd:
         home.mkdir(exist_ok=True)
         for name in ("cluster.json", "bench.ledger"):
             shutil.copy(self.directory / name, home)
-        usual, begins = self.ask(), WARM_UP + third
+        # Neither may wait for seals first, or their clocks would not agree.
+        usual, begins = self.ask("--settle-limit", 0), WARM_UP + third
         time.sleep(begins)
         flags = ["--append-rate", 0, "--rate", 2 * self.arguments.rate, "--duration", third, "--no-check"]
         flags += ["--settle-limit", 0, "--grace", 20]
