@@ -68,12 +68,9 @@ impl<'a> Sought<'a> {
     }
 
     fn look_up(&self) -> impl Iterator<Item = Wanted> + Send {
-        let within = match self.window {
-            Some(window) => self.view.stripes_within(self.table, window),
-            None => self.view.stripes(self.table),
-        };
+        let within = self.view.stripes_within(self.table, self.window);
         let sought = within.filter(|stripe| stripe.summary.untimed || !self.only_untimed);
-        sought.filter_map(|stripe| Wanted::at(stripe, self.snapshot))
+        sought.filter_map(|stripe| Wanted::at(&stripe, self.snapshot))
     }
 }
 
