@@ -27,6 +27,7 @@ mod rollups;
 mod root;
 mod traffic;
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -74,6 +75,10 @@ pub struct Options {
     // 6,985 bytes, not 6,955. Turn it on to see who did the work. It gains no speed. See journal/console.md.
     /// The report names the peers that took part. Other queries are spared those bytes.
     pub trace: bool,
+    // Off by default, when a wave has 16,384. Set it to test queries of several waves on few stripes. It gains nothing.
+    // See journal/cost-of-a-stripe.md.
+    /// How many stripes a relay takes at a time.
+    pub wave: Option<NonZeroU16>,
 }
 
 impl Options {
@@ -93,6 +98,7 @@ struct Node {
     /// For how long a rollup waits for members that are down, if it cannot be read without them.
     grace: Duration,
     inboxes: member::Inboxes,
+    found: member::Found,
     pages: Semaphore,
     crowd: memory::Crowd,
     rows_scanned: Arc<AtomicU64>,
@@ -117,6 +123,7 @@ impl Engine {
             partials: host.memory().enrol(partials::Partials::default()),
             lookups: host.memory().enrol(root::Lookups::default()),
             inboxes: member::Inboxes::default(),
+            found: member::Found::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
             crowd: memory::Crowd::default(),
             host,

@@ -145,6 +145,11 @@ impl Reader {
         reader
     }
 
+    /// See [`Store::sealed_losses`].
+    pub fn sealed_losses(&self) -> u64 {
+        self.store.sealed_losses()
+    }
+
     /// What this peer keeps on its disk as a stand-in.
     pub fn stash_bytes(&self) -> u64 {
         self.stash.bytes()

@@ -1,5 +1,6 @@
 //! Switches that append and analysts who ask, each at any peer, well or not.
 
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use layout::Snapshot;
@@ -128,6 +129,7 @@ impl World {
             let routing = query::Options {
                 route: self.dice.one_in(10).then(|| self.dice.pick(&[Route::TwoPhase, Route::Rebuilt])),
                 no_rollups: self.dice.one_in(3),
+                wave: NonZeroU16::new(8).filter(|_| self.now().is_multiple_of(4)),
                 ..Default::default()
             };
             let snapshot = self.dice.one_in(5).then(|| self.old_snapshot()).flatten();

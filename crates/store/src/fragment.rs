@@ -63,6 +63,10 @@ impl Fragment {
         &self.name
     }
 
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.source, Source::Sealed(_))
+    }
+
     pub fn slot(&self) -> Slot {
         match &self.source {
             Source::Open(open, _) => open.slot,

@@ -35,6 +35,8 @@ use crate::views::Views;
 
 /// How long an upstream holds a call when nothing happens.
 const LONG_POLL: Duration = Duration::from_secs(3);
+/// A feeder holds its followers' so many times as long, since they are most of a cluster.
+const FED_POLLS: u32 = 2;
 /// How long a peer goes without news before it asks the voters whether its feeders are cut off from them.
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 /// For each other cell. So all cells' feeders together call the voters no more often than a few cells' would.
@@ -196,7 +198,8 @@ impl Feed {
         };
         // Counted in ticks, so that a peer that was frozen has not yet been patient.
         let overdue = async {
-            for _ in 0..LONG_POLL.as_secs() + 2 {
+            let polls = if self.routes.feeders().contains(&upstream) { FED_POLLS } else { 1 };
+            for _ in 0..(LONG_POLL * polls).as_secs() + 2 {
                 sleep_until(self.link.host.next_tick()).await;
             }
         };

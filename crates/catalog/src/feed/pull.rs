@@ -12,7 +12,7 @@ use records::{CellId, Update, View};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout_at};
 
-use super::{Feed, LONG_POLL};
+use super::{FED_POLLS, Feed, LONG_POLL};
 use crate::machine::Voter;
 use crate::views::Place;
 
@@ -137,7 +137,8 @@ impl Feed {
             }
             std::future::pending().await
         };
-        let waited = timeout_at(self.link.host.next_tick() + LONG_POLL - host::TICK, async {
+        let held = if voter.is_none() && !urgent { LONG_POLL * FED_POLLS } else { LONG_POLL };
+        let waited = timeout_at(self.link.host.next_tick() + held - host::TICK, async {
             tokio::select! {
                 biased;
                 update = update => update,

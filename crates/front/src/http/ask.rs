@@ -85,8 +85,8 @@ impl Question {
                 route: self.route,
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
-                background: false,
                 trace: self.trace == Some(true),
+                ..query::Options::default()
             },
             once: self.once,
             ..Options::default()

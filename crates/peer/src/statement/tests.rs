@@ -1,15 +1,17 @@
 //! Queries on whole peers in one process, some of which answer pings and get no work done.
 
+use std::num::NonZeroU16;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Int64Type};
 use host::Priority;
+use layout::MINUTE;
 use tokio::sync::Notify;
 
 use crate::append::tests::Cluster;
-use crate::{Options, Peer, Route, Settings};
+use crate::{Error, Options, Peer, Route, Settings};
 
 const ROWS: i64 = 100;
 
@@ -65,6 +67,64 @@ async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
     let unhedged = query::Options { no_hedges: true, ..<_>::default() };
     let (sum, _) = tokio::join!(total(root, "SELECT sum(b) FROM logs GROUP BY a % 3", unhedged), expire);
     assert_eq!(sum, 0);
+}
+
+#[tokio::test]
+async fn a_query_in_waves_counts_every_row_once_and_names_every_lost_range() {
+    const STRIPES: i64 = 7;
+    let catalog = catalog::Settings { stripe_rows: ROWS as _, ..<_>::default() };
+    let cluster = Cluster::with_settings(14, Settings { catalog, ..Settings::default() }).await;
+    let writer = &cluster.peers[0];
+    total(writer, "CREATE TABLE logs (ts TIMESTAMP, a BIGINT, b BIGINT, c BIGINT)", <_>::default()).await;
+    let rollup = "CREATE ROLLUP r AS SELECT date_trunc('hour', ts), a % 3, sum(b) FROM logs GROUP BY 1, 2";
+    total(writer, rollup, <_>::default()).await;
+    let table = writer.table("logs").await.unwrap();
+    // A row a minute, so that each stripe is a range of its own.
+    for first in (0..STRIPES).map(|stripe| stripe * ROWS) {
+        let (schema, numbers) = (table.schema.arrow(), Int64Array::from_iter_values(first..first + ROWS));
+        let times = TimestampMicrosecondArray::from_iter_values(numbers.values().iter().map(|n| n * MINUTE));
+        let times = arrow::compute::cast(&times, schema.field(0).data_type()).unwrap();
+        let numbers: ArrayRef = Arc::new(numbers);
+        let rows = RecordBatch::try_new(schema, vec![times, numbers.clone(), numbers.clone(), numbers]);
+        writer.append(&table, rows.unwrap(), None).await.unwrap();
+    }
+    while writer.status().await.map_or(true, |status| status.stripes.unsealed + status.rollups.pending > 0) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    let window = "ts >= '1970-01-01 00:30:00' AND ts < '1970-01-01 10:10:00'";
+    let ways =
+        [None, NonZeroU16::new(1), NonZeroU16::new(3)].map(|wave| query::Options { wave, ..<_>::default() });
+    for routing in ways.into_iter().flat_map(|way| [way, query::Options { no_rollups: true, ..way }]) {
+        for (text, expected) in [
+            ("SELECT sum(b) FROM logs".to_owned(), (0..STRIPES * ROWS).sum()),
+            (format!("SELECT sum(b) FROM logs WHERE {window} GROUP BY a % 3"), (30..610).sum()),
+            (
+                format!("SELECT sum(b) FROM logs WHERE {window} GROUP BY c % 250 ORDER BY 1 DESC LIMIT 1"),
+                109 + 359 + 609,
+            ),
+        ] {
+            assert_eq!(total(writer, &text, routing).await, expected, "{text} by {routing:?}");
+        }
+    }
+
+    // One of 14 is no voter, so nine voters are left.
+    let (mut members, voters) = (cluster.home().await.members, writer.0.catalog.voters());
+    members.sort_by_key(|member| voters.contains(member));
+    members[..5].iter().for_each(|member| cluster.peers[member.0 as usize].net().shutdown());
+    let root = &cluster.peers[members[5].0 as usize];
+    let mut named = Vec::new();
+    for routing in ways {
+        let (permit, options) =
+            (root.authorize("root").await.unwrap(), Options { routing, ..Options::default() });
+        match root.sql(permit, "SELECT sum(b) FROM logs GROUP BY a % 3", options).await {
+            Err(Error::RangeUnavailable(ranges)) => {
+                named.push(Vec::from_iter(ranges.iter().map(|it| it.time)))
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(named.iter().all(|ranges| *ranges == named[0] && ranges.len() == STRIPES as usize), "{named:?}");
 }
 
 #[tokio::test]

@@ -11,3 +11,4 @@ mod steps;
 mod sum;
 
 pub(crate) use self::apart::Inboxes;
+pub(crate) use self::census::Found;

@@ -132,7 +132,7 @@ impl Round {
         let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
         for part in self.retained(view, table)? {
             let relay = Relay::new(node, &part.round, view, table);
-            let sought = Sought::new(view, table.id, self.snapshot, relay.bounds.time, part.untimed);
+            let sought = Sought::new(view, self, relay.bounds.time, part.untimed);
             groups.extend(sought.groups.keys());
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());

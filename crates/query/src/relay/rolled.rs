@@ -53,5 +53,5 @@ fn rest<'a>(sought: &'a Sought, cover: &'a Cover) -> Stripes<'a, Vec<Wanted>> {
         by_group.values_mut().for_each(|stripes| Wanted::leave_few_to_tasks(stripes));
         by_group.into_values().flatten().collect()
     };
-    Box::new(in_waves(sought.iter().filter_map(|stripe| cover.rest_of(&stripe))).map(arrange))
+    Box::new(in_waves(sought.iter().filter_map(|stripe| cover.rest_of(&stripe)), sought.wave).map(arrange))
 }

@@ -11,6 +11,7 @@ use layout::{GroupId, Snapshot, TableId};
 
 use super::Wanted;
 use crate::plan::Span;
+use crate::protocol::Round;
 
 /// Nearly a month of a real cell. Waiting for the last task of so many costs little.
 const WAVE: usize = 16_384;
@@ -21,6 +22,7 @@ pub(crate) struct Sought<'a> {
     view: &'a View,
     table: TableId,
     snapshot: Snapshot,
+    pub wave: usize,
     window: Option<Span>,
     only_untimed: bool,
     /// All of them, if they are no more than a wave.
@@ -30,20 +32,16 @@ pub(crate) struct Sought<'a> {
 }
 
 impl<'a> Sought<'a> {
-    pub fn new(
-        view: &'a View,
-        table: TableId,
-        snapshot: Snapshot,
-        window: Option<Span>,
-        only_untimed: bool,
-    ) -> Self {
+    pub fn new(view: &'a View, round: &Round, window: Option<Span>, only_untimed: bool) -> Self {
+        let (table, snapshot) = (round.job.table, round.snapshot);
+        let wave = round.origin.options.wave.map_or(WAVE, |wave| wave.get().into());
         let sought =
-            Sought { view, table, snapshot, window, only_untimed, few: None, groups: BTreeMap::new() };
+            Sought { view, table, snapshot, wave, window, only_untimed, few: None, groups: BTreeMap::new() };
         let (mut few, mut groups) = (Some(Vec::new()), BTreeMap::new());
         for stripe in sought.look_up() {
             let needed = groups.entry(stripe.group).or_insert(stripe.since);
             *needed = stripe.since.max(*needed);
-            few.take_if(|few| few.len() == WAVE);
+            few.take_if(|few| few.len() == wave);
             if let Some(few) = &mut few {
                 few.push(stripe);
             }
@@ -63,7 +61,7 @@ impl<'a> Sought<'a> {
     pub fn waves(&self) -> Stripes<'_, Cow<'_, [Wanted]>> {
         match &self.few {
             Some(few) => Box::new([Cow::Borrowed(&few[..])].into_iter()),
-            None => Box::new(in_waves(self.look_up()).map(Cow::Owned)),
+            None => Box::new(in_waves(self.look_up(), self.wave).map(Cow::Owned)),
         }
     }
 
@@ -75,10 +73,10 @@ impl<'a> Sought<'a> {
 }
 
 /// There is at least one wave, though it may be empty.
-pub(super) fn in_waves<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+pub(super) fn in_waves<T>(items: impl Iterator<Item = T>, size: usize) -> impl Iterator<Item = Vec<T>> {
     let (mut items, mut is_first) = (items.fuse(), true);
     std::iter::from_fn(move || {
-        let wave = Vec::from_iter(items.by_ref().take(WAVE));
+        let wave = Vec::from_iter(items.by_ref().take(size));
         (std::mem::take(&mut is_first) || !wave.is_empty()).then_some(wave)
     })
 }
@@ -90,7 +88,7 @@ mod tests {
     #[test]
     fn waves_have_every_item_once() {
         for (items, waves) in [(0, 1), (1, 1), (WAVE, 1), (WAVE + 1, 2), (3 * WAVE, 3)] {
-            let cut = Vec::from_iter(in_waves(0..items));
+            let cut = Vec::from_iter(in_waves(0..items, WAVE));
             assert_eq!(cut.len(), waves);
             assert!(cut.into_iter().flatten().eq(0..items));
         }
