@@ -14,4 +14,5 @@ mod steps;
 mod sum;
 
 pub(crate) use self::apart::Inboxes;
+pub(crate) use self::census::Found;
 pub(crate) use self::screen::{Grade, Peek, Screen};
