@@ -107,6 +107,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
+- [A real cell again](a-cell-again.md)
 
 ## Memory, caps and overload
 

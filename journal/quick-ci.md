@@ -65,3 +65,9 @@ The others see 24 of 32 cores while those five take turns, which still gives 14 
 
 The client had begun to send the key `once` with each change, and the baseline refuses keys that it lacks. So `bench` could not create its tables. It now sends the statement again without the key after just that refusal.
 Short runs on 14 peers then had every answer right, against an unoptimised build of 5aca03b and, calm and rough, against f03f0682. A test keeps `bench` to the baseline's requests with a proxy.
+
+## A test that failed once in three runs
+
+`test_a_drain_waits_until_the_only_copy_of_a_fragment_is_handed_over` saw the drain of a frozen peer report no stripes. That looked like a drain that ends too early, and our first guess was a late report of the peer's slot.
+With eight copies on four cores it failed 2 times in 48. In one of them 13 peers held the stripe before the drain began, where the set-up means to leave 10: the emptied voters had started before `recover`, and had repaired it.
+So the drain was right, and the test's set-up had a race. The emptied peers now start after all others have heard of the recovery, and the set-up asserts that the stripe is unreadable. Under the same load 64 of 64 then passed.
