@@ -115,6 +115,8 @@ impl<'a> Pick<'a> {
     pub fn spread(&self, symbols: &[i64]) -> Packed {
         match self {
             Pick::First(_) => Packed::encode(symbols),
+            // A ring fetches nothing of a lane that must be zero.
+            Pick::Only(picked) if symbols.is_empty() => Packed::zeros(picked.len()),
             Pick::Only(picked) => Packed::scatter(picked, symbols),
         }
     }
