@@ -63,4 +63,52 @@ Three things are new at the root:
 Nothing in the choice of pools or units can change an answer. Only complete groups are fetched, and a task that lacks one, or has lost its result, reads that pool's rows.
 Values that cancel, and NULLs that sort first, take the plain way. A few negative values do not matter, since a grade is an upper bound.
 
-MEASURED
+## What it does
+
+14 peers of one thread on two cores, over loopback, with 40 million rows of a seed that the model had not seen. Bytes between peers and all peers' CPU, for each row; medians of three.
+The machine had several times as much work as cores, so **the bytes repeat, and the CPU is good to a quarter or so.** Every answer equalled the old version's.
+
+*Ranked* is the second change by itself (`"screen": false`): group numbers go in order of frequency, in up to four tiers (`pack::Skew`), wherever that saves three bits a row.
+Both of the later columns also have the longer tasks and cheaper scans of the same day.
+
+| | before: bytes, ns | ranked | ranked and screened |
+| --- | --- | --- | --- |
+| `top_networks` | 2.02, 22 | 1.37, 27 | **0.57**, 25 |
+| `top_talkers` | 4.50, 105 | 4.50, 99 | **0.32**, 51 |
+| `top_far_bytes` | 4.41, 110 | 4.41, 91 | **0.47**, 48 |
+| `conversations`, one commit earlier | 13.5, 350 | 13.4, 353 | **4.1**, 97 |
+| `top_networks_hourly` | 2.50, 49 | 1.82, 48 | **0.96**, 37 |
+| networks by `duration_ms` | 2.00, 21 | 1.36, 27 | 0.73, 19 |
+| switches by `packets`, one commit earlier | 1.35, 15 | 1.35, 14 | 0.28, 32 |
+| flat: source ports by `rtt_us` | 1.92, 29 | 1.79, 21 | *2.20, 38* |
+| few keys: apps by `packets` | 0.64, 11 | 0.64, 9 | 0.64, 7 |
+| `packets_by_app`, which is no top-k | 1.28, 28 | 1.28, 21 | 1.28, 22 |
+
+With one peer frozen, after a restart. The first query is one run. A rebuild moves 3.4 to 3.9 bytes a row either way, so the second pass over a rebuilt column fetches nothing again.
+
+| bytes, ns | ranked: first | later | screened: first | later |
+| --- | --- | --- | --- | --- |
+| `top_networks` | 5.2, 66 | 1.44, 23 | 4.5, 84 | 0.60, 35 |
+| `top_talkers` | 7.8, 116 | 4.37, 91 | 3.9, 102 | 0.33, 59 |
+
+**For a key of integers it trades CPU for bytes.** Each holder reads its column twice. In three pairs of runs `top_networks` took 1.1 to 1.5 times the old CPU, and switches twice.
+Over loopback a byte is cheap. On the cell it cost 3 to 7 ns and its time on a link, and the gap to `top_subscribers` suggests far more. So it is on by default.
+**That was not measured on real machines:** `bench --no-screen` is there to do it.
+
+## Wrong guesses
+
+- We had added up 14 ns a row for `top_networks`. The first version (the commit "Bound a far top-k first") took 32, against 19 before. Hashing and pooling were 4.5 of that, and writing tiers 2.9.
+  Splitting eight numbers at a step took the tiers to 1.0. One multiplication in place of the whole hash took the pools only to 3.5.
+- We then blamed loads that wait for earlier stores, and tried three other orders of the loop. All took 3.7 to 4.1 ns. A plain sum in each pool takes 1.7, but names no key.
+- With no peek, a top 5 of 20 apps took 27 ns and not 12, and 300 VLANs 26 and not 12. They were graded and pooled, and then numbered whole. With it they cost what they did.
+- A winner by a few huge rows is complete in hardly any task, so the second round read all keys again. The keys' holder now keeps each row's pool for 5 s, unless the key is a column of integers.
+  That took `conversations` from 7.8 bytes to 4.1, and from 140 or 170 ns to 97. For `top_talkers` it gained less than runs differ by.
+
+## What is left
+
+- `top_talkers` takes 51 ns where 15 was hoped for. A column of addresses is opened three times, and each time its whole heap of IPv6 addresses is inflated, even for a row in a hundred.
+- Keys in two families still bring one raw column to the other's holder. That is 3.7 of the 4.1 bytes of `conversations`. Sixteen bits of a hash would do, but the rounds name groups by a hash of the whole key.
+- Computed, at a cell's 1.14 billion rows the last winner of `conversations` has a 30,000th of the total, which is about a pool's share. Bounds would fail there, and exact scores follow after two wasted rounds.
+- Many flat keys pass the peek. They cost a quarter more bytes and nearly twice the CPU. The root could remember that for a job's next asking.
+- Choosing the pools from a larger peek would let each holder read its column once. We estimate a quarter less CPU, for a step that keeps state between two calls.
+- Not screened: `max` and `min`, ascending sums, a ranked measure with a `FILTER`, and keys in the measure's own family. A plain `GROUP BY` of few keys gains nothing: 20 apps would go from 5 bits to about 3.8, which is not worth its time.
