@@ -94,12 +94,14 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Advising a rollup](advising-rollups.md)
 - [What a short query costs](short-queries.md)
 - [A cheap dashboard in a real cell](cheap-dashboards.md)
+- [The ends of a window](ends-of-a-window.md)
 
 ## Stragglers
 
 - [Is the coded route worth it?](stragglers.md)
 - [Rebuilding a slice](rebuilding.md)
 - [Keeping what a stand-in is sent](stash.md)
+- [Searching a lost slice](searching-a-lost-slice.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
