@@ -47,10 +47,14 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The catalog: commits, the latest snapshot, and the feed](catalog.md)
 - [Voters that come back](voters.md)
 - [The log holds effects](logged-effects.md)
+- [Nothing passes over all stripes](stripe-indexes.md)
+- [One copy of the state, and what a voter writes](voter-memory.md)
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)
 - [Two recoveries at once](two-recoveries.md)
+- [Taking the arbiters off the leader](shares.md)
+- [Elections among slow voters](elections.md)
 
 ## Placement and repair
 
@@ -105,6 +109,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
+- [A real cell again](a-cell-again.md)
 
 ## Memory, caps and overload
 
@@ -113,6 +118,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Costly queries](costly-queries.md)
 - [Queries past capacity](overload.md)
 - [Slow clients](slow-clients.md)
+- [A rollup's builder with little memory](rollups-in-little-memory.md)
 
 ## Many peers
 
@@ -120,6 +126,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Queries over many cells, and many peers to a core](many-cells.md)
 - [The control plane among thousands of peers](fleet-control.md)
 - [Staying out of collapse with 36 peers to a core](crowded-machines.md)
+- [Patience from the whole cell, and refusing at the root](lag.md)
+- [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
 
 ## Testing and measuring

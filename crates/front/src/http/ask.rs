@@ -87,8 +87,8 @@ impl Question {
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
                 screen: self.screen,
-                background: false,
                 trace: self.trace == Some(true),
+                ..query::Options::default()
             },
             once: self.once,
             ..Options::default()
