@@ -98,6 +98,9 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Advising a rollup](advising-rollups.md)
 - [What a short query costs](short-queries.md)
 - [A cheap dashboard in a real cell](cheap-dashboards.md)
+- [Few round trips](round-trips.md)
+- [The CPU of a dashboard](small-steps.md)
+- [What a stripe costs a query](cost-of-a-stripe.md)
 
 ## Stragglers
 
