@@ -26,10 +26,10 @@ once all 14 have sealed the stripe, unless `recover` has cut it. So the record c
 | --- | --- | --- |
 | cards on the members (argued) | some 15 MiB | A new kind of file that must be written, handed over, mended and scrubbed. A relay fetches cards before it plans, and may fail to. Repair needs a card before it can begin. A lost end of the log may have deleted cards that a kept digest covers |
 | a volume that moves as one stripe (argued) | some 30 MiB | A second protocol for repair. Times are known only for the whole volume, some days of a home, so a query of an old hour opens a hundred times the stripes, and expiry frees them days late |
-| **the same records, packed** (built) | FOLDED MiB | It grows with the stripes, so the limit comes at about YEARS |
+| **the same records, packed** (built) | 175 MiB | It grows with the stripes, so the limit comes at well under a year and a half (projected) |
 
 The third has no new file, message or failure. Every question is still answered from the view, at once, and any command can unfold a stripe without asking anyone. So moves, repair, expiry, the trash and salvage run the code that they ran before.
-Cards remain the way to ten years.
+Cards remain the way to several years.
 
 ## The design
 
@@ -61,7 +61,24 @@ The byte is a quarter of a row, and serves only that last line. It was kept beca
 
 ## Measured
 
-MEASURED
+`cargo run --release --workspace --example year` fills the state machine with 9,024 peers in 64 cells, 40 homes each, two tables, five rollups of 100 builds a cell, and 26 million stripes.
+Three quarters have a row that is up to a day late. Each home loses a member every 90 days, each cell has a detour every day, and 3% have been shifted. Those rates are guesses.
+It has no open appends, producers or loose stripes. One run, on a machine with a load of 300, so the times are high.
+
+| | before (projected from 16 million) | folded |
+| --- | ---: | ---: |
+| a voter's state, as private memory | 6,900 MiB | **175 MiB**, or 6.95 bytes a stripe; 158 by its own count |
+| a checkpoint | 2,700 MiB | 121.5 MiB, decoded in 0.14 s |
+| an ordinary peer's view, and on the wire | 100 and 32 MiB | **4.1** and 2.2 MiB |
+| finding a stripe by its id | | 1.7 µs |
+| listing a week of a table, and a year | | 1.1 ms for 5,520; 64 ms for 337,387 |
+| finding that none has expired, or waits for a rollup | | 2.1 and 1.3 µs |
+| a cell's loads, over 1,605 cohorts | | 0.33 ms |
+| starting to move a folded stripe, which writes its volume anew | | 0.28 ms |
+| purging the large table in all cells | | 37 ms |
+
+**The guess was 4 bytes a stripe, and it is 7.** The rows are about 4.4 (computed from the checkpoint). The guess left out the piles, of which this churn makes 1,500 in a cell, or some 38 MiB in all, and 32,000 builds, or some 10 (both computed).
+So the target is met with little to spare: the catalog counts in a budget of 192 MiB, and at the year's end a voter has only the least that is always left for work.
 
 ## The model, and what it found
 
@@ -73,7 +90,18 @@ with one name in all histories, and each run must list just the stripes that wer
   But a stripe that a move had unfolded earlier has that early snapshot too. It was kept, though its members had given it up, and every query of its times would have failed.
 - Reading found another. A former member that has only pieces cannot match a short name, and would have deleted them without asking whether the slot's member holds the fragment.
 
-SIMULATED
+**The model was wrong twice,** and its first run of 96 cases passed by luck, so it was merged failing three runs in four.
+
+- It demanded the same verdict on salvage from both catalogs. But a folded stripe that was open at a cut does not say whether it grew afterwards, so it is searched for appends beyond all that it has, which finds nothing. The model now allows just that.
+- In about one case of 2,000 it took a stripe for a build's though that had expired and been salvaged into another table. Cutting back a checkpoint that has a salvaged stripe opens all later ids to salvage, as it did before.
+
+Seven bugs of folding are planted in `tests/plant.py`. **The simulation has not been run against them.** They compile, and the model was run against the six that are in `records`. It caught `folded-not-repaired`, `ids-used-again`, `run-too-long`
+and `folded-expires-early` in its first two cases. For `cut-stripe-folded` the result was masked by the first mistake above. It cannot catch `own-ids-not-salvaged`, which misleads both catalogs alike.
+
+## With real peers
+
+Four seeds in six of the simulation fold each stripe at once, into volumes of three. One keeps four loose, and one all. 60 new seeds kept every promise: 24 plain, and 12 each of `--alter`, `--trash` and `--large`. Six of them gave up rows in a `recover`.
+`tests/volumes` reads, rebuilds, drains, drops, expires and recovers folded stripes, and a golden test folds those of f03f0682. 109 older black-box tests of repair, retention, rollups, the trash and `recover` passed once with `--loose-stripes 0`.
 
 ## What it costs elsewhere
 
@@ -85,5 +113,6 @@ SIMULATED
 
 ## Left
 
-- A pile is about 350 bytes, and each detour or move that gives stripes a past of their own makes one. Ten detours a day in each cell, for a year, would cost a voter 160 MiB (computed). Piles could share their pasts, and forget peers that have been removed.
-- A relay still makes a record for each stripe in a query's window.
+- A pile is about 400 bytes, and each detour or move that gives stripes a past of their own makes one. Ten detours a day in each cell, for a year, would cost a voter some 130 MiB more (computed), and break the limit. Piles could share their pasts, and forget peers that have been removed.
+- A relay still makes a record for each stripe in a query's window, at 0.2 µs, even if a rollup answers for all of them.
+- No query has been timed over folded against loose stripes.

@@ -39,7 +39,7 @@ pub struct Settings {
     pub slow_ms: u64,
     /// A stripe is closed at this age, however small.
     pub stripe_age_ms: u64,
-    /// A cell's older sealed stripes are folded, which saves the catalog all but four of their 400 bytes each.
+    /// A cell's older sealed stripes are folded, which saves the catalog all but 7 of their 360 bytes each.
     pub loose_stripes: u32,
     /// Every fragment is read and checked once in this time.
     pub scrub_ms: u64,

@@ -235,7 +235,9 @@ impl Twins {
         let mut waiting = BTreeSet::from_iter(view.unrolled(rollup).map(|stripe| stripe.id));
         for build in view.chain(id) {
             let listed = build.runs.iter().flat_map(|run| view.stripes_among(rollup.table, run.ids()));
-            let left = self.rolled[&build.id].iter().copied().filter(|&id| view.stripe(id).is_some());
+            // One that has been deleted may be salvaged into another table, after a second recovery.
+            let is_left = |&id: &StripeId| view.stripe(id).is_some_and(|it| it.table == rollup.table);
+            let left = self.rolled[&build.id].iter().copied().filter(is_left);
             assert!(listed.map(|stripe| stripe.id).eq(left.clone()));
             assert_eq!(view.stripes_left(rollup.table, build), left.clone().count());
             left.into_iter().for_each(|id| assert!(waiting.insert(id), "a stripe would be counted twice"));
