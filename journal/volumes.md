@@ -78,7 +78,7 @@ It has no open appends, producers or loose stripes. One run, on a machine with a
 | purging the large table in all cells | | 37 ms |
 
 **The guess was 4 bytes a stripe, and it is 7.** The rows are about 4.4 (computed from the checkpoint). The guess left out the piles, of which this churn makes 1,500 in a cell, or some 38 MiB in all, and 32,000 builds, or some 10 (both computed).
-So the target is met with little to spare: the catalog counts in a budget of 192 MiB, and at the year's end a voter has only the least that is always left for work.
+**So the target for a voter is just missed.** A real one with this state has 250 MiB, and 267 after a blackout ([voter-memory.md](voter-memory.md)). The view's is met. Cards would have met both: the choice against them rested on the guess.
 
 ## The model, and what it found
 
