@@ -26,7 +26,7 @@ once all 14 have sealed the stripe, unless `recover` has cut it. So the record c
 | --- | --- | --- |
 | cards on the members (argued) | some 15 MiB | A new kind of file that must be written, handed over, mended and scrubbed. A relay fetches cards before it plans, and may fail to. Repair needs a card before it can begin. A lost end of the log may have deleted cards that a kept digest covers |
 | a volume that moves as one stripe (argued) | some 30 MiB | A second protocol for repair. Times are known only for the whole volume, some days of a home, so a query of an old hour opens a hundred times the stripes, and expiry frees them days late |
-| **the same records, packed** (built) | 175 MiB | It grows with the stripes, so the limit comes at well under a year and a half (projected) |
+| **the same records, packed** (built) | 175 MiB | It grows with the stripes, and a real voter reaches its limit at about a year |
 
 The third has no new file, message or failure. Every question is still answered from the view, at once, and any command can unfold a stripe without asking anyone. So moves, repair, expiry, the trash and salvage run the code that they ran before.
 Cards remain the way to several years.
