@@ -6,7 +6,7 @@ On a real cell the heavy class is two thirds of all CPU, and everything queues b
 (0.1 ns a stored byte, 0.2 a value, 0.5 for each key or measure of a selected row). The target was 0.3 of DuckDB's CPU as a geometric mean over the
 28 scans of [both mixes](../docs/benchmark.md#the-cost-of-a-row), and none above DuckDB's.
 
-**It is missed.** The mean went from 0.63 to 0.53 by the changes here, and to 0.48 with screened top-k. Five scans are above DuckDB's first run, and eight above its second.
+**It is missed.** The mean went from 0.63 to 0.53 by the changes here, and to 0.48 with screened top-k. Five scans are above DuckDB's first run, and six above its second.
 
 ## How it was measured
 
