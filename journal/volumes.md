@@ -78,7 +78,7 @@ It has no open appends, producers or loose stripes. One run, on a machine with a
 | purging the large table in all cells | | 37 ms |
 
 **The guess was 4 bytes a stripe, and it is 7.** The rows are about 4.4 (computed from the checkpoint). The guess left out the piles, of which this churn makes 1,500 in a cell, or some 38 MiB in all, and 32,000 builds, or some 10 (both computed).
-**So the target for a voter is just missed.** A real one with this state has 250 MiB, and 267 after a blackout ([voter-memory.md](voter-memory.md)). The view's is met. Cards would have met both: the choice against them rested on the guess.
+**So the target for a voter was just missed.** A real one with this state had 250 MiB, and 267 after a blackout. Smaller piles, which the table above does not have, then made that 233 and 255 ([voter-memory.md](voter-memory.md)). The view's is met. Cards would have met both: the choice against them rested on the guess.
 
 ## The model, and what it found
 
@@ -113,6 +113,6 @@ Four seeds in six of the simulation fold each stripe at once, into volumes of th
 
 ## Left
 
-- A pile is about 400 bytes, and each detour or move that gives stripes a past of their own makes one. Ten detours a day in each cell, for a year, would cost a voter some 130 MiB more (computed), and break the limit. Piles could share their pasts, and forget peers that have been removed.
+- A pile is about 240 bytes, and each detour or move that gives stripes a past of their own makes one. Ten detours a day in each cell, for a year, would cost a voter some 80 MiB more (computed), and break the limit. Piles could forget peers that have been removed.
 - A relay still makes a record for each stripe in a query's window, at 0.2 µs, even if a rollup answers for all of them.
 - No query has been timed over folded against loose stripes.

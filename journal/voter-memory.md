@@ -53,25 +53,31 @@ The measured figure is the kernel's count of whole pages, so it has what each sy
 
 ## Measured
 
-`tools/fleet_voters.py target/release DIR --seconds 240`, once: 13 real voters with 9,000 peers, 26 million stripes and 800,000 open appends, which grew to 1.7 million since nobody seals them.
+`tools/fleet_voters.py target/release DIR --seconds 240`, once for each column: 13 real voters with 9,000 peers, 26 million stripes and 800,000 open appends, which grew to 1.7 million since nobody seals them.
 All 28 processes shared two cores of a busy machine. Five voters were on a disk and eight in memory. No query ran.
 
-| | most RssAnon of any voter, MiB | until all vote, s | the most CPU of one, s |
-| --- | ---: | ---: | ---: |
-| the first start | 216 | 8.4 | 1.2 |
-| 3,600 commits a second, none failed | 249 | | |
-| four restart under those | **265** | 8.5 | 2.0 |
-| a blackout under those | **267** | **19.4** | 3.0 |
+| | most RssAnon of any voter, MiB: at first | with small piles | until all vote, s | the most CPU of one, s |
+| --- | ---: | ---: | ---: | ---: |
+| the first start | 216 | 201 | 8.8 | 1.3 |
+| 3,600 commits a second | 249 | 233 | | |
+| four restart under those | 265 | **248** | 9.3 | 2.2 |
+| a blackout under those | 267 | **255** | **19.3** | 3.0 |
 
-**The target of 256 MiB is missed, by 4%.** A restart now adds 7% to a voter's memory, where it added 130 to 260%. But the state is larger than was reckoned: four bytes a stripe would be 100 MiB, and the file has 131.
-In memory the folded stripes take about 160 (the voter's own count, less the rest). The log since the last checkpoint is up to 16 MiB more, and halving that would pass the 45 GB.
-The voter counted 197 to 206 MiB as its catalog, so status would warn from about the eighth month, and queries could add their 48 MiB.
+The times are the second run's, and the first's were within a second. Both wrote 44.2 GB a day. Of 864,000 commits none failed in the first and two in the second, which was not traced.
+
+**The first run missed the target of 256 MiB by 4%.** A restart added only 7% to a voter's memory, where it had added 130 to 260%. But the state was larger than was reckoned: four bytes a stripe would be 100 MiB, and the file had 131.
+The log since the last checkpoint is up to 16 MiB more, but halving that would pass the 45 GB.
+
+**Small piles gained 15 MiB.** Each of 100,000 piles held a whole stripe as its sample, and its own copy of a past that the other table's pile had too. Now a pile has only what its stripes share, a sample is made when one is asked for, and equal pasts are one allocation.
+The two were not measured apart. By computation the first gains 12 MiB.
+
+**So the target is met by 1 MiB, in one run, and with no query.** The voter counts 189 MiB as its catalog, so status warns from about the eighth month, and queries can add their 48 MiB.
 
 The blackout's 19 s are 13 voters' work on two cores. Each took 3 s of CPU, so on machines of their own they should be back within 10 s. That was not run.
 On links of 1 Gbit/s, a leader needs over 4 s to send four copies, and after a blackout up to twelve peers may fetch from one.
 
 ## What is left
 
-- Make piles smaller: see [volumes.md](volumes.md). That is the shortest way to the target.
+- There is no margin. Builds take some 10 MiB and are not shared between two states. For room for queries, old volumes must leave the voters' memory: see [volumes.md](volumes.md).
 - A returning voter fetches all 131 MiB, though it has nearly all of them. It could send the hashes of its base's stretches, and be sent a patch. It also writes a new base at each start.
 - The simulation's states are too small for a patch, and its disks give files no versions. Only the tests in `saved.rs` and this benchmark reach that code. A follower that is sent a large checkpoint was not measured.

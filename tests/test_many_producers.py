@@ -41,6 +41,12 @@ def test_scans_are_still_answered(cluster):
         assert eventually(lambda: cluster.rows(SCAN, peer=peer), "an answer") == [[ROWS]]
 
 
+def test_status_names_the_voters_that_they_have_outgrown(cluster):
+    catalog = lambda: cluster.status()["catalog"]
+    eventually(lambda: sorted((now := catalog())["outgrown"]) == sorted(now["voters"]), "a warning for each voter")
+    assert "raise memory_mib" in cluster.command("status")
+
+
 @open_bug(409, every_time=False)
 def test_the_voters_keep_to_their_memory(cluster):
     assert max(cluster.memory_mib(peer, "RssAnon") for peer in cluster.healthy()) <= MEMORY_MIB

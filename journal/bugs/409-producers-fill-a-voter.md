@@ -13,4 +13,4 @@ So a full room of 64 MiB should fit the default of 256. That is computed: the ca
 **What is left.** A voter with a far smaller `memory_mib` passes it, and status lists it in `catalog.outgrown`. A smaller room was not made the default: it is fixed at founding, while each peer's memory can change,
 and 9,000 switches need 1.3 MB of it for each table.
 
-**Tests.** `test_many_producers.py`, whose second is expected to fail.
+**Tests.** `test_many_producers.py`, whose last is expected to fail.

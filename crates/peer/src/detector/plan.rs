@@ -126,8 +126,8 @@ pub(super) fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
         .collect();
     let mut by_danger = BTreeMap::<_, VecDeque<_>>::new();
     for cohort in view.cohorts() {
-        let danger = down.get(&cohort.sample.group);
-        if danger.is_some() || cohort.sample.moving_to.is_some() {
+        let danger = down.get(&cohort.group);
+        if danger.is_some() || cohort.moving_to.is_some() {
             by_danger.entry(danger).or_default().push_back(view.relocate_all(cohort, leaving));
         }
     }

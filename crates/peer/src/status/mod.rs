@@ -171,7 +171,7 @@ impl Peer {
             }
         };
         for cohort in view.cohorts() {
-            count_losses(cohort.sample, cohort.tally.stripes, SlotSet::EMPTY, untold[&cohort.sample.group]);
+            count_losses(&cohort.sample(), cohort.tally.stripes, SlotSet::EMPTY, untold[&cohort.group]);
         }
         for (id, (group, slots)) in holders.lacked(view) {
             let stripe = view.stripe(id).expect("it was found in this view");
@@ -180,8 +180,8 @@ impl Peer {
         for cohort in view.cohorts() {
             let count = cohort.tally.stripes;
             stripes.total += count;
-            stripes.stranded += usize::from(view.is_stranded(cohort.sample, &leaving)) * count;
-            stripes.crowded += usize::from(crowded.contains(&cohort.sample.group)) * count;
+            stripes.stranded += usize::from(view.is_stranded(&cohort.sample(), &leaving)) * count;
+            stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
         (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());
         let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());

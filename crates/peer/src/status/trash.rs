@@ -30,8 +30,8 @@ impl Tally {
             let (stripes, rows) = tally.0.entry(table).or_default();
             (*stripes, *rows) = (*stripes + more_stripes, *rows + more_rows);
         };
-        for cohort in view.cohorts().filter(|cohort| view.trashed(cohort.sample.table).is_some()) {
-            add(cohort.sample.table, cohort.tally.stripes as u64, cohort.tally.rows);
+        for cohort in view.cohorts().filter(|cohort| view.trashed(cohort.table).is_some()) {
+            add(cohort.table, cohort.tally.stripes as u64, cohort.tally.rows);
         }
         for (table, retention) in view.retentions() {
             view.stripes_before(table, retention.horizon()).for_each(|it| add(table, 1, it.summary.rows));

@@ -62,9 +62,12 @@ impl View {
                 continue;
             }
             let lineage = Lineage::of(self, Some(home));
-            let mut stripes = self.cohorts().map(|it| it.sample).filter(|it| self.home_of(it) == home.id);
+            let mut stripes = self
+                .cohorts()
+                .filter(|it| self.holdings.groups[&it.group].home() == home.id)
+                .map(|it| it.sample());
             let worst =
-                if stripes.all(|stripe| self.spares(stripe, &[]) > PARITY) { Fit::Fresh } else { Fit::Own };
+                if stripes.all(|stripe| self.spares(&stripe, &[]) > PARITY) { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
                 let crowd = |peer| self.neighbours(&home.members, giver, peer);
                 let outsiders = takers.iter().map(|taker| taker.id).filter(|it| !home.members.contains(it));

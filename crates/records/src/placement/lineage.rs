@@ -41,9 +41,9 @@ impl Lineage {
             Lineage { home: home.map_or(Vec::new(), |it| it.members.to_vec()), ..Lineage::default() };
         let present =
             view.groups().flat_map(|group| seats(&group.members).map(|seat| (group.home(), seat, 1)));
-        let past = view.cohorts().flat_map(|Cohort { sample, tally, .. }| {
-            let home = view.home_of(sample);
-            sample.past.iter().map(move |&seat| (home, seat, tally.stripes as u32))
+        let past = view.cohorts().flat_map(|Cohort { group, past, tally, .. }| {
+            let home = view.holdings.groups[&group].home();
+            past.iter().map(move |&seat| (home, seat, tally.stripes as u32))
         });
         for (under, (peer, slot), count) in present.chain(past) {
             lineage.in_cell.entry(peer).or_default().insert(slot);

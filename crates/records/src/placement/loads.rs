@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use layout::GroupId;
+use layout::{GroupId, TableId};
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -43,10 +43,10 @@ impl View {
         let homes = self.homes().map(|home| (home.id, 1)).collect();
         let mut loads =
             Loads { homes, peers: BTreeMap::new(), in_use: Vec::new(), largest_stripe: 0, rows: 0, grain: 1 };
-        for Cohort { sample, tally, heaviest, .. } in self.cohorts() {
-            let home = self.holdings.groups[&sample.moving_to.unwrap_or(sample.group)].home();
-            *loads.homes.entry(home).or_default() += tally.weight * self.columns(sample);
-            loads.largest_stripe = loads.largest_stripe.max(heaviest * self.columns(sample));
+        for Cohort { table, group, moving_to, tally, heaviest, .. } in self.cohorts() {
+            let home = self.holdings.groups[&moving_to.unwrap_or(group)].home();
+            *loads.homes.entry(home).or_default() += tally.weight * self.columns(table);
+            loads.largest_stripe = loads.largest_stripe.max(heaviest * self.columns(table));
             loads.rows += tally.rows;
         }
         for home in self.homes() {
@@ -63,11 +63,11 @@ impl View {
 
     /// Of one fragment.
     pub(super) fn size(&self, stripe: &Stripe) -> u64 {
-        stripe.summary.weight * self.columns(stripe)
+        stripe.summary.weight * self.columns(stripe.table)
     }
 
-    fn columns(&self, stripe: &Stripe) -> u64 {
-        self.stored_table(stripe.table).map_or(1, |table| table.schema.columns().len() as u64)
+    fn columns(&self, table: TableId) -> u64 {
+        self.stored_table(table).map_or(1, |table| table.schema.columns().len() as u64)
     }
 
     /// How many homes the cell's data calls for, among so many peers.

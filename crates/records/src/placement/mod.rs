@@ -61,8 +61,8 @@ impl View {
         cohort: Cohort<'a>,
         without: &[PeerId],
     ) -> impl Iterator<Item = Command> + use<'a> {
-        let to = self.destination(cohort.sample, without);
-        let stays = cohort.sample.moving_to.is_none() && to == Target::Existing(cohort.sample.group);
+        let to = self.destination(&cohort.sample(), without);
+        let stays = cohort.moving_to.is_none() && to == Target::Existing(cohort.group);
         (!stays)
             .then(|| cohort.stripes())
             .into_iter()

@@ -143,7 +143,7 @@ impl State {
         let Holdings { stripes, folded, .. } = &self.holdings[&cell];
         if self.group(id).is_ok_and(|group| !group.open)
             && !stripes.uses(id)
-            && folded.piles().all(|(_, pile)| pile.like.group != id)
+            && folded.piles().all(|(_, pile)| pile.group != id)
         {
             self.change_cell(cell, CellChange::GroupDropped(id));
         }

@@ -134,8 +134,7 @@ impl State {
         let mut changes = changes.into_iter().flatten().peekable();
         changes.peek()?;
         let cohorts = self.holdings.values().flat_map(|it| it.stripes.cohorts().chain(it.folded.cohorts()));
-        let last_rows =
-            cohorts.filter(|it| tables.contains(&it.sample.table)).map(crate::Cohort::last).max()?;
+        let last_rows = cohorts.filter(|it| tables.contains(&it.table)).map(crate::Cohort::last).max()?;
         changes.filter(|&at| at <= last_rows).max()
     }
 

@@ -39,6 +39,7 @@ impl State {
     pub fn put_back(&mut self, Part(contents): Part, like: Option<&State>) {
         match contents {
             Contents::Cell(cell, mut holdings) => {
+                holdings.folded.share_pasts();
                 if let Some(like) = like.and_then(|like| like.holdings.get(&cell)) {
                     holdings.folded.share_with(&like.folded);
                 }

@@ -7,7 +7,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use super::{Closed, Stripes};
-use crate::volumes::{Folded, PileId};
+use crate::volumes::{Folded, Pile, PileId};
 use crate::{Stripe, StripeRef};
 
 /// Weights are counted to so many bits.
@@ -16,8 +16,10 @@ const WEIGHT_BITS: u32 = 6;
 /// Stripes of one table with the same group, target and past. An open stripe is a cohort by itself.
 #[derive(Clone, Copy)]
 pub struct Cohort<'a> {
-    /// It has their table, group, target and past. If they are folded, its id and its summary are none of theirs.
-    pub sample: &'a Stripe,
+    pub table: TableId,
+    pub group: GroupId,
+    pub moving_to: Option<GroupId>,
+    pub past: &'a [(PeerId, Slot)],
     pub tally: Tally,
     /// About the greatest weight of any: at most a 32nd less. If they are folded, the greatest that any has had.
     pub heaviest: u64,
@@ -26,9 +28,9 @@ pub struct Cohort<'a> {
 
 #[derive(Clone, Copy)]
 enum Source<'a> {
-    Open,
+    Open(&'a Stripe),
     Closed(&'a Stripes, &'a Roll),
-    Folded(&'a Folded, PileId),
+    Folded(&'a Folded, PileId, &'a Pile),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,23 +97,36 @@ impl Cohorts {
 }
 
 impl<'a> Cohort<'a> {
+    fn like(sample: &'a Stripe, tally: Tally, heaviest: u64, source: Source<'a>) -> Cohort<'a> {
+        let &Stripe { table, group, moving_to, ref past, .. } = sample;
+        Cohort { table, group, moving_to, past, tally, heaviest, source }
+    }
+
     fn open(sample: &'a Stripe) -> Cohort<'a> {
         let Summary { rows, weight, .. } = sample.summary;
-        Cohort { sample, tally: Tally { stripes: 1, rows, weight }, heaviest: weight, source: Source::Open }
+        Cohort::like(sample, Tally { stripes: 1, rows, weight }, weight, Source::Open(sample))
     }
 
     fn closed(stripes: &'a Stripes, roll: &'a Roll) -> Cohort<'a> {
         let (&(_, id), &(heaviest, _)) =
             roll.ids.get_min().zip(roll.weights.get_max()).expect("no cohort is empty");
         let tally = Tally { stripes: roll.ids.len(), rows: roll.rows, weight: roll.weight };
-        Cohort { sample: &stripes[id], tally, heaviest, source: Source::Closed(stripes, roll) }
+        Cohort::like(&stripes[id], tally, heaviest, Source::Closed(stripes, roll))
+    }
+
+    /// A stripe that is placed as they are. If they are folded, its id and its summary are none of theirs.
+    pub fn sample(self) -> StripeRef<'a> {
+        match self.source {
+            Source::Folded(.., pile) => StripeRef::Folded(pile.sample()),
+            _ => StripeRef::Loose(self.loose().next().expect("no cohort is empty")),
+        }
     }
 
     /// Unless they are folded, the one with the latest append comes first. If they are, it reads all their volumes.
     pub fn stripes(self) -> impl Iterator<Item = StripeRef<'a>> {
         match self.source {
-            Source::Folded(folded, pile) => {
-                Either::Left(folded.in_piles(self.sample.table, vec![pile]).map(StripeRef::Folded))
+            Source::Folded(folded, pile, _) => {
+                Either::Left(folded.in_piles(self.table, vec![pile]).map(StripeRef::Folded))
             }
             _ => Either::Right(self.loose().map(StripeRef::Loose)),
         }
@@ -120,23 +135,27 @@ impl<'a> Cohort<'a> {
     fn loose(self) -> impl Iterator<Item = &'a Stripe> {
         match self.source {
             Source::Closed(stripes, roll) => Either::Left(roll.ids.iter().rev().map(|&(_, id)| &stripes[id])),
-            source => Either::Right(matches!(source, Source::Open).then_some(self.sample).into_iter()),
+            Source::Open(stripe) => Either::Right(Some(stripe).into_iter()),
+            Source::Folded(..) => Either::Right(None.into_iter()),
         }
     }
 
     /// None of them has a later append.
     pub fn last(self) -> Snapshot {
-        self.loose().next().unwrap_or(self.sample).last
+        self.sample().last
     }
 }
 
 impl Folded {
     pub(crate) fn cohorts(&self) -> impl Iterator<Item = Cohort<'_>> {
         self.piles().map(|(id, pile)| Cohort {
-            sample: &pile.like,
+            table: pile.table,
+            group: pile.group,
+            moving_to: None,
+            past: &pile.past,
             tally: pile.tally,
             heaviest: pile.heaviest,
-            source: Source::Folded(self, id),
+            source: Source::Folded(self, id, pile),
         })
     }
 }

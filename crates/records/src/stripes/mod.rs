@@ -287,7 +287,7 @@ impl View {
     }
 
     pub fn cohorts_in(&self, group: GroupId) -> impl Iterator<Item = Cohort<'_>> {
-        let folded = self.holdings.folded.cohorts().filter(move |cohort| cohort.sample.group == group);
+        let folded = self.holdings.folded.cohorts().filter(move |cohort| cohort.group == group);
         self.holdings.stripes.cohorts_in(group).chain(folded)
     }
 }

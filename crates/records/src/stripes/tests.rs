@@ -33,8 +33,8 @@ fn check_cohorts(view: &View) {
         let heaviest = summaries().map(|it| it.weight).max().unwrap();
         let is_folded = matches!(cohort.stripes().next(), Some(StripeRef::Folded(_)));
         assert!(heaviest - heaviest / 32 <= cohort.heaviest && (is_folded || cohort.heaviest <= heaviest));
-        assert!(cohort.stripes().all(|stripe| Kind::of(&stripe) == Kind::of(cohort.sample)));
-        assert!(!cohort.sample.closed || is_folded || kinds.insert(Kind::of(cohort.sample)));
+        assert!(cohort.stripes().all(|stripe| Kind::of(&stripe) == Kind::of(&cohort.sample())));
+        assert!(!cohort.sample().closed || is_folded || kinds.insert(Kind::of(&cohort.sample())));
     }
     for id in view.groups().map(|group| group.id) {
         assert_eq!(ids(view.cohorts_in(id).flat_map(Cohort::stripes)), plainly(view, |it| it.group == id));

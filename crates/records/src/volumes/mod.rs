@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use layout::{Digest, GroupId, Slot, Snapshot, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, Slot, SlotSet, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -59,11 +59,18 @@ impl Deref for StripeRef<'_> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PileId(pub u32);
 
-/// The folded stripes of one table that have had the same holders and moves. There are a few for each group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The folded stripes of one table that have had the same holders and moves. A year of detours and repairs makes some 1,500 in a cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pile {
-    /// What they share. Its id, name and sizes are none of theirs, and its `last` is at least that of any.
-    pub like: Stripe,
+    pub table: TableId,
+    pub group: GroupId,
+    moves: u32,
+    untimed: bool,
+    hourly: bool,
+    /// Piles of other tables often have the same, and share it.
+    pub past: Arc<[(PeerId, Slot)]>,
+    /// At least that of any.
+    pub last: Snapshot,
     pub tally: Tally,
     /// At least the weight of any.
     pub heaviest: u64,
@@ -83,21 +90,58 @@ pub(crate) struct Folded {
 }
 
 /// What the stripes of one table must have in common to share a pile.
-type Likeness = (GroupId, u32, [bool; 2], Vec<(PeerId, Slot)>);
+type Likeness<'a> = (GroupId, u32, [bool; 2], &'a [(PeerId, Slot)]);
 
-fn likeness(stripe: &Stripe) -> Likeness {
-    (stripe.group, stripe.moves, [stripe.summary.untimed, stripe.summary.hourly], stripe.past.clone())
+fn likeness(stripe: &Stripe) -> Likeness<'_> {
+    (stripe.group, stripe.moves, [stripe.summary.untimed, stripe.summary.hourly], &stripe.past)
+}
+
+fn share<K: Ord + Clone, V: PartialEq>(own: &mut OrdMap<K, Arc<V>>, other: &OrdMap<K, Arc<V>>) {
+    for (key, value) in other {
+        if let Some(own) = own.get_mut(key).filter(|own| *own == value) {
+            *own = value.clone();
+        }
+    }
 }
 
 impl Pile {
-    fn stripe(&self, Row { id, check, time, rows, weight, first, last, .. }: Row) -> Stripe {
-        let summary = Summary { rows, weight, time, ..self.like.summary };
-        Stripe { id, summary, first, last, digest: Digest(check.into()), ..self.like.clone() }
+    fn likeness(&self) -> Likeness<'_> {
+        (self.group, self.moves, [self.untimed, self.hourly], &self.past)
     }
 
+    /// What its stripes share. Its id, name and sizes are none of theirs.
+    pub fn sample(&self) -> Stripe {
+        let &Pile { table, group, moves, untimed, hourly, last, .. } = self;
+        Stripe {
+            id: StripeId(0),
+            table,
+            group,
+            moving_to: None,
+            moves,
+            closed: true,
+            summary: Summary { untimed, hourly, ..Summary::default() },
+            first: last,
+            last,
+            appends: 0,
+            digest: Digest::EMPTY,
+            sealed: Slot::all().collect(),
+            arrived: SlotSet::EMPTY,
+            past: self.past.to_vec(),
+            keeps_name: false,
+            entries: None,
+        }
+    }
+
+    fn stripe(&self, Row { id, check, time, rows, weight, first, last, .. }: Row) -> Stripe {
+        let sample = self.sample();
+        let summary = Summary { rows, weight, time, ..sample.summary };
+        Stripe { id, summary, first, last, digest: Digest(check.into()), ..sample }
+    }
+
+    /// As if it shared its past with one other.
     fn bytes(&self) -> usize {
-        const ALLOCATIONS: usize = 80;
-        size_of::<Pile>() + ALLOCATIONS + size_of_val(&*self.like.past)
+        const ALLOCATIONS: usize = 64;
+        size_of::<Pile>() + ALLOCATIONS + size_of_val(&*self.past) / 2
     }
 }
 
@@ -169,7 +213,7 @@ impl Folded {
     }
 
     pub fn untimed(&self, table: TableId) -> impl Iterator<Item = Stripe> {
-        let piles = self.piles().filter(|(_, pile)| pile.like.table == table && pile.like.summary.untimed);
+        let piles = self.piles().filter(|(_, pile)| pile.table == table && pile.untimed);
         self.in_piles(table, piles.map(|(id, _)| id).collect())
     }
 
@@ -194,8 +238,8 @@ impl Folded {
     /// By table and id. It reads each volume once.
     pub fn in_groups(&self, is_wanted: impl Fn(GroupId) -> bool) -> impl Iterator<Item = Stripe> {
         let mut by_table: BTreeMap<TableId, Vec<PileId>> = BTreeMap::new();
-        for (id, pile) in self.piles().filter(|(_, pile)| is_wanted(pile.like.group)) {
-            by_table.entry(pile.like.table).or_default().push(id);
+        for (id, pile) in self.piles().filter(|(_, pile)| is_wanted(pile.group)) {
+            by_table.entry(pile.table).or_default().push(id);
         }
         by_table.into_iter().flat_map(|(table, piles)| self.in_piles(table, piles))
     }
@@ -203,8 +247,7 @@ impl Folded {
     /// The group's stripes in a few volumes that `lot` draws, each with its pile.
     pub fn some_in(&self, group: GroupId, lot: u64) -> impl Iterator<Item = (Stripe, PileId)> {
         const VOLUMES: usize = 32;
-        let piles =
-            BTreeSet::from_iter(self.piles().filter(|(_, it)| it.like.group == group).map(|(id, _)| id));
+        let piles = BTreeSet::from_iter(self.piles().filter(|(_, it)| it.group == group).map(|(id, _)| id));
         let mut volumes = Vec::from_iter(self.volumes.values());
         volumes.sort_by_cached_key(|volume| Digest(lot).mix(volume.ids.0.0));
         let has_any = |volume: &&Arc<Volume>| volume.piles.iter().any(|pile| piles.contains(pile));
@@ -242,8 +285,9 @@ impl Folded {
 
     /// Takes in stripes of one table, in order of id. A volume that has `most` takes no later ones.
     pub fn add(&mut self, table: TableId, stripes: &[Stripe], most: usize) {
-        let known = self.piles().filter(|(_, pile)| pile.like.table == table);
-        let mut piles = BTreeMap::from_iter(known.map(|(id, pile)| (likeness(&pile.like), id)));
+        let before = self.piles.clone();
+        let known = before.iter().filter(|(_, pile)| pile.table == table);
+        let mut piles = BTreeMap::from_iter(known.map(|(id, pile)| (pile.likeness(), *id)));
         let row = |stripe| {
             let pile = *piles.entry(likeness(stripe)).or_insert_with(|| self.new_pile(stripe));
             self.count_in(stripe, pile)
@@ -304,25 +348,32 @@ impl Folded {
         let keys =
             self.volumes.range((table, *ALL_IDS.start())..=(table, *ALL_IDS.end())).map(|(&key, _)| key);
         Vec::from_iter(keys).into_iter().for_each(|key| self.put(key, &[]));
-        for (id, pile) in self.piles.clone().iter().filter(|(_, pile)| pile.like.table == table) {
+        for (id, pile) in self.piles.clone().iter().filter(|(_, pile)| pile.table == table) {
             self.piles.remove(id);
             self.bytes -= pile.bytes();
         }
         self.uncounted_rows.remove(&table);
     }
 
-    /// Frees its copies of the volumes that `other` has too.
+    /// Frees its copies of what `other` has too.
     pub fn share_with(&mut self, other: &Folded) {
-        for (key, volume) in &other.volumes {
-            if let Some(own) = self.volumes.get_mut(key).filter(|own| *own == volume) {
-                *own = volume.clone();
-            }
+        share(&mut self.volumes, &other.volumes);
+        share(&mut self.piles, &other.piles);
+    }
+
+    /// Frees all but one copy of each past, once it has been decoded.
+    pub fn share_pasts(&mut self) {
+        let mut pasts = BTreeSet::new();
+        for id in Vec::from_iter(self.piles.keys().copied()) {
+            let past = &mut Arc::make_mut(&mut self.piles[&id]).past;
+            *past = pasts.get(past).unwrap_or(past).clone();
+            pasts.insert(past.clone());
         }
     }
 
     /// For every stripe.
     pub fn add_moves(&mut self, moves: u32) {
-        self.piles.clone().keys().for_each(|id| Arc::make_mut(&mut self.piles[id]).like.moves += moves);
+        self.piles.clone().keys().for_each(|id| Arc::make_mut(&mut self.piles[id]).moves += moves);
     }
 
     fn put(&mut self, key: (TableId, StripeId), rows: &[Row]) {
@@ -345,13 +396,13 @@ impl Folded {
         let row = Row { id, pile, check, time, rows, weight, first, last }.rounded();
         *self.uncounted_rows.entry(table).or_default() += rows as i64 - row.rows as i64;
 
-        let Pile { like, tally, heaviest } = Arc::make_mut(&mut self.piles[&pile]);
+        let Pile { last: latest, tally, heaviest, .. } = Arc::make_mut(&mut self.piles[&pile]);
         *tally = Tally {
             stripes: tally.stripes + 1,
             rows: tally.rows + row.rows,
             weight: tally.weight + row.weight,
         };
-        (like.last, *heaviest) = (last.max(like.last), row.weight.max(*heaviest));
+        (*latest, *heaviest) = (last.max(*latest), row.weight.max(*heaviest));
         row
     }
 
@@ -372,9 +423,12 @@ impl Folded {
     }
 
     fn new_pile(&mut self, stripe: &Stripe) -> PileId {
-        let summary = Summary { rows: 0, weight: 0, time: None, ..stripe.summary };
-        let like = Stripe { id: StripeId(0), appends: 0, digest: Digest::EMPTY, summary, ..stripe.clone() };
-        let (id, pile) = (self.next_pile, Pile { like, tally: Tally::default(), heaviest: 0 });
+        let &Stripe { table, group, moves, last, summary: Summary { untimed, hourly, .. }, .. } = stripe;
+        let known = self.piles.values().find(|pile| *pile.past == stripe.past);
+        let past = known.map_or_else(|| stripe.past.as_slice().into(), |pile| pile.past.clone());
+        let pile =
+            Pile { table, group, moves, untimed, hourly, past, last, tally: Tally::default(), heaviest: 0 };
+        let id = self.next_pile;
         (self.next_pile, self.bytes) = (PileId(id.0 + 1), self.bytes + pile.bytes());
         self.piles.insert(id, Arc::new(pile));
         id
