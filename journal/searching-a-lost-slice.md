@@ -57,6 +57,9 @@ Scaled to 114 million rows, a cold `one_subscriber` moves 38 MB by the sieve alo
 **Later queries.** A sieved column is never stashed, so each search pays again, in bytes and in up to twice the CPU of a warm one. With four frozen it is six times. One rebuild was worth 6 sieves of `one_subscriber`, or 30 with filters.
 Likewise selected rows serve only their own slice, where whole lanes served the next straggler too. A column that some other query has stashed is still used. We chose the worst case over the mean, and have not compared the two under a long rough load.
 
+**A bug that came with it.** Scattering rebuilt lines asserts that each has a value, but a ring fetches nothing of a lane that must be zero. A few rows of a table of two families then panicked the query. The crate's tests
+had only nullable, wide columns. The SQL fuzzer found it before any release.
+
 ## Not done
 
 - **A cheaper moved byte.** A whole rebuild still adds 7 to 9 ns of CPU for each byte. Of the added CPU the stash has about a seventh, copying a tenth, the code's arithmetic 6% and inflating heaps 3%. Nothing stands out.

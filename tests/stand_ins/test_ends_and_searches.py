@@ -70,3 +70,11 @@ def test_a_search_of_lost_slices_is_exact_and_moves_few_bytes(logs):
     with cluster.while_frozen(3, 4, 7, 11):
         for test in [*narrow, "address = '2001:db8::77'", "drops = 1 AND switch = 7", "drops = 0"]:
             checked_stats(logs, f"SELECT count(*), max(bytes), max(address) FROM t WHERE {test}")
+
+
+def test_a_ring_rebuilds_a_few_rows_of_columns_whose_other_lanes_must_be_zero(start_cluster):
+    cluster = start_cluster()
+    cluster.ask("CREATE TABLE two (k INT NOT NULL, v INT NOT NULL)")
+    cluster.deliver("two", "k,v\n" + "".join(f"{n % 97},{n}\n" for n in range(5000)))
+    question = {"sql": "SELECT max(v) FROM two WHERE k = 3", "route": "rebuilt"}
+    assert cluster.request("/v1/sql", json.dumps(question))["rows"] == [[max(range(3, 5000, 97))]]
