@@ -11,7 +11,10 @@ We expected that curing both would take most of that CPU away. **It took a tenth
 ## What was built
 
 **Zones of minutes** (`layout/src/zoning.rs`). An hour is cut after each minute that brings 1,280 rows, and each part is sorted by the index as the hour was. In a real cell that is
-every two minutes. An append of under 1,920 rows an hour is dealt exactly as before, so 65-row appends do not change. No format changes either: a directory always had minutes.
+every two minutes. An append of under 1,920 rows an hour is dealt exactly as before, so 65-row appends do not change. A directory always had minutes, so fragments keep their format.
+
+At first every table got these zones. **That was a leak,** which `aggregate/tests/golden.rs` caught: the order decides a row's slice, so an append that was retried across the upgrade could have given a peer other families of the same rows.
+We had read the exception for that in privacy.md as permission. The schema now says whether a table cuts its hours, and only new tables do.
 
 **Strays** (`store/src/strays.rs`). The lines of the hours in which a stripe has under a 64th of its lines are kept in memory, a lane at a time, once a read has wanted some
 of them. [cheap-dashboards.md](cheap-dashboards.md) had rejected a cache of their *blocks*. This keeps only their values, as the exceptions of a vector of zeros (`Packed::scatter`), so every scan reads them as they are.
@@ -56,7 +59,6 @@ It also flatters any figure that was taken just after a start.
 - **Disk:** none. Fragments took 1,969 MB against 1,968. Times are narrower, and we suppose that this pays for the padding and for less sorted switches.
 - **Loading:** not measured on a quiet machine. One large sort has become a sort by minute and many small ones.
 - **Privacy:** every member knows a row's time to within its zone, which is now minutes for a large append. It always was for a small one. Bounds on the index tell less than before.
-  A retry that is sent to both versions may deal its rows into other slices, which [privacy.md](../docs/privacy.md) already lists.
 - **Memory:** up to 12 MiB of strays, which make way for work and go when the peer is idle.
 
 ## Any ten replies for the ends: weighed, and not built

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use expr::Expr;
+use format::carry;
 use layout::{ColumnId, Labels, Schema, Table, TableId, Type, Values};
 use shardcount_aggregate::{Accumulator, Batch, Input, Kind, Measure};
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,12 +49,40 @@ fn digest(numbers: impl IntoIterator<Item = i128>) -> u64 {
     xxh3_64(&Vec::from_iter(numbers.into_iter().flat_map(i128::to_le_bytes)))
 }
 
+/// The same table, had f03f0682 made it, as an upgrade converts it.
+fn upgraded(table: &Table) -> Table {
+    let schema = &table.schema;
+    let stored = format::v22::Schema {
+        columns: carry(schema.columns().to_vec()).unwrap(),
+        families: schema.diagonal().families() as u8,
+        time: carry(schema.time()).unwrap(),
+        index: carry(schema.index().to_vec()).unwrap(),
+        is_lookup: schema.is_lookup(),
+        altered: carry(schema.altered()).unwrap(),
+    };
+    Table { schema: carry(stored).unwrap(), ..table.clone() }
+}
+
+/// A piece's digest covers its directory and its symbols, however they are compressed.
+fn digest_of_pieces(table: &Table, batch: RecordBatch) -> u64 {
+    digest(layout::encode(table, batch).unwrap().pieces[0].digests.map(|slot| slot.0.into()))
+}
+
+#[test]
+fn a_new_table_differs_only_in_cutting_full_hours() {
+    let pieces = |(table, batch): (Arc<Table>, _)| digest_of_pieces(&table, batch);
+    assert_eq!(
+        [1, 13, 65, 30_000].map(fixed_rows).map(pieces),
+        [5437501137610365555, 12074666343804461886, 5510449147662163690, 11382022798544485384],
+        "How a table's rows are dealt never changes. Undo the change, or keep this way for the tables that exist."
+    );
+}
+
 #[test]
 fn rows_are_dealt_and_coded_as_they_always_were() {
-    // A piece's digest covers its directory and its symbols, however they are compressed.
     let pieces = |rows| {
         let (table, batch) = fixed_rows(rows);
-        digest(layout::encode(&table, batch).unwrap().pieces[0].digests.map(|slot| slot.0.into()))
+        digest_of_pieces(&upgraded(&table), batch)
     };
     assert_eq!(
         [1, 13, 65, 30_000].map(pieces),

@@ -38,7 +38,8 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let read = |column: ColumnId| Values::from_arrow(table, column, batch.column(column.0.into()));
     let time = schema.time().map(read).transpose()?;
     let index = schema.index().iter().copied().map(read).collect::<Result<Vec<_>, _>>()?;
-    let mut zoning = Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(&batch))?;
+    let mut zoning =
+        Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(&batch), schema.cuts_hours())?;
     for (&column, values) in schema.index().iter().zip(&index) {
         let of_zone = |rows: &[u32]| {
             let words = rows.iter().map(|&row| values.word(row as usize));

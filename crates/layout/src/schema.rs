@@ -135,6 +135,10 @@ pub struct Schema {
     index: Vec<ColumnId>,
     is_lookup: bool,
     altered: Snapshot,
+    /// Whether a full hour of an append is cut into zones of minutes. That decides which slice a row is in, and a retry that
+    /// is dealt differently can give a peer a complete record. So it never changes, and tables from before it keep whole hours.
+    #[serde(default)]
+    cuts_hours: bool,
 }
 
 impl Schema {
@@ -183,6 +187,7 @@ impl Schema {
             index: Vec::new(),
             is_lookup: false,
             altered: Snapshot(0),
+            cuts_hours: true,
         };
         for (name, ty, nullable) in columns {
             schema.push(Column { name, ty, nullable, family: Family(0), added: false })?;
@@ -323,6 +328,10 @@ impl Schema {
 
     pub fn find(&self, name: &str) -> Option<ColumnId> {
         self.ids().find(|&id| self.column(id).name == name)
+    }
+
+    pub(crate) fn cuts_hours(&self) -> bool {
+        self.cuts_hours
     }
 
     pub fn is_lookup(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Zones stay within an hour where that costs little padding, as a zone that a query's range or
 //! buckets do not cut is summed without reading its times. An hour with many rows is cut further, between
-//! minutes, so that an end of a query's range cuts few rows, which lie side by side.
+//! minutes, so that an end of a query's range cuts few rows, which lie side by side. Tables of f03f0682 keep whole hours.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -35,6 +35,7 @@ impl Zoning {
         time: Option<&Values>,
         index: &[Values],
         weights: &Weights,
+        cuts_hours: bool,
     ) -> Result<Zoning, Error> {
         let time_of = |row: u32| time.and_then(|time| time.word(row as usize));
         let minutes: Vec<_> =
@@ -50,7 +51,8 @@ impl Zoning {
         let (keys, mut runs) = (Vec::from_iter(index.iter().chain(time).map(Values::words)), Vec::new());
         for mut hour in order.chunk_by_mut(|&a, &b| hour_of(a) == hour_of(b)) {
             while !hour.is_empty() {
-                let spell = hour.split_off_mut(..first_spell(hour, minute_of)).expect("it is a part");
+                let rows = if cuts_hours { first_spell(hour, minute_of) } else { hour.len() };
+                let spell = hour.split_off_mut(..rows).expect("it is a part");
                 spell.sort_by(|&a, &b| {
                     let by_key = keys.iter().map(|key| key[a as usize].cmp(&key[b as usize]));
                     by_key.fold(Ordering::Equal, Ordering::then)
