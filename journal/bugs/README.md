@@ -239,6 +239,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
 | [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
 | [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
+| [710](710-calls-wait-for-a-hopeless-dial.md) | During a partition, a call could wait 5 s for a dial to a peer that was known to be down | Fixed |
 | [601](601-labels-in-the-trash.md) | A table that was made anew every few minutes stopped all `CREATE TABLE` | Fixed |
 | [602](602-slow-ticks-taken-for-jumps.md) | Slow disks were taken for jumps of the clocks | Fixed |
 | [603](603-full-disks-after-an-upgrade.md) | After an upgrade, full disks purged no expired rows for a day | Fixed |

@@ -233,6 +233,15 @@ impl Connection {
         self.state.lock().closed
     }
 
+    /// Only for a connection that has no socket yet. It can still be used once it has.
+    pub(crate) fn fail_unsent_calls(&self) {
+        let mut state = self.state.lock();
+        let calling = std::mem::take(&mut state.calling);
+        state.outbox = Outbox::default();
+        drop(state);
+        calling.into_values().for_each(|done| drop(done.send(Err(NetError::Unreachable(self.peer)))));
+    }
+
     /// Fails every call with `error`, and stops every handler.
     pub(crate) fn close(&self, error: NetError) {
         let mut old = std::mem::replace(&mut *self.state.lock(), State { closed: true, ..State::default() });

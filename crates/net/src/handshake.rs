@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use crate::link::HOPEFUL_DIAL;
 use crate::read_ahead::ReadAhead;
 use crate::{Net, PeerId, identity};
 
@@ -62,9 +63,28 @@ impl Hello {
 
 impl Net {
     /// A peer that `was_down` takes no turn, or a few dead machines would hold up the dials to all the living.
-    pub(crate) async fn dial(&self, peer: PeerId, address: &str, was_down: bool) -> io::Result<Greeted> {
+    /// If its machine does not answer soon, the caller is told that it `is_hopeless`, and the dial goes on.
+    pub(crate) async fn dial(
+        &self,
+        peer: PeerId,
+        address: &str,
+        was_down: bool,
+        is_hopeless: impl FnOnce(),
+    ) -> io::Result<Greeted> {
         let greet = async {
-            let mut stream = self.0.host.network().dial(address).await?;
+            let mut connect = self.0.host.network().dial(address);
+            let soon = if was_down {
+                self.within(HOPEFUL_DIAL, &mut connect).await
+            } else {
+                Some((&mut connect).await)
+            };
+            let mut stream = match soon {
+                Some(stream) => stream?,
+                None => {
+                    is_hopeless();
+                    connect.await?
+                }
+            };
             if let Some(tls) = &self.0.tls {
                 stream = Box::new(tls.connector.connect(identity::name(peer), ReadAhead::new(stream)).await?);
             }

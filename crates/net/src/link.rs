@@ -24,7 +24,7 @@ const REDIAL_ON_DEMAND: Duration = Duration::from_millis(50);
 const REDIAL_UNASKED: Duration = Duration::from_secs(1);
 const INTEREST: Duration = Duration::from_secs(30);
 /// Calls to a peer that is Down wait only for a dial younger than this: an older one is going nowhere.
-const HOPEFUL_DIAL: Duration = Duration::from_millis(250);
+pub(crate) const HOPEFUL_DIAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Link {
     pub peer: PeerId,
@@ -222,7 +222,8 @@ impl Link {
             // Made in the task, because dropping it takes the lock that the spawner holds.
             let attempt = Attempt { net: net.clone(), link, connection };
             net.until_stopped(async {
-                match net.dial(attempt.link.peer, &address, was_down).await {
+                let is_hopeless = || attempt.connection.fail_unsent_calls();
+                match net.dial(attempt.link.peer, &address, was_down, is_hopeless).await {
                     Ok(greeted) => attempt.drive(greeted, true).await,
                     Err(error) => {
                         tracing::debug!(peer = %attempt.link.peer, %error, "cannot connect");

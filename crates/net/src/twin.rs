@@ -35,7 +35,7 @@ impl Net {
     }
 
     async fn greet_twin(&self, address: &str) -> Option<Box<dyn Stream>> {
-        let (stream, hello) = self.dial(self.me(), address, true).await.ok()?;
+        let (stream, hello) = self.dial(self.me(), address, true, || ()).await.ok()?;
         // A peer may have several addresses.
         (hello.incarnation != self.0.hello.incarnation).then_some(stream)
     }
