@@ -95,7 +95,8 @@ with one name in all histories, and each run must list just the stripes that wer
 - It demanded the same verdict on salvage from both catalogs. But a folded stripe that was open at a cut does not say whether it grew afterwards, so it is searched for appends beyond all that it has, which finds nothing. The model now allows just that.
 - In about one case of 2,000 it took a stripe for a build's though that had expired and been salvaged into another table. Cutting back a checkpoint that has a salvaged stripe opens all later ids to salvage, as it did before.
 
-Seven bugs of folding are planted in `tests/plant.py`. **The simulation has not been run against them.** They compile, and the model was run against the six that are in `records`. It caught `folded-not-repaired`, `ids-used-again`, `run-too-long`
+Seven bugs of folding are planted in `tests/plant.py`. The simulation catches each, by a seed that passes without the bug: `folded-taken-for-gone` and `folded-expires-early` by seed 0, `run-too-long` by 2,
+`ids-used-again`, `own-ids-not-salvaged` and `cut-stripe-folded` by 18, and `folded-not-repaired` by 52. The model was run against the six that are in `records`. It caught `folded-not-repaired`, `ids-used-again`, `run-too-long`
 and `folded-expires-early` in its first two cases. For `cut-stripe-folded` the result was masked by the first mistake above. It cannot catch `own-ids-not-salvaged`, which misleads both catalogs alike.
 
 ## With real peers
