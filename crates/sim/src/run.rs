@@ -66,6 +66,8 @@ impl World {
         let outcome = async {
             self.found().await?;
             self.whole().await?;
+            // Until the leader has widened it, the panel is the 14 seeds. The voters are then most of it, and cannot be given up.
+            self.sleep(5000).await;
             Nemesis::new(self).give_up_living_voters().await
         };
         let stuck = outcome.await.err();
