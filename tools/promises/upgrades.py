@@ -15,7 +15,7 @@ def replace_binary(n: Nemesis, but: list[str]) -> None:
     """Kills the peers under load and starts the new binary. Some are killed again while they convert their files, and at last all are."""
     peers = n.everyone(but)
     n.kill(peers)
-    n.cluster.binary = n.run.options["binary"]
+    n.cluster.binary, n.cluster.forced = n.run.options["binary"], n.run.options.get("settings", {})
     for longest in (0.05, 0.1, 0.2, 0.4, 0.8, 1.5, 3):
         n.start(n.rng.sample(peers, len(peers)))
         n.rest(0, longest)
