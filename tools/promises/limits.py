@@ -296,7 +296,7 @@ def crowds(n):
             n.log("fault", action=f"crowd ({kind})", peers=[], at=victims)
             n.kill(n.some(2, but=victims))  # so that peers need new connections too
             n.mend()
-            bulky = tables.csv(["batch", "region"], [["none", "r" * 100]] * 20_000)
+            bulky = tables.csv(["batch", "region"], [["many", "r" * 100]] * 20_000)
             for peer in victims:
                 n.run.require(judge.SOCKETS, f"{peer} to answer", lambda: n.client.answers(tables.BY_REGION, "logs", peer), 20)
                 n.run.require(judge.SOCKETS, f"{peer} to take an append", lambda: n.producer.appends(peer), 20)
