@@ -38,7 +38,9 @@ So the replay was too hopeful: at the lowest priority the simulation gets less o
 
 - A unit test showed that a jump back was recorded late if only the upper bound of the time was known. The product was mended.
 - `test_slow_ticks.py` saw a lead of 27 s. Its run took 33 s by the monotonic clock and 55 s by the wall clock, so the virtual machine's clock had really been set, and the cluster was right to report a jump.
-  The test now measures that, and is skipped after a step of over 2 s. Its assertion is unchanged.
+  The test now looks for such a step, and then measures once more on a new cluster. Its assertion is unchanged.
+
+With the dependencies kept, commit 580c9efb took 818 s: 266 for the build, and the rest for 3,142 tests. Two failed, for faults of the product that have been mended.
 
 ## Choices
 

@@ -75,5 +75,6 @@ The choice of one home gains nothing by itself in such a window. Its gain is the
 ## Not done
 
 **The simulation did not catch the planted bug `postman-reports-at-13` in seeds 0 to 193.** The other 806 seeds that `tests/plant.py` would try were not run, and why it escapes was not traced.
+The same edit does fail the test `no_append_is_left_with_a_member_that_has_not_synced_its_letter`.
 
 A member still looks up its log's head before and after each sync, and asks three times for the disk's room. That is some microseconds beside a sync of over a hundred, and the look-ups are what notices a log that was deleted or replaced.
