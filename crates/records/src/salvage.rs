@@ -147,6 +147,18 @@ impl View {
         kept.filter(|_| !self.has_salvaged(id))
     }
 
+    /// Whether a search may yet find given-up appends in this stripe's files. They may be newer than its kept rows, and
+    /// they are found only while the catalog lists it.
+    pub fn awaits_search(&self, id: StripeId) -> bool {
+        let left = self.salvage().and_then(|salvage| salvage.remainder(self.cell));
+        self.salvages_after(id).is_some() && left.is_none_or(|left| left.has_more || left.silent_peers > 0)
+    }
+
+    /// Whether members make a salvaged stripe from this one's files, which they must then keep even if it has been deleted.
+    pub fn is_copied(&self, id: StripeId) -> bool {
+        self.tails().any(|tail| tail.kept.id == id)
+    }
+
     /// Whether a salvage is open, and a lost entry may have committed a piece that was born then.
     pub fn salvages_piece(&self, group: GroupId, born: Snapshot) -> bool {
         let was_undecided = self.holdings.floors_at_cut.get(&group).is_some_and(|&floor| floor <= born);

@@ -48,8 +48,9 @@ impl Purger {
         for (table, retention) in view.retentions() {
             let is_held = hold.is_some() || retention.is_held;
             let floor = if is_held { retention.floor } else { self.due_floor(retention, lacks_room) };
-            let expired = view.stripes_before(table, floor);
-            let stripes: Vec<_> = expired.map(|stripe| stripe.id).take(MOST_DELETIONS).collect();
+            let expired = view.stripes_before(table, floor).map(|stripe| stripe.id);
+            let stripes: Vec<_> =
+                expired.filter(|&id| !view.awaits_search(id)).take(MOST_DELETIONS).collect();
             if lacks_room && !stripes.is_empty() {
                 self.made_room = Some(now);
             }

@@ -74,7 +74,7 @@ impl Peer {
                 store.take_apart(id);
                 return None;
             }
-            return store.has_any_of(id).then_some(Chore::Discard);
+            return (store.has_any_of(id) && !view.is_copied(id)).then_some(Chore::Discard);
         };
         if let Some(slot) = self.forgotten_slot(view, stripe) {
             return Some(Chore::ReportForgotten(slot));

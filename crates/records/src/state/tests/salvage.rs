@@ -93,3 +93,40 @@ fn a_checkpoint_from_a_lost_end_is_cut_back_to_the_stripes_that_were_kept() {
         assert_eq!(retry, Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None });
     }
 }
+
+#[test]
+fn a_cut_stripe_is_needed_until_all_have_been_searched_and_its_files_while_they_are_copied() {
+    let mut script = Script::small(14);
+    let home = script.home().id;
+    script.append(home, 40, None);
+    let kept = script.state.clone();
+    script.append(home, 60, None);
+    let whole = script.stripe();
+    script.state = kept;
+    let needs =
+        |script: &Script| (script.followed.awaits_search(whole.id), script.followed.is_copied(whole.id));
+    script.recover();
+    assert_eq!(needs(&script), (true, false));
+
+    for (has_more, silent_peers, waits) in [(true, 0, true), (false, 5, true), (false, 0, false)] {
+        let remainder = Remainder { has_more, silent_peers, ..Remainder::default() };
+        let (cell, seen) = (CellId(0), script.state.snapshot);
+        script.run(Command::Salvage(Box::new(Finds {
+            cell,
+            seen,
+            tables: vec![],
+            finds: vec![],
+            remainder,
+        })));
+        assert_eq!(needs(&script), (waits, false));
+    }
+
+    script.run(script.salvage(Found::Tail {
+        name: whole.name(),
+        summary: whole.summary,
+        entries: Vec::new(),
+    }));
+    assert_eq!(needs(&script), (false, true));
+    script.run(Command::Purge { what: Purged::Unsalvaged, seen: script.state.snapshot });
+    assert_eq!(needs(&script), (false, false));
+}
