@@ -43,6 +43,8 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 1b380714 with changes that were not yet committed | 53202, 53203 | `given-up-rows`, and twice in cells | 3 of 3 | 5,250 | 2,058 | 39 |
 | 4a6239a7 | 53203, 53204 | six of the new scenarios | 6 of 6 | 7,567 | 4,121 | 113 |
 | dc7e98c0 | 53205; 53201 for `late-and-unmarked` | those on late requests, the trash and given-up rows, and `upgrade` | 16 of 16 | 23,570 | 13,175 | 147 |
+| 580c9efb | 64101 | all, with the audit and 49 new scenarios | 151 of 159 | 185,383 | 95,803 | 2,070 |
+| 6c4098b0 | 64102 | 28 of the new scenarios, the three that were mended, and three others | 34 of 34 | 52,945 | 29,366 | 528 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -253,6 +255,50 @@ The simulation ran beside the check. It has no switch that forces a recovery, an
 
 All nine pass on 4a6239a7, which shows little: a seed takes another course on other code, and only one of them gave rows up there. The new seeds are the evidence.
 A seed can also take another course under `--log debug,openraft=off`, with which 3220008 passed. It failed as before with `info` and with `warn,simulate=debug`.
+
+## On 580c9efb and 6c4098b0
+
+Run by one who had not written the code, on 24 cores at a load average of 59 to 468. Folding, the post, screening, the sieve, the register and patched checkpoints were new, and no scenario was large enough to reach any of them.
+So 45 scenarios are repeated with the first three forced (`forced.py`), and four are new. Each has a control that fails unless it reached what it aims at, though none shows that a `forced:` scenario screened.
+No bug was planted to see them fail. On real peers no answer was wrong, no acknowledged row was lost, and `privacy` found nothing. On 64101, 26 answers could not be judged, and these failed:
+
+- **`stolen-peer`: 64, and `listener-and-load`: 70.** Bugs 53 and 417, as before. `long-queries` (bug 427) now passes.
+- **`refusals`, `bad-loads` and `crowds`** were wrong themselves. Their bad number was the word `none`, which is read as NULL since commit 4da92762. It is now `many`, and nothing else in them has changed.
+- **`registered-fragments`: 25.** Four emptied peers repaired about seven of 1,026 stripes a second, steadily, and had 438 left after 87 of their 90 s. The load average was 300.
+  It passed on 64102 at 142, with the same limit. That fits a starved machine, but the binary differed too, so it is not proved.
+- **`forced:five-wiped`: 74.** It waited for status to count a lost stripe. Six counted as unreadable for a moment, while six were moving, and then all were repaired and every answer was right.
+  So the five peers had probably handed their fragments on, and the scenario had destroyed too little. It is left as it is.
+- **`late-across-recover`: 19.** One append with rows from before the horizon got `bad_rows`, after `recover` and before the retention was set again. [recovery.md](../docs/recovery.md) says that it will. The judge does not allow it, and is left as it is.
+
+The SQL fuzzer agreed on 3,999 of 4,000 queries from seed 6410100, on 580c9efb. One of round 6410115 gets `too_few_peers` while four peers are frozen, and does so on 786362e6 too. That fits bug 72.
+
+| binary | first seed | plain | `--alter` | `--large` | `--trash` | `--give-up` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 580c9efb | 6410000 | 60 of 60 | 59 of 59 | 48 of 48 | 48 of 48 | 44 of 48 |
+| 6c4098b0 | 6420000 | 24 of 24 | 22 of 23 | 12 of 12 | 12 of 12 | 11 of 12 |
+
+- **`--alter` 6420001 lost given-up rows, which breaks promise 84.** After `recover`, with all 14 peers up, the first salvaged stripe stayed at seven fragments for good. Replay it with `--log warn,openraft=off,simulate=debug`, since `debug` gives it another course.
+  The cause is inferred from the counts of stripes and from the code. The lost end had raised a table's floor. Stripes under a floor are deleted during the hold too (`detector::purge`), and one that `recover` has cut is judged by its kept rows alone.
+  Members then discard its file, which is the only source of its tail (`copy_with_tail`). Had the deletion come before the search, nothing would have shown the loss. The same logic is in 786362e6. Kept rows are not at risk.
+- **`--give-up` 6410001, 6410023, 6410028, 6410036 and 6420004:** `recover` was refused for too few arbiters, as the first four's replies show. Those were cut 1.1 to 1.3 s after the founding, probably while the panel was still the 14 seeds. Nobody looked at the panel.
+  Commit ae7ed676 waits 5 s before the cut. That is set-up, and asks as much of the given-up voters. But no seed now cuts while the first panel is being widened.
+
+### Changes to tests from 786362e6 to 15216d4d, reviewed
+
+By reading, by one who had written neither them nor the code. No older fault test has another limit, timing or seed.
+
+- **Stricter.** `test_slow_voters.py` and `test_repair_on_a_busy_machine.py` are no longer expected to fail. `test_slow_ticks.py` is never skipped, and measures again only if the machine's clock was set, whatever it had found.
+  `test_repair_during_a_move.py` now asserts that its stripe is unreadable. It starts the emptied voters after the recovery, so it no longer has them present during one.
+- **As strict.** `test_passing_read_errors.py` and the check's `READS` cover the new system call. `hedge.rs` pins a new wait, 20 ms for 40, from both sides. `golden.rs` keeps its old digests for an upgraded table.
+- **`running.rs` checks less by itself.** Values of over 40 bits were summed there, and are now only seen to be refused. Their sums are left to the kernels' hostile values, and to `large-stripes`.
+- **The fuzzer and the simulation cover a little less of the old way.** A query without rollups now always asks for screening, and five seeds in six fold stripes.
+- **Promise 62 had been reworded** in the frozen list, from "starts" to "answers". The list has its words again, and the difference is among the places where the documents promise less.
+
+Three tests that were new had been changed after they failed:
+
+- **`test_hops_in_a_row.py` is less strict than it was.** It asked that the median of nine be under the limit plus 1, and now that the least be under the limit plus 1.5, with no hedges. It shows the best case only.
+- **`arbiters.rs` is as strict.** It waits for the whole panel, and asserts what it did.
+- **The model of folding** accepts a search for appends after all that a folded stripe has, where the plain catalog makes none. That errs towards keeping. It no longer counts a stripe that was salvaged into another table as a build's, which is right. It runs 96 cases, and ran 200.
 
 ## The other failures
 
