@@ -279,7 +279,7 @@ The SQL fuzzer agreed on 3,999 of 4,000 queries from seed 6410100, on 580c9efb. 
 
 - **`--alter` 6420001 lost given-up rows, which breaks promise 84.** After `recover`, with all 14 peers up, the first salvaged stripe stayed at seven fragments for good. Replay it with `--log warn,openraft=off,simulate=debug`, since `debug` gives it another course.
   The cause is inferred from the counts of stripes and from the code. The lost end had raised a table's floor. Stripes under a floor are deleted during the hold too (`detector::purge`), and one that `recover` has cut is judged by its kept rows alone.
-  Members then discard its file, which is the only source of its tail (`copy_with_tail`). Had the deletion come before the search, nothing would have shown the loss. The same logic is in 786362e6. Kept rows are not at risk.
+  Members then discard its file, which is the only source of its tail (`copy_with_tail`). Had the deletion come before the search, nothing would have shown the loss. The same logic is in 786362e6. Kept rows are not at risk. It is [bug 780](bugs/780-given-up-rows-behind-expired-ones.md), and fixed.
 - **`--give-up` 6410001, 6410023, 6410028, 6410036 and 6420004:** `recover` was refused for too few arbiters, as the first four's replies show. Those were cut 1.1 to 1.3 s after the founding, probably while the panel was still the 14 seeds. Nobody looked at the panel.
   Commit ae7ed676 waits 5 s before the cut. That is set-up, and asks as much of the given-up voters. But no seed now cuts while the first panel is being widened.
 

@@ -13,4 +13,4 @@ It needs a purge within the lost end. Kept rows were never at risk.
 Ending the wait at the first search would avoid that, but would lose the rows if five holders were off just then.
 
 `tests/recovery/test_given_up_rows_behind_expired_ones.py` restores no row without the fix. A first form of it, in which all peers answered, passed without the fix: the copies were made before the deletion.
-So only the seed above has shown the second rule at work on peers. A unit test of `records` covers when each rule applies.
+The seed above now passes, but the two rules were not tried apart. A unit test of `records` covers when each rule applies.
