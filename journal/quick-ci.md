@@ -73,3 +73,8 @@ Short runs on 14 peers then had every answer right, against an unoptimised build
 `test_a_drain_waits_until_the_only_copy_of_a_fragment_is_handed_over` saw the drain of a frozen peer report no stripes. That looked like a drain that ends too early, and our first guess was a late report of the peer's slot.
 With eight copies on four cores it failed 2 times in 48. In one of them 13 peers held the stripe before the drain began, where the set-up means to leave 10: the emptied voters had started before `recover`, and had repaired it.
 So the drain was right, and the test's set-up had a race. The emptied peers now start after all others have heard of the recovery, and the set-up asserts that the stripe is unreadable. Under the same load 64 of 64 then passed.
+
+## A query that outran five restarts
+
+`test_drained_peers_are_switched_off_after_five_others_were_away` started five peers and asked at once. It got `range_unavailable` within 70 ms of the first one's start, before the last had logged its own.
+Nine holders ran, so the error was true, and the test had probably relied on slower queries. It now waits for the five to answer. Its assertion is unchanged. Other tests also ask just after a restart, and were not examined one by one.

@@ -123,7 +123,7 @@ def test_drained_peers_are_switched_off_after_five_others_were_away(install):
     acknowledged = within(15, lambda: cluster.append("numbers", "n,word\n0,late\n", producer="late", sequence=1, peer=0, patience=10))
     assert not acknowledged, "five of its fragments are on drained peers"
     cluster.kill(*drained)
-    cluster.restart(*away, wait=False)
+    cluster.restart(*away)
     count = lambda: cluster.rows("SELECT count(*), sum(n) FROM numbers WHERE word <> 'late'", timeout_ms=3000)
     assert eventually(count, "an answer") == [tally.expected()[0][:2]]
 
