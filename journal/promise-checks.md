@@ -45,6 +45,7 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | dc7e98c0 | 53205; 53201 for `late-and-unmarked` | those on late requests, the trash and given-up rows, and `upgrade` | 16 of 16 | 23,570 | 13,175 | 147 |
 | 580c9efb | 64101 | all, with the audit and 49 new scenarios | 151 of 159 | 185,383 | 95,803 | 2,070 |
 | 6c4098b0 | 64102 | 28 of the new scenarios, the three that were mended, and three others | 34 of 34 | 52,945 | 29,366 | 528 |
+| f0f2f89f | 64103 | four on given-up rows and expiry, after the fix of bug 780 | 3 of 4 | 4,500 | 1,913 | 37 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -283,6 +284,9 @@ The SQL fuzzer agreed on 3,999 of 4,000 queries from seed 6410100, on 580c9efb. 
 - **`--give-up` 6410001, 6410023, 6410028, 6410036 and 6420004:** `recover` was refused for too few arbiters, as the first four's replies show. Those were cut 1.1 to 1.3 s after the founding, probably while the panel was still the 14 seeds. Nobody looked at the panel.
   Commit ae7ed676 waits 5 s before the cut. That is set-up, and asks as much of the given-up voters. But no seed now cuts while the first panel is being widened.
 
+The lost rows are [bug 780](bugs/780-given-up-rows-behind-expired-ones.md). With its fix, 40 of 40 `--alter` seeds from 6430000 pass, and on real peers `given-up-rows` (64103) restored every row.
+But it failed as `late-across-recover` had, for three late appends that were refused during the hold. The rest of the check was not repeated after that fix.
+
 ### Changes to tests from 786362e6 to 15216d4d, reviewed
 
 By reading, by one who had written neither them nor the code. No older fault test has another limit, timing or seed.
@@ -293,6 +297,8 @@ By reading, by one who had written neither them nor the code. No older fault tes
 - **`running.rs` checks less by itself.** Values of over 40 bits were summed there, and are now only seen to be refused. Their sums are left to the kernels' hostile values, and to `large-stripes`.
 - **The fuzzer and the simulation cover a little less of the old way.** A query without rollups now always asks for screening, and five seeds in six fold stripes.
 - **Promise 62 had been reworded** in the frozen list, from "starts" to "answers". The list has its words again, and the difference is among the places where the documents promise less.
+
+Later, commit 526f6bd8 had a test in `test_retiring_peers.py` wait for five restarted peers. That is sound: while they are starting nine fragments are within reach, and the error that it got was true.
 
 Three tests that were new had been changed after they failed:
 
