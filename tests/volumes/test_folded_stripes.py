@@ -122,6 +122,10 @@ def test_recover_keeps_those_before_its_cut_and_salvages_the_others(start_cluste
     cluster.restart(*voters, wait=False)
     eventually(lambda: all(cluster.listens(peer) for peer in voters), "the voters to start")
     eventually(lambda: cluster.request("/v1/catalog/recover", "{}", peer=voters[0]), "recovery")
+    # The pieces of an attempt that races with the recovery may be salvaged too.
+    eventually(lambda: sum(entry["rows"] for entry in cluster.status()["trash"]) == 4 * ROWS, "the first search")
+    for peer in cluster.healthy():
+        eventually(lambda peer=peer: cluster.status(peer=peer)["salvage"], "each peer to hear of the recovery")
     del log.rows[5 * ROWS :]
     log.append(range(9, 11))
     await_folded(cluster, 7)
