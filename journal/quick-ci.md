@@ -82,5 +82,11 @@ Nine holders ran, so the error was true, and the test had probably relied on slo
 ## A fifth find
 
 `test_recover_keeps_those_before_its_cut_and_salvages_the_others` failed once in four whole runs: the trash never had exactly the four given-up appends. The first search made four finds, and a second one two seconds later made a fifth.
-The table's answers were right. The test had appended at once after `recover`, so the fifth is probably the pieces of an attempt by a writer with the old view, which was then sent again and committed. **That was not traced,** nor why the retry did not settle it.
-If so, a restored table can have rows that the live one has too. The test now appends after the first search, so it no longer tries that moment, and it still counts the trash exactly.
+The table's answers were right. The test had appended at once after `recover`, to any peer.
+
+We then sent that append to the one peer that had not been restarted, and so still had the old view. In 8 runs of 8 it answered `too_few_peers`, the retry was committed, and the restored table had five appends.
+Its surplus had exactly the count and the sum of the refused attempt. That writer's pieces were born before the recovery, so no disk can tell them from an acknowledged append's.
+The retry does not settle them, since a batch's id includes the recovery that its writer knows of. Without that, a given-up append that its producer sends again would be missing from the restored table, depending on who came first.
+
+So this is the [known price](salvage.md#where-to-learn-the-rows) of searching the disks, and the test's exact count was wrong. The manual now says that such rows are in both tables.
+The test appends after the first search, and `test_an_attempt_from_the_outage_that_is_sent_again_afterwards_is_in_neither_table_twice` tries the moment that it no longer does.

@@ -223,6 +223,23 @@ def test_retries_and_refusals_reach_no_table_twice_and_never_the_original(start_
     check(cluster, "t", [0])
 
 
+def test_an_attempt_from_the_outage_that_is_sent_again_afterwards_is_in_neither_table_twice(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    send(cluster, "t", 0)
+    end, census = LostEnd(cluster), "SELECT batch, count(*) FROM {} GROUP BY 1 ORDER BY 1"
+    send(cluster, "t", 1)
+    attempt = lambda: cluster.append("t", "batch,n\n7,1\n", producer="switch", sequence=1, peer=end.others[0])
+    end.stop(blackout=False)
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(eventually, attempt, "an acknowledgement")
+        end.resume()
+    assert sending.result()["rows"] == 1
+    assert by_every_route(cluster, census.format("t")) == [[0, ROWS], [7, 1]]
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert by_every_route(cluster, census.format("lost")) in ([[1, ROWS]], [[1, ROWS], [7, 1]])
+
+
 def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
     cluster = start_cluster(peers=28, flags=["--cell-size", 14, *FLAGS])
     create(cluster, "t")
