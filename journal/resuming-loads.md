@@ -21,6 +21,25 @@ The price, for 3 million rows of 4 columns on 18 peers of one busy machine, twic
 
 The cutter also took any quote to open a field, though a peer takes `5"` as plain text. It could then cut inside a quoted newline.
 
+## Generations and notes
+
+The marks above are gone. They cost two commits and a read before each append, one after another ([bug 417](bugs/417-slow-load.md)), and three changes to them had lost or doubled rows.
+The cause was that the catalog could not do two things in one step: commit rows with the progress, and read the progress while stopping earlier runs. It now does both.
+
+| option | |
+| --- | --- |
+| One record for the load, with one note | Eight appends commit in any order, so a note cannot say which are stored |
+| One command that fences all eight producers | Not needed. A run sends nothing until it has fenced all eight, and it reads each as it fences it. So it sees whatever a slower rival got in |
+| The catalog picks the next generation | A client hedges its requests, and the late copy would fence its own run. So the client picks, and a fence is a maximum |
+| Notes of 64 bytes | The reply to a fence is an `Outcome`, and the catalog keeps 131,072 of those. 32 bytes hold a count and 64 bits of a digest, where a mark had 40 |
+| The row at which a file ended, in the note | It would replace the search for the rows that give the digest. But a torn or blank line would then have to be counted alike in two places. The search stays, and runs only for a chunk that has grown |
+| **A generation and a note for each producer** | Chosen. The others were only reasoned about |
+
+Chunks keep their numbers however often a file grows: what a chunk gains is a second append by the same producer, with the whole chunk's digest. So the list of former ends went too.
+A resumed load sends exactly what is missing, where it sent up to eight chunks again. It refuses if any of its eight producers has been forgotten.
+
+One read is left, of the table's closed times. It now serves all chunks that can go without a wait, so none is checked against an older reading than before.
+
 ## Setting bad rows aside
 
 Taking bad rows out before cutting would move every later row into another chunk, and a load that stopped at a bad row could not be resumed with `--bad-rows`.

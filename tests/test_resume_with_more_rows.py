@@ -1,18 +1,17 @@
 """Rows that a load had not sent may be added before it is resumed."""
-import contextlib
 import json
 import re
 import signal
 import subprocess
+import threading
 
 import pyarrow as pa
 import pyarrow.feather
 import pyarrow.parquet
 import pytest
 
-from cluster import PATIENCE, Refused, eventually
+from cluster import PATIENCE, eventually, refused
 from test_horizon import gateway
-from test_load_across_recover import is_mark
 
 
 def test_rows_are_added_after_those_that_were_sent(cluster):
@@ -83,46 +82,75 @@ def test_bad_rows_on_both_sides_of_a_former_end_are_set_aside_once(cluster, tmp_
         assert re.findall(r"line (\d+)", report) == [str(n + 2) for n in bad if n < rows]
 
 
-def third_mark(cluster, table, path, *resume):
-    """Runs a load, and returns its name and the request that saves its third mark. A first run is killed before that arrives."""
-    requests = []
+@pytest.mark.parametrize("when", ["before_its_append", "after_it"])
+@pytest.mark.parametrize("at_first, then", [(250, 280), (280, 250), (280, 200)])
+def test_the_append_of_a_killed_run_arrives_once_the_next_run_has_begun(cluster, tmp_path, at_first, then, when):
+    path, late, errors = tmp_path / "rows.csv", [], []
+    text = lambda numbers: "n\n" + "".join(f"{n}\n" for n in numbers)
+    load, has_started = Load(cluster, f"late_{at_first}_{then}_{when}", path), threading.Event()
 
-    def watch(request):
-        if is_mark(request, 3):
-            requests.append(request)
-            if not resume:
-                loader.kill()
-                raise ConnectionAbortedError
+    def start(address, rows):
+        path.write_text(text(range(rows)))
+        argv = [cluster.binary, "load", load.table, *map(str, load.arguments), "--peer", address, "--token", cluster.token]
+        return subprocess.Popen(argv, stderr=subprocess.PIPE, text=True)
 
-    with gateway(cluster, watch) as address:
-        argv = [cluster.binary, "load", table, path, "--batch-rows", "100", *resume, "--peer", address, "--token", cluster.token]
-        loader = subprocess.Popen(argv, stderr=subprocess.PIPE, text=True)
-        _, report = loader.communicate(timeout=PATIENCE)
-    assert requests and (loader.returncode == 0) == bool(resume), report
-    return re.search(r"--resume (\w+)", report)[1], requests[0]
+    def kill_at_the_third(request):
+        if "-2&sequence=" in request and has_started.wait(PATIENCE):
+            late.append(request)
+            first.kill()
+            raise ConnectionAbortedError
 
+    def deliver():
+        errors.append(refused(cluster.request, late[0], text(range(200, at_first)), "text/csv").code)
 
-@pytest.mark.parametrize("at_first, then", [(250, 280), (280, 250)])
-def test_the_mark_of_a_killed_run_arrives_after_the_next_run(cluster, tmp_path, at_first, then):
-    path = tmp_path / "rows.csv"
-    write = lambda rows: path.write_text("n\n" + "".join(f"{n}\n" for n in range(rows)))
-    sequence = lambda request: int(re.search(r"sequence=(\d+)", request)[1])
-    # The worst late mark is one with the greater digest, as it has in every other table.
-    for attempt in range(40):
-        load = Load(cluster, f"late_{at_first}_{attempt}", path)
-        write(at_first)
-        name, late = third_mark(cluster, load.table, path)
-        write(then)
-        _, in_time = third_mark(cluster, load.table, path, "--resume", name)
-        if sequence(late) > sequence(in_time):
-            break
-    with contextlib.suppress(Refused):
-        cluster.request(late, b"", "application/x-ndjson")
-    load.arguments += ["--resume", name]
+    with gateway(cluster, kill_at_the_third) as address:
+        first = start(address, at_first)
+        has_started.set()
+        load.arguments += re.search(r"(--resume) (\w+)", first.communicate(timeout=PATIENCE)[1]).groups()
+    with gateway(cluster, lambda request: when == "before_its_append" and "-2&sequence=" in request and deliver()) as address:
+        second = start(address, then)
+        report = second.communicate(timeout=PATIENCE)
+    deliver()
+    assert second.returncode == 0 and set(errors) <= {"stale_generation", "stale_sequence"}, report
+    assert load.numbers() == list(range(then))
     for rows in (280, 420):
-        write(rows)
+        path.write_text(text(range(rows)))
         load.run()
         assert load.numbers() == list(range(rows))
+
+
+def test_rows_that_a_file_had_gained_are_missing_before_later_ones(cluster, tmp_path):
+    path = tmp_path / "rows.csv"
+    load, write = Load(cluster, "gap", path), WRITERS["csv"]
+    write(range(150), path)
+    load.run()
+
+    def lose_the_rest_of_the_second_chunk(request):
+        if "-1&sequence=" in request:
+            eventually(lambda: len(load.numbers()) == 380, "the later appends")
+            resumed.kill()
+            raise ConnectionAbortedError
+
+    write(range(430), path)
+    with gateway(cluster, lose_the_rest_of_the_second_chunk) as address:
+        resumed = subprocess.Popen([cluster.binary, "load", "gap", *map(str, load.arguments), "--peer", address, "--token", cluster.token])
+        resumed.wait(PATIENCE)
+    assert load.numbers() == [*range(150), *range(200, 430)]
+    write(range(1500), path)
+    assert "all 1,500 rows" in load.run()
+    assert load.numbers() == list(range(1500))
+
+
+def test_a_load_is_not_resumed_without_all_its_notes(cluster, tmp_path):
+    WRITERS["csv"](range(1000), path := tmp_path / "rows.csv")
+    load = Load(cluster, "noteless", path)
+    load.run()
+    cluster.command("forget-producers", "noteless", "--prefix", f"load-{load.arguments[-1]}-3")
+    assert "knows of no load" in load.run(ok=False)
+    # As f03f0682 sent a first chunk.
+    cluster.append("noteless", "n\n1000\n", producer="load-older-0", sequence=0)
+    assert "begun by an earlier version" in cluster.command("load", "noteless", path, "--resume", "older", ok=False)
+    assert load.numbers() == list(range(1001))
 
 
 def test_a_run_that_was_only_paused_stops_once_another_has_begun(cluster):

@@ -3,17 +3,15 @@ import subprocess
 import time
 
 from cluster import PATIENCE
-from known_issues import open_bug
 from test_horizon import gateway
 
 
-@open_bug(417, every_time=False)
 def test_a_load_has_several_appends_under_way_when_each_request_is_slow(cluster):
     cluster.ask("CREATE TABLE t (n BIGINT, w VARCHAR)")
     starts, delay = [], 0.1
 
     def hold(path):
-        if "sequence=" in path and "-mark&" not in path and "-runs&" not in path:
+        if "sequence=" in path:
             starts.append(time.monotonic())
         time.sleep(delay)
 

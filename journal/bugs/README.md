@@ -199,7 +199,7 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [414](414-nullif-of-networks.md) | `nullif` of two networks was a network | Fixed |
 | [415](415-panel-of-the-retired.md) | Two restarts soon after a recovery stop the cluster | Fixed |
 | [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | Fixed |
-| [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
+| [417](417-slow-load.md) | A load is very slow when requests are | Fixed |
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | Fixed |
 | [420](420-piece-behind-an-unnoticed-gap.md) | A member whose log had just been replaced acknowledged a piece behind the gap | Fixed |
 | [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |

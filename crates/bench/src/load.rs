@@ -132,6 +132,7 @@ impl Loader {
                 table,
                 table_id: None,
                 recovered_at: None,
+                generation: None,
                 content_type: "text/csv",
                 body,
                 producer,

@@ -41,5 +41,6 @@ pub use records::{
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, StripeRef, Tally};
+pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};

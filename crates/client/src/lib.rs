@@ -30,7 +30,9 @@ use tokio::time::{Instant, sleep, timeout};
 pub use description::{Description, Process, Unreadable};
 pub use race::Attempts;
 use race::Race;
-pub use replies::{Ack, Answer, Bound, ClosedTimes, Column, Failure, Stats, Table, TableColumn};
+pub use replies::{
+    Ack, Answer, Bound, ClosedTimes, Column, Failure, Fenced, LatestAppend, Stats, Table, TableColumn,
+};
 use retry::Budget;
 pub use retry::{Overload, Policy};
 use transport::{Request, Transport};
@@ -54,6 +56,8 @@ pub struct Batch<'a> {
     pub body: Bytes,
     pub producer: &'a str,
     pub sequence: u64,
+    /// The producer's generation, and a note that [`Client::fence`] gives back.
+    pub generation: Option<(u64, &'a str)>,
 }
 
 /// Cheap to clone; clones share their connections and their budget of retries.
@@ -178,11 +182,16 @@ impl Client {
     }
 
     pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
-        let Batch { table, table_id, recovered_at, content_type, body, producer, sequence } = batch;
+        let Batch { table, table_id, recovered_at, content_type, body, producer, sequence, generation } =
+            batch;
         let (table, producer) = (escape(table), escape(producer));
         let id = table_id.map(|id| format!("&table_id={id}")).unwrap_or_default();
         let recovery = recovered_at.map(|at| format!("&recovered_at={at}")).unwrap_or_default();
-        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}{recovery}");
+        let run = generation
+            .map(|(number, note)| format!("&generation={number}&note={}", escape(note)))
+            .unwrap_or_default();
+        let path =
+            format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}{recovery}{run}");
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 
@@ -193,6 +202,18 @@ impl Client {
     /// The first id that the cluster knows of no peer to have, or to have been invited with.
     pub async fn next_peer(&self) -> Result<u32, Failure> {
         field(self.get("/v1/invitations").await?, "next_peer")
+    }
+
+    /// Raises the producer's generation to at least this one. `table` is a name and an id.
+    pub async fn fence(
+        &self,
+        table: (&str, u64),
+        producer: &str,
+        generation: u64,
+    ) -> Result<Fenced, Failure> {
+        let path = format!("/v1/tables/{}/producers/fence", escape(table.0));
+        let fence = json!({"table_id": table.1, "producer": producer, "generation": generation});
+        self.send(&Request::post(&path, &fence)).await.0
     }
 
     /// Returns how many were forgotten.

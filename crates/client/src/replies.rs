@@ -15,6 +15,20 @@ pub struct Ack {
     pub expired: u64,
 }
 
+/// A producer, once it has been fenced.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Fenced {
+    pub generation: u64,
+    pub latest: Option<LatestAppend>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct LatestAppend {
+    pub sequence: u64,
+    pub snapshot: u64,
+    pub note: String,
+}
+
 /// `Cell` is how values are held. [`Value`] rounds integers of over 64 bits; a `Box<RawValue>` does not.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(bound = "Cell: Deserialize<'de>")]

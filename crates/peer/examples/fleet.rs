@@ -76,7 +76,11 @@ fn append(number: u64, tables: &[TableId], homes: &[GroupId], born: Snapshot) ->
         producer: Some((format!("switch-{switch}"), number)),
         author: Author::Root,
         digest: random(7),
-        request: Some(AppendRequest { body: Some(random(8)), sent_after: Some(born), expired: 0 }),
+        request: Some(AppendRequest {
+            body: Some(random(8)),
+            sent_after: Some(born),
+            ..AppendRequest::default()
+        }),
     }
 }
 

@@ -48,6 +48,10 @@ pub enum Error {
     )]
     StaleSequence { latest: u64 },
     #[error(
+        "the producer has a later generation and nothing was stored; stop, since another run has taken over"
+    )]
+    StaleGeneration,
+    #[error(
         "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers"
     )]
     TooManyProducers,
@@ -115,6 +119,7 @@ impl Error {
             | Self::ListForgotten { .. } => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::Recovered => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
+            Self::StaleGeneration => "stale_generation",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
             Self::Overloaded | Self::Overtaken | Self::MayBeLate | Self::MayBeForDroppedTable => "overloaded",

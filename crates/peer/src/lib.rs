@@ -42,6 +42,7 @@ use tokio::sync::Semaphore;
 pub use access::{Order, Permit, fingerprint};
 pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
+pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use escrow::Escrow;

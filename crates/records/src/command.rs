@@ -141,6 +141,13 @@ pub enum Command {
         table: TableId,
         prefix: String,
     },
+    /// Raises the producer's generation to at least this, and gives [`Outcome::Fenced`]. With 0 it only reads.
+    Fence {
+        table: TableId,
+        producer: String,
+        generation: u64,
+        author: Author,
+    },
     CloseStripe {
         stripe: StripeId,
     },
@@ -326,6 +333,7 @@ pub struct AppendRequest {
     pub sent_after: Option<Snapshot>,
     /// How many of its rows are behind the horizon, as far as the writer has heard.
     pub expired: u64,
+    pub generation: Option<crate::Generation>,
 }
 
 /// Some of an append's rows were behind the horizon when it was committed.
@@ -352,6 +360,7 @@ pub enum Outcome {
     Refused(Refusal),
     /// How many producers.
     Forgot(u64),
+    Fenced(crate::Fenced),
     Redeemed(u64),
 }
 
@@ -366,6 +375,8 @@ pub enum Refusal {
     UnknownTable,
     #[error("the producer has committed other rows under sequence {latest}")]
     StaleSequence { latest: u64 },
+    #[error("the producer has a later generation")]
+    StaleGeneration,
     #[error("the group is closed or gone, or its floor has passed the append")]
     GroupClosed,
     #[error("the members are not 14 peers of one cell, or one would get a second slot of some rows")]

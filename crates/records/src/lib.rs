@@ -16,6 +16,7 @@ mod command;
 mod dates;
 mod entries;
 mod feeders;
+mod generation;
 mod history;
 mod labels;
 mod lookups;
@@ -41,6 +42,7 @@ pub use command::{
     Undated,
 };
 pub use feeders::seniority;
+pub use generation::{Fenced, Generation, Note};
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;
 pub use panel::Panels;

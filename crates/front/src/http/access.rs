@@ -35,7 +35,16 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
 }
 
 pub async fn read<T: DeserializeOwned>(front: &Front, permit: Permit, body: Body) -> Result<T, Refusal> {
-    permit.require(Role::Admin)?;
+    read_as(Role::Admin, front, permit, body).await
+}
+
+pub async fn read_as<T: DeserializeOwned>(
+    role: Role,
+    front: &Front,
+    permit: Permit,
+    body: Body,
+) -> Result<T, Refusal> {
+    permit.require(role)?;
     parse(&front.intake.question(permit, body, MAX_BODY_BYTES).await?.0)
 }
 

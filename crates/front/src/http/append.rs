@@ -13,7 +13,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Ack, Admission, Arrival, Envelope, Error, Permit, Role};
+use peer::{Ack, Admission, Arrival, Envelope, Error, Generation, Note, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
+use super::producers::checked_name;
 use super::{Bearer, Front, SentAfter};
 use crate::FREE_BYTES;
 use crate::body::{self, BodyError, Compression, Flaw, Format, MAX_BODY_BYTES, parquet};
@@ -35,8 +36,6 @@ const FREE_ROOM: usize = 512 << 10;
 const USUAL_ROOM: usize = 4;
 /// Those that need more are read again with so many times as much.
 const ROOM_STEP: usize = 4;
-/// The catalog keeps every producer's name.
-const MAX_PRODUCER_BYTES: usize = 200;
 /// After this long, a client may have given up and sent its rows elsewhere, though no hang-up has arrived.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -46,6 +45,8 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
+    generation: Option<u64>,
+    note: Option<String>,
     table_id: Option<u64>,
     recovered_at: Option<u64>,
 }
@@ -71,7 +72,7 @@ pub async fn append(
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
-    let recovered_at = parameters.recovered_at;
+    let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -95,6 +96,7 @@ pub async fn append(
             permit: Some(permit),
             body: if producer.is_some() { Some(digest(&front, bytes.clone()).await) } else { None },
             producer,
+            generation,
             last_recovery: recovered_at,
             sent_after: table_id.is_none().then_some(sent_after),
         };
@@ -228,17 +230,24 @@ impl Parameters {
     fn producer(self) -> Result<Option<(String, u64)>, Refusal> {
         match (self.producer, self.sequence) {
             (None, None) => Ok(None),
-            // Bytes that are not UTF-8 have all become this one character by now, which would merge names.
-            (Some(name), _) if name.contains(char::REPLACEMENT_CHARACTER) => {
-                Err(Refusal::bad_request("give the producer's name in UTF-8, and without U+FFFD"))
-            }
-            (Some(name), Some(sequence)) if (1..=MAX_PRODUCER_BYTES).contains(&name.len()) => {
-                Ok(Some((name, sequence)))
-            }
-            _ => Err(Refusal::bad_request(format!(
-                "give both a producer of 1 to {MAX_PRODUCER_BYTES} bytes and a sequence, or neither"
-            ))),
+            (Some(name), Some(sequence)) => Ok(Some((checked_name(name)?, sequence))),
+            _ => Err(Refusal::bad_request("give both a producer and a sequence, or neither")),
         }
+    }
+
+    fn generation(&self) -> Result<Option<Generation>, Refusal> {
+        if self.generation.is_none() && self.note.is_none() {
+            return Ok(None);
+        }
+        let (Some(_), Some(number)) = (&self.producer, self.generation) else {
+            return Err(Refusal::bad_request("a note needs a generation, and a generation needs a producer"));
+        };
+        let too_long =
+            || Refusal::bad_request(format!("give a note of up to {} bytes, without NUL", Note::MOST_BYTES));
+        Ok(Some(Generation {
+            number,
+            note: Note::new(self.note.as_deref().unwrap_or_default()).ok_or_else(too_long)?,
+        }))
     }
 }
 

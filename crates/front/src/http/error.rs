@@ -82,7 +82,9 @@ fn status(error: &Error) -> StatusCode {
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)
         | Error::Recovered => StatusCode::NOT_FOUND,
-        Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
+        Error::StaleSequence { .. } | Error::StaleGeneration | Error::TooManyProducers | Error::Killed => {
+            StatusCode::CONFLICT
+        }
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded | Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => {
             StatusCode::TOO_MANY_REQUESTS

@@ -10,6 +10,7 @@ mod console;
 mod error;
 mod intake;
 mod members;
+mod producers;
 mod tables;
 mod trace;
 mod watch;
@@ -71,7 +72,8 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .merge(access::routes())
         .route("/v1/tables/{table}/rows", post(append::append))
         .route("/v1/tables/{table}", get(tables::describe))
-        .route("/v1/tables/{table}/producers/forget", post(tables::forget_producers))
+        .route("/v1/tables/{table}/producers/forget", post(producers::forget))
+        .route("/v1/tables/{table}/producers/fence", post(producers::fence))
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))

@@ -1,22 +1,20 @@
-//! What a client may learn of a table before it appends, and freeing the room of the table's producers.
+//! What a client may learn of a table before it appends.
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Json;
 use layout::Column;
 use peer::Role;
-use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::access::{Reply, read};
+use super::access::Reply;
 use super::error::Refusal;
-use super::{Bearer, Front, Ordered};
+use super::{Bearer, Front};
 use crate::cells::{Cell, Dialect};
 
-type Name = Result<Path<String>, PathRejection>;
+pub(super) type Name = Result<Path<String>, PathRejection>;
 
 pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name: Name) -> Reply {
     permit.require(Role::Append).or(permit.require(Role::Read))?;
@@ -40,21 +38,4 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
             json!({"column": column, "from_micros": closed.start, "until_micros": closed.end});
     }
     Ok(Json(description))
-}
-
-pub async fn forget_producers(
-    State(front): State<Arc<Front>>,
-    Ordered(order): Ordered,
-    name: Name,
-    body: Body,
-) -> Reply {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Which {
-        prefix: String,
-    }
-    order.permit.require(Role::Admin)?;
-    let (table, Which { prefix }) =
-        (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
-    Ok(Json(json!({"forgotten": front.peer.forget_producers(order, &table, prefix).await?})))
 }

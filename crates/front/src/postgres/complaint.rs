@@ -144,6 +144,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)
         | Error::Recovered
+        | Error::StaleGeneration
         | Error::StaleSequence { .. } => "22023",
         Error::BadSql(_) => "42601",
         Error::Mistaken(mistake, _) => match mistake {

@@ -12,6 +12,21 @@ use crate::{Error, Peer};
 /// Rows may be dated an hour and this part of their retention ahead, and still share a stripe with the others.
 const USUAL_LEAD_PARTS: u32 = 4;
 
+/// What a producer is told. `None` if another attempt may succeed.
+pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
+    Some(match refusal {
+        Refusal::StaleSequence { latest } => Error::StaleSequence { latest },
+        Refusal::StaleGeneration => Error::StaleGeneration,
+        Refusal::ForeignProducer => Error::ForeignProducer,
+        Refusal::TooMany => Error::TooManyProducers,
+        Refusal::VoterFull => Error::DisksFull,
+        Refusal::LookupFull => lookup::full(table),
+        Refusal::Revoked => Error::Unauthorized,
+        Refusal::UnknownTable => Error::UnknownTable(table.name.clone()),
+        _ => return None,
+    })
+}
+
 impl Peer {
     /// The inner error is the snapshot at which the group would not take the append. There are no `times` if the rows
     /// could not be read.
@@ -36,14 +51,7 @@ impl Peer {
                 _ = self.0.catalog.view_at(snapshot, None).await;
                 Err(Error::MayBeForDroppedTable)
             }
-            (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
-            (_, Outcome::Refused(Refusal::ForeignProducer)) => Err(Error::ForeignProducer),
-            (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
-            (_, Outcome::Refused(Refusal::VoterFull)) => Err(Error::DisksFull),
-            (_, Outcome::Refused(Refusal::LookupFull)) => Err(lookup::full(table)),
-            (_, Outcome::Refused(Refusal::Revoked)) => Err(Error::Unauthorized),
-            (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
-            (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
+            (snapshot, Outcome::Refused(refusal)) => error_of(refusal, table).map_or(Ok(Err(snapshot)), Err),
             (_, other) => unreachable!("a commit gave {other:?}"),
         }
     }
@@ -105,9 +113,13 @@ impl Peer {
             times: Vec::new(),
             no_rows_in: 0..0,
             producer: envelope.producer.clone(),
-            author: self.author_of(envelope),
+            author: self.author_of(envelope.permit),
             digest: 0,
-            request: Some(AppendRequest { body: envelope.body, ..AppendRequest::default() }),
+            request: Some(AppendRequest {
+                body: envelope.body,
+                generation: envelope.generation,
+                ..AppendRequest::default()
+            }),
         }
     }
 }

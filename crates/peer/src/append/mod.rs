@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use catalog::{AppendRequest, Author, Commit, Retention};
+use catalog::{AppendRequest, Author, Commit, Generation, Retention};
 use host::Host;
 use layout::{Snapshot, Table};
 use net::Net;
@@ -26,6 +26,7 @@ use store::Store;
 use tokio::time::{Instant, timeout};
 
 pub use self::admission::Admission;
+pub(crate) use self::commit::error_of;
 use self::deliver::{Attempt, Delivery};
 use self::times::Times;
 use crate::{Error, Peer, Permit};
@@ -49,6 +50,7 @@ pub struct Envelope {
     /// Its client's. The append is refused if that token is revoked before the commit.
     pub permit: Option<Permit>,
     pub producer: Producer,
+    pub generation: Option<Generation>,
     /// See [`Peer::recovered_at`]. The append is refused if there is a later recovery.
     pub last_recovery: Option<u64>,
     /// See [`AppendRequest::body`].
@@ -93,7 +95,7 @@ type Producer = Option<(String, u64)>;
 /// Followed by a peer's id. A listener has no other name to turn to, so no client may take one first.
 const LISTENER: &str = "listener-";
 
-fn is_of_a_listener(producer: &str) -> bool {
+pub(crate) fn is_of_a_listener(producer: &str) -> bool {
     let number = producer.strip_prefix(LISTENER).and_then(|id| id.strip_prefix('p'));
     number.is_some_and(|number| number.starts_with(|c: char| c.is_ascii_digit()))
 }
@@ -162,12 +164,12 @@ impl Peer {
         }
     }
 
-    fn author_of(&self, envelope: &Envelope) -> Author {
-        envelope.permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
+    pub(crate) fn author_of(&self, permit: Option<Permit>) -> Author {
+        permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
     }
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<Ack, Error> {
-        let &Envelope { ref producer, last_recovery, body, sent_after, .. } = envelope;
+        let &Envelope { ref producer, last_recovery, body, sent_after, generation, .. } = envelope;
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, 0, 0, envelope, None).await;
         }
@@ -203,9 +205,9 @@ impl Peer {
                 times: runs.clone(),
                 no_rows_in: times.gap(&view),
                 producer: producer.clone(),
-                author: self.author_of(envelope),
+                author: self.author_of(envelope.permit),
                 digest,
-                request: Some(AppendRequest { body, sent_after, expired }),
+                request: Some(AppendRequest { body, sent_after, expired, generation }),
             };
             match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),

@@ -1,5 +1,7 @@
 //! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
 
+use std::sync::Arc;
+
 use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId, Type};
 use net::PeerId;
 
@@ -8,7 +10,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_BYTES, lookup_width};
-use crate::{Author, Behind, CellId, Commit, Outcome, Refusal, Role, Stripe, StripeRef};
+use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
@@ -88,37 +90,27 @@ impl State {
             commit;
         let Commit { times, no_rows_in, producer, .. } = &commit;
         let columns = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.schema.columns().len();
+        let generation = commit.request.and_then(|request| request.generation);
         let mut new_producer = None;
         if let Some((name, sequence)) = producer {
             match self.producers.get(table, name) {
                 Some(known) => {
-                    self.may_use(&known, author)?;
+                    self.may_use(known, author)?;
                     let latest = known.sequence;
-                    if latest == *sequence && known.has_rows_of(&commit) {
-                        return Ok(known.reply());
-                    } else if latest >= *sequence {
-                        return Err(Refusal::StaleSequence { latest });
+                    if known.has_appended() && latest >= *sequence {
+                        let is_retry = latest == *sequence && known.has_rows_of(&commit);
+                        return is_retry.then(|| known.reply()).ok_or(Refusal::StaleSequence { latest });
+                    }
+                    if generation.unwrap_or_default().number < known.fenced().generation.number {
+                        return Err(Refusal::StaleGeneration);
                     }
                 }
-                None => new_producer = Some(name),
+                None => new_producer = Some(name.as_str()),
             }
         }
-        // Only now, because this may be the second delivery of a commit that came before the revocation.
-        let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
-        let rationed = (role != Role::Admin).then_some(author);
-        let limit = self.settings.producer_bytes;
-        if new_producer.is_some_and(|name| !self.producers.has_room(table, name, rationed, limit)) {
-            return Err(Refusal::TooMany);
-        }
         let (snapshot, rows, behind) = (self.snapshot, summary.rows, self.behind(&commit, self.snapshot));
-        // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.
-        if rows == 0
-            && new_producer.is_some()
-            && self.producers.bytes() > FEW_PRODUCERS_BYTES
-            && self.seated.iter().filter_map(|voter| self.common.peers.get(voter)).any(|it| it.is_full())
-        {
-            return Err(Refusal::VoterFull);
-        }
+        // Only now, because this may be the second delivery of a commit that came before the revocation.
+        self.check_author(table, author, new_producer, rows)?;
         if rows > 0 {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
@@ -151,10 +143,50 @@ impl State {
         }
         if let Some((name, sequence)) = producer {
             let (sequence, body) = (*sequence, commit.request.and_then(|request| request.body));
-            let latest = Producer { sequence, snapshot, rows, author, digest, body, behind };
+            let generation = generation.map(Arc::new);
+            let latest = Producer { sequence, snapshot, rows, author, digest, body, behind, generation };
             self.producers.record(table, name, latest);
         }
         Ok(Outcome::Committed { snapshot, rows, behind })
+    }
+
+    /// Whether the author's token is valid, and there is room for its new producer, which brings so many rows.
+    fn check_author(
+        &self,
+        table: TableId,
+        author: Author,
+        new_producer: Option<&str>,
+        rows: u64,
+    ) -> Result<(), Refusal> {
+        let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
+        let Some(name) = new_producer else { return Ok(()) };
+        let rationed = (role != Role::Admin).then_some(author);
+        if !self.producers.has_room(table, name, rationed, self.settings.producer_bytes) {
+            return Err(Refusal::TooMany);
+        }
+        // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.
+        if rows == 0
+            && self.producers.bytes() > FEW_PRODUCERS_BYTES
+            && self.seated.iter().filter_map(|voter| self.common.peers.get(voter)).any(|it| it.is_full())
+        {
+            return Err(Refusal::VoterFull);
+        }
+        Ok(())
+    }
+
+    /// A generation never falls, so a second or a late delivery changes nothing.
+    pub(super) fn fence(&mut self, table: TableId, name: &str, number: u64, author: Author) -> Decision {
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let known = self.producers.get(table, name).cloned();
+        self.check_author(table, author, (known.is_none() && number > 0).then_some(name), 0)?;
+        let mut producer = known.unwrap_or_else(|| Producer::without_appends(author));
+        self.may_use(&producer, author)?;
+        let earlier = producer.fenced().generation;
+        if number > earlier.number {
+            producer.generation = Some(Arc::new(Generation { number, ..earlier }));
+            self.producers.record(table, name, producer.clone());
+        }
+        Ok(Outcome::Fenced(producer.fenced()))
     }
 
     /// A peer may use any name: it asks so whether a client's rows are committed.

@@ -159,7 +159,11 @@ impl State {
             return Ok(());
         };
         // A producer that is sending all its appends again has shown by the one before that it means the new table.
-        if self.producers.get(commit.table, name).is_some_and(|known| known.sequence + 1 == *sequence) {
+        if self
+            .producers
+            .get(commit.table, name)
+            .is_some_and(|known| known.has_appended() && known.sequence + 1 == *sequence)
+        {
             return Ok(());
         }
         let original = self.last_appends.original_of(&self.common.tables[&commit.table].name, commit);

@@ -234,6 +234,9 @@ impl State {
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
             Command::Commit(commit) => self.commit(commit),
             Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
+            Command::Fence { table, producer, generation, author } => {
+                self.fence(table, &producer, generation, author)
+            }
             Command::CloseStripe { stripe } => self.close_stripe(stripe),
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),

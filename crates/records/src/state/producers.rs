@@ -15,14 +15,16 @@ use imbl::OrdMap;
 use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Behind, Commit, Outcome};
+use crate::{Author, Behind, Commit, Fenced, Generation, Outcome};
 
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
+const GENERATION_BYTES: u64 = 64;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Producer {
     pub sequence: u64,
+    /// 0 if it has only been fenced.
     pub snapshot: Snapshot,
     pub rows: u64,
     pub author: Author,
@@ -32,9 +34,29 @@ pub(super) struct Producer {
     pub body: Option<u64>,
     #[serde(default)]
     pub behind: Option<Behind>,
+    #[serde(default)]
+    pub generation: Option<Arc<Generation>>,
 }
 
 impl Producer {
+    pub fn without_appends(author: Author) -> Producer {
+        let (sequence, snapshot, rows, digest, body, behind, generation) = Default::default();
+        Producer { sequence, snapshot, rows, author, digest, body, behind, generation }
+    }
+
+    pub fn has_appended(&self) -> bool {
+        self.snapshot > Snapshot(0)
+    }
+
+    pub fn fenced(&self) -> Fenced {
+        let generation = self.generation.as_deref().copied().unwrap_or_default();
+        Fenced { generation, sequence: self.sequence, snapshot: self.snapshot }
+    }
+
+    fn bytes(&self, name: &str) -> u64 {
+        bytes_of(name) + self.generation.as_ref().map_or(0, |_| GENERATION_BYTES)
+    }
+
     pub fn has_rows_of(&self, commit: &Commit) -> bool {
         match commit.request {
             Some(request) => {
@@ -69,22 +91,24 @@ fn bytes_of(name: &str) -> u64 {
 
 impl OfTable {
     fn remove(&mut self, name: &str) {
-        let Some(Producer { author, .. }) = self.by_name.remove(name) else { return };
-        self.bytes_by_author[&author] -= bytes_of(name);
+        let Some(producer @ Producer { author, .. }) = self.by_name.remove(name) else { return };
+        self.bytes_by_author[&author] -= producer.bytes(name);
         if self.bytes_by_author[&author] == 0 {
             self.bytes_by_author.remove(&author);
         }
-        self.bytes -= bytes_of(name);
+        self.bytes -= producer.bytes(name);
     }
 }
 
 impl Producers {
-    pub fn get(&self, table: TableId, name: &str) -> Option<Producer> {
-        self.0.get(&table)?.by_name.get(name).copied()
+    pub fn get(&self, table: TableId, name: &str) -> Option<&Producer> {
+        self.0.get(&table)?.by_name.get(name)
     }
 
+    /// Those that have appended.
     pub fn of(&self, table: TableId) -> impl Iterator<Item = (&Arc<str>, &Producer)> {
-        self.0.get(&table).into_iter().flat_map(|of_table| &of_table.by_name)
+        let all = self.0.get(&table).into_iter().flat_map(|of_table| &of_table.by_name);
+        all.filter(|(_, producer)| producer.has_appended())
     }
 
     pub fn bytes(&self) -> u64 {
@@ -102,13 +126,16 @@ impl Producers {
 
     pub fn record(&mut self, table: TableId, name: &str, producer: Producer) {
         let of_table = self.0.entry(table).or_default();
-        if let Some(known) = of_table.by_name.get_mut(name).filter(|known| known.author == producer.author) {
+        let (author, bytes) = (producer.author, producer.bytes(name));
+        if let Some(known) =
+            of_table.by_name.get_mut(name).filter(|it| (it.author, it.bytes(name)) == (author, bytes))
+        {
             *known = producer;
         } else {
             of_table.remove(name);
             of_table.by_name.insert(name.into(), producer);
-            of_table.bytes += bytes_of(name);
-            *of_table.bytes_by_author.entry(producer.author).or_default() += bytes_of(name);
+            of_table.bytes += bytes;
+            *of_table.bytes_by_author.entry(author).or_default() += bytes;
         }
     }
 

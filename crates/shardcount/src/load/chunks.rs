@@ -8,10 +8,9 @@ use anyhow::{Context, anyhow};
 use arrow::datatypes::SchemaRef;
 use client::ClosedTimes;
 use front::body::csv::Remark;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream, Peekable};
+use futures::{FutureExt, StreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use ring::digest::Digest;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -19,6 +18,7 @@ use super::bad_rows::BadRowsFiles;
 use super::check::{Checked, Rules, check};
 use super::cut::{self, Chunk, Format};
 use super::digest;
+use super::progress::Progress;
 use crate::shell::render::printable;
 
 /// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
@@ -33,9 +33,9 @@ pub struct Unchecked {
 }
 
 pub struct Chunks {
-    checked: BoxStream<'static, anyhow::Result<Ahead>>,
-    /// Of a chunk that has been split. It comes next.
-    rest: Option<Chunk>,
+    checked: Peekable<BoxStream<'static, anyhow::Result<Ahead>>>,
+    /// Up to the chunk that was read last: without it, and with it.
+    progress: (Progress, Progress),
     /// As they were when the load began.
     rules: Rules,
     /// Each remark is made once about a file.
@@ -46,16 +46,6 @@ pub struct Chunks {
 
 /// A chunk as it was cut, and what the first rules made of it.
 pub struct Ahead(Chunk, Checked);
-
-impl Ahead {
-    pub fn digest(&self) -> Digest {
-        self.1.digest
-    }
-
-    pub fn digests_after_each_row(&self) -> anyhow::Result<Vec<Digest>> {
-        digest::after_each_row(&self.0, &self.1.unfit)
-    }
-}
 
 impl Unchecked {
     pub fn read(
@@ -102,8 +92,8 @@ impl Unchecked {
         });
         let checked = checks.buffered(CHECKED_AHEAD).filter_map(async |checked| checked.transpose());
         Chunks {
-            checked: checked.boxed(),
-            rest: None,
+            checked: checked.boxed().peekable(),
+            progress: Default::default(),
             rules: first_rules,
             told: BTreeSet::new(),
             bad_rows,
@@ -113,27 +103,49 @@ impl Unchecked {
 }
 
 impl Chunks {
-    /// A half-written line that would be a chunk by itself is only set aside. Under a mark, it could not be completed.
+    /// A half-written line that would be a chunk by itself is only set aside. In a digest, it could not be completed.
     pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
-        loop {
-            let next = match self.rest.take() {
-                Some(rest) => Some(self.check(rest).await?),
-                None => self.checked.next().await.transpose()?,
-            };
-            match next {
-                Some(torn) if torn.1.is_only_torn => {
-                    self.settle(torn, self.rules.closed_times.clone()).await?
-                }
-                other => return Ok(other),
-            };
+        while let Some(next) = self.checked.next().await.transpose()? {
+            if !next.1.is_only_torn {
+                self.progress = (self.progress.1, self.progress.1.after(next.1.digest));
+                return Ok(Some(next));
+            }
+            self.settle(next, self.rules.closed_times.clone()).await?;
         }
+        Ok(None)
     }
 
-    /// Keeps only the first so many rows in the latest chunk. The others become the next.
-    pub async fn split(&mut self, Ahead(chunk, _): Ahead, rows: usize) -> anyhow::Result<Ahead> {
-        let first;
-        (first, self.rest) = chunk.split(rows)?;
-        self.check(first).await
+    /// Whether [`Chunks::next`] would give a chunk at once.
+    pub fn has_one_ready(&mut self) -> bool {
+        matches!(Pin::new(&mut self.checked).peek().now_or_never(), Some(Some(Ok(next))) if !next.1.is_only_torn)
+    }
+
+    /// Up to the end of the chunk that was read last.
+    pub fn progress(&self) -> Progress {
+        self.progress.1
+    }
+
+    /// Splits the chunk that was read last into the rows that `stored` covers, and those that its file has gained since.
+    /// `None` if no first rows of it give that digest.
+    pub async fn split(
+        &mut self,
+        whole: Ahead,
+        stored: Progress,
+    ) -> anyhow::Result<Option<(Ahead, Option<Ahead>)>> {
+        if self.progress.1 == stored {
+            return Ok(Some((whole, None)));
+        }
+        let digests = digest::after_each_row(&whole.0, &whole.1.unfit)?;
+        let Some(last) = digests.into_iter().position(|digest| self.progress.0.after(digest) == stored)
+        else {
+            return Ok(None);
+        };
+        let (first, rest) = whole.0.split(last + 1)?;
+        let rest = match rest {
+            Some(rest) => Some(self.check(rest).await?),
+            None => None,
+        };
+        Ok(Some((self.check(first).await?, rest)))
     }
 
     async fn check(&mut self, chunk: Chunk) -> anyhow::Result<Ahead> {

@@ -12,7 +12,7 @@ mod cut;
 mod digest;
 mod infer;
 mod lines;
-mod mark;
+mod progress;
 mod send;
 
 use std::path::PathBuf;
@@ -27,6 +27,7 @@ use bad_rows::BadRowsFiles;
 use check::Rules;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
+use progress::Run;
 use send::{Sender, Tally, Target, is_unknown_table, voids_tally};
 
 /// How long an interrupted load asks whether its tally still holds.
@@ -125,11 +126,14 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     let table = Target { name: args.table.clone(), id, recovered_at, schema: rules.schema.clone() };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
-    let sender = Sender::new(client, table, name.to_owned());
-    let sender = match args.resume {
-        Some(_) => sender.resume(&mut chunks).await?,
-        None => sender.start().await?,
+    let run = match args.resume {
+        Some(_) => Run::take_over(&client, &table, name).await?,
+        None => Run::first(&client, &table, name).await?,
     };
+    let mut sender = Sender::new(client, table, run);
+    if args.resume.is_some() {
+        sender.catch_up(name, &mut chunks).await?;
+    }
     Ok((sender, chunks))
 }
 

@@ -2,25 +2,25 @@
 //!
 //! Two rules make it safe to resume, however the load stopped:
 //!
-//! 1. A chunk is sent only once the saved [`Mark`] covers it. So what lies beyond the mark is not stored, and may be
-//!    edited. What it covers must be the same rows again, and nothing is sent until that is known.
-//! 2. A chunk is marked only once the chunk [`PRODUCERS`] before it is acknowledged. So only the last so many may be
-//!    missing. They are sent again under their first producers and sequences, which stores each once.
+//! 1. An append's note has a digest of all rows up to its last ([`Progress`]). What the notes cover must be the same rows
+//!    again, and nothing is sent until that is known. What lies beyond them is not stored, and may be edited.
+//! 2. The producers take the chunks in turn, and each has one in flight. So a producer's last note tells which of its
+//!    chunks are stored, and only the others are sent.
 //!
-//! If a file has grown, the last chunk under the mark may be cut longer now. It is split where the mark says that it ended,
-//! and that place is saved for later resumptions, as a [`FormerEnd`].
+//! If a file has grown, a producer's last chunk may have more rows now. Those are sent as an append of their own.
 //!
 //! Its appends name their table's id, so no copy of one can reach a later table of that name. A load also looks, as it goes
 //! and at its end, whether its table is still there.
 //!
-//! A `recover` takes the mark back together with the appends, so both rules still hold of what it keeps. A load that is
-//! running knows more than that, and must add nothing: its appends and marks are refused, and it has to be resumed.
+//! A `recover` takes the notes back together with the appends, so both rules still hold of what it keeps. A load that is
+//! running knows more than that, and must add nothing: its appends are refused, and it has to be resumed.
 //!
-//! A retention may be lengthened once a chunk is marked, and close the times of rows that passed the check. The load cannot
-//! stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
-//! acknowledged, and would have expired by now. So it is sent again without them, to the same effect. Two runs may
-//! therefore send different parts of one chunk. The later one gets `stale_sequence`, and knows by the mark that it is stored.
+//! A retention may be lengthened while a chunk is on its way, and close the times of rows that passed the check. The load
+//! cannot stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
+//! acknowledged, and would have expired by now. So it is sent again without them, to the same effect. If a copy of the whole
+//! chunk was committed after all, the rest gets `stale_sequence`.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use anyhow::{Context, bail, ensure};
@@ -29,13 +29,11 @@ use client::{Ack, Batch, Client, ClosedTimes, Failure};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::check::{Checked, Rules, check};
-use super::chunks::{Ahead, Chunks};
+use super::chunks::Chunks;
 use super::cut::Chunk;
-use super::mark::{FormerEnd, Mark, Run, snapshot_after};
+use super::progress::{PRODUCERS, Progress, Run};
 use crate::shell::render::printable;
 
-/// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
-const PRODUCERS: u64 = 8;
 /// Of one chunk. Each further refusal takes another change of the retention.
 const MOST_REFUSALS: usize = 8;
 
@@ -52,13 +50,16 @@ pub struct Sender {
     client: Client,
     first_peer: usize,
     table: Target,
-    name: String,
     run: Run,
-    /// Covers the chunks that have been read, and found fit to send.
-    mark: Mark,
-    /// Oldest first, each with its number of rows.
-    in_flight: VecDeque<(JoinHandle<anyhow::Result<Ack>>, u64)>,
+    /// Oldest first.
+    in_flight: VecDeque<Flight>,
     pub tally: Tally,
+}
+
+struct Flight {
+    append: JoinHandle<anyhow::Result<Ack>>,
+    progress: Progress,
+    rows: u64,
 }
 
 #[derive(Default)]
@@ -91,79 +92,51 @@ struct Recovered;
 struct TakenOver;
 
 impl Sender {
-    pub async fn start(self) -> anyhow::Result<Sender> {
-        self.save(self.mark).await?;
-        Ok(self)
+    pub fn new(client: Client, table: Target, run: Run) -> Sender {
+        let first_peer = rand::random_range(0..client.peers());
+        let tally = Tally { snapshot: run.snapshot, ..Tally::default() };
+        Sender { client, first_peer, table, run, in_flight: VecDeque::new(), tally }
     }
 
-    async fn save(&self, mark: Mark) -> Result<(), Failure> {
-        mark.save(&self.client, &self.table, &self.name, self.run).await
-    }
-
-    /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
-    pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
-        let name = &self.name;
-        let (saved, run) = Mark::take_over(&self.client, &self.table, name).await?;
-        let refusal = format!(
-            "nothing was added, since the input has changed within the {} appends that load {name} has made; \
-             give the same files and --batch-rows as then, edited only after those rows, and the same table",
-            saved.chunks()
-        );
-        let closed_times = self.table.closed_times(&self.client).await?;
-        let ends = FormerEnd::fetch_all(&self.client, &self.table, name).await?;
-        let (mut sender, mut unsure, mut new_end) = (Sender { run, ..self }, Vec::new(), None);
-        for number in 0..saved.chunks() {
-            let Some(mut ahead) = chunks.next().await.context(refusal.clone())? else { break };
-            let known_end = ends.iter().copied().find(|end| end.chunk == number);
-            if known_end.is_none() && number + 1 == saved.chunks() {
-                new_end = sender.former_end(&ahead, saved)?;
+    /// Reads as many chunks as the load had got to, refuses to go on if they have changed, and sends what is missing.
+    pub async fn catch_up(&mut self, load: &str, chunks: &mut Chunks) -> anyhow::Result<()> {
+        let furthest = self.run.furthest();
+        let refusal = || {
+            format!(
+                "nothing was added, since the input has changed within the {furthest} appends that load {load} has made; \
+                 give the same files and --batch-rows as then, edited only after those rows, and the same table"
+            )
+        };
+        let (closed_times, mut missing) = (self.table.closed_times(&self.client).await?, Vec::new());
+        while chunks.progress().chunks < furthest {
+            let whole = chunks.next().await.with_context(refusal)?.with_context(refusal)?;
+            let noted = self.run.stored_by_producer_of(chunks.progress());
+            let (stored, rest) = match chunks.progress().chunks.cmp(&noted.chunks) {
+                Ordering::Less => (Some(whole), None),
+                Ordering::Equal => {
+                    let (stored, rest) = chunks.split(whole, noted).await?.with_context(refusal)?;
+                    (Some(stored), rest)
+                }
+                Ordering::Greater => (None, Some(whole)),
+            };
+            if let Some(stored) = stored {
+                self.tally.stored += chunks.settle(stored, closed_times.clone()).await?.rows;
             }
-            if let Some(end) = known_end.or(new_end) {
-                ahead = chunks.split(ahead, end.rows as usize).await?;
+            if let Some(rest) = rest {
+                let rest = chunks.settle(rest, closed_times.clone()).await?;
+                if chunks.progress().chunks == furthest {
+                    check_times(&rest)?;
+                }
+                ensure!(
+                    chunks.progress().chunks + PRODUCERS as u64 > furthest,
+                    "another sender has used the producers of load {load}"
+                );
+                missing.push((chunks.progress(), rest));
             }
-            let checked = chunks.settle(ahead, closed_times.clone()).await?;
-            sender.mark = sender.mark.after(checked.digest)?;
-            if number + PRODUCERS < saved.chunks() {
-                sender.tally.stored += checked.rows;
-            } else {
-                unsure.push((number, checked));
-            }
-        }
-        ensure!(sender.mark == saved, refusal);
-        // Of two runs that took the same number, at most one gets past this.
-        sender.save(Mark::start(sender.table.id)).await?;
-        // Its last chunk may be sent now for the first time, so no late mark may take its place.
-        sender.save(saved).await?;
-        if let Some(end) = new_end {
-            end.save(&sender.client, &sender.table, &sender.name, ends.len()).await?;
         }
         chunks.bad_rows.iter_mut().try_for_each(|file| file.replace_earlier())?;
-        unsure.into_iter().for_each(|(number, checked)| sender.send(number, checked));
-        Ok(sender)
-    }
-
-    /// Where the next chunk must end to give the `saved` mark, if that is before its last row.
-    fn former_end(&self, next: &Ahead, saved: Mark) -> anyhow::Result<Option<FormerEnd>> {
-        let is_saved = |digest| self.mark.after(digest).is_ok_and(|mark| mark == saved);
-        if is_saved(next.digest()) {
-            return Ok(None);
-        }
-        let found = (1..).zip(next.digests_after_each_row()?).find(|&(_, digest)| is_saved(digest));
-        Ok(found.map(|(rows, _)| FormerEnd { chunk: self.mark.chunks(), rows }))
-    }
-
-    pub fn new(client: Client, table: Target, name: String) -> Sender {
-        let first_peer = rand::random_range(0..client.peers());
-        Sender {
-            client,
-            first_peer,
-            mark: Mark::start(table.id),
-            table,
-            name,
-            run: Run::default(),
-            in_flight: VecDeque::new(),
-            tally: Tally::default(),
-        }
+        missing.into_iter().for_each(|(progress, checked)| self.send(progress, checked));
+        Ok(())
     }
 
     /// After a failure it still waits for what is in flight, so that the tally is complete.
@@ -185,40 +158,47 @@ impl Sender {
 
     pub async fn check_tally(&self) -> anyhow::Result<()> {
         self.table.closed_times(&self.client).await?;
-        let claim = self.run.claim(&self.client, &self.table, &self.name).await;
-        ensure!(!claim.is_err_and(|failure| is_stale(&failure)), TakenOver);
+        ensure!(!self.run.is_overtaken(&self.client, &self.table).await.unwrap_or(false), TakenOver);
         Ok(())
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
+        // One look at the table serves all the chunks that can go without a wait.
+        let mut just_seen = None;
         while let Some(ahead) = chunks.next().await? {
-            if self.in_flight.len() as u64 == PRODUCERS {
+            let progress = chunks.progress();
+            while let Some(oldest) = self.in_flight.front()
+                && oldest.progress.chunks + PRODUCERS as u64 <= progress.chunks
+            {
+                just_seen.take_if(|_| !oldest.append.is_finished());
                 self.await_oldest().await?;
             }
-            let checked = chunks.settle(ahead, self.table.closed_times(&self.client).await?).await?;
-            if let Some(row) = checked.closed_row {
-                bail!("bad_rows: {row}; correct or delete that row");
-            }
-            let number = self.mark.chunks();
-            self.mark = self.mark.after(checked.digest)?;
-            self.save(self.mark).await?;
-            self.send(number, checked);
+            let closed_times = match just_seen {
+                Some(closed_times) => closed_times,
+                None => self.table.closed_times(&self.client).await?,
+            };
+            let checked = chunks.settle(ahead, closed_times.clone()).await?;
+            check_times(&checked)?;
+            self.send(progress, checked);
+            just_seen = chunks.has_one_ready().then_some(closed_times);
         }
         Ok(())
     }
 
-    fn send(&mut self, number: u64, checked: Checked) {
+    fn send(&mut self, progress: Progress, checked: Checked) {
         // In turn, since reading and coding the rows is the work of the peer that receives them.
-        let client = self.client.at(self.first_peer + number as usize);
-        let (table, producer) = (self.table.clone(), format!("load-{}-{}", self.name, number % PRODUCERS));
-        let rows = checked.rows;
-        let append = tokio::spawn(async move { table.append(&client, &producer, number, checked).await });
-        self.in_flight.push_back((append, rows));
+        let client = self.client.at(self.first_peer + progress.chunks as usize);
+        let (table, (producer, sequence)) = (self.table.clone(), self.run.name_append(progress));
+        let (rows, generation) = (checked.rows, self.run.generation);
+        let append = tokio::spawn(async move {
+            table.append(&client, (&producer, sequence), (generation, &progress.note()), checked).await
+        });
+        self.in_flight.push_back(Flight { append, progress, rows });
         self.tally.in_doubt += rows;
     }
 
     async fn await_oldest(&mut self) -> anyhow::Result<()> {
-        let (append, rows) = self.in_flight.pop_front().expect("an append is in flight");
+        let Flight { append, rows, .. } = self.in_flight.pop_front().expect("an append is in flight");
         let ack = append.await??;
         self.tally.in_doubt -= rows;
         // Not the reply's count, which leaves out expired rows if this run or an earlier one had to.
@@ -245,8 +225,8 @@ impl Target {
     async fn append(
         &self,
         client: &Client,
-        producer: &str,
-        sequence: u64,
+        (producer, sequence): (&str, u64),
+        (generation, note): (u64, &str),
         checked: Checked,
     ) -> anyhow::Result<Ack> {
         let Checked { mut chunk, rows, .. } = checked;
@@ -262,6 +242,7 @@ impl Target {
                     body,
                     producer,
                     sequence,
+                    generation: Some((generation, note)),
                 })
                 .await
                 .0
@@ -276,9 +257,11 @@ impl Target {
                     (chunk, expired) = (rest.chunk, rows - rest.rows);
                 }
                 Err(Failure::Refused { latest: Some(latest), .. }) if latest == sequence => {
+                    let now = client.fence((&self.name, self.id), producer, 0).await?;
+                    let snapshot =
+                        now.latest.filter(|_| now.generation == generation).ok_or(TakenOver)?.snapshot;
                     let note = format!("{start}: this append was stored earlier, under another retention");
                     eprintln!("{}. It lacks the rows that had expired then.", printable(&note));
-                    let snapshot = snapshot_after(client, self, producer, sequence).await?;
                     return Ok(Ack { snapshot, rows, expired });
                 }
                 Err(failure) => return Err(failure).context(start),
@@ -301,12 +284,19 @@ impl Target {
     }
 }
 
+fn check_times(checked: &Checked) -> anyhow::Result<()> {
+    match &checked.closed_row {
+        Some(row) => bail!("bad_rows: {row}; correct or delete that row"),
+        None => Ok(()),
+    }
+}
+
 pub fn voids_tally(error: &anyhow::Error) -> bool {
     error.is::<Dropped>() || error.is::<Recovered>() || error.is::<TakenOver>()
 }
 
 fn is_stale(failure: &Failure) -> bool {
-    failure.code() == Some("stale_sequence")
+    matches!(failure.code(), Some("stale_sequence" | "stale_generation"))
 }
 
 pub fn is_unknown_table(failure: &Failure) -> bool {

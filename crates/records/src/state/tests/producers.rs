@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Author, Fingerprint, Role};
+use crate::{AppendRequest, Author, Fenced, Fingerprint, Generation, Note, Role};
 
 /// With room for 8 producers of short names, 4 to a table.
 fn tight() -> Script {
@@ -14,6 +14,28 @@ impl Script {
 
     fn produce(&mut self, name: &str, sequence: u64) -> Outcome {
         self.run(self.commit_as(name, sequence))
+    }
+
+    fn commit_in(&self, number: u64, sequence: u64, note: &str) -> Command {
+        let Command::Commit(commit) = self.commit_as("p", sequence) else { unreachable!() };
+        let generation = Some(Generation { number, note: Note::new(note).unwrap() });
+        Command::Commit(Commit {
+            request: Some(AppendRequest { generation, ..AppendRequest::default() }),
+            ..commit
+        })
+    }
+
+    fn fence(&mut self, producer: &str, generation: u64) -> Result<Fenced, Refusal> {
+        match self.run(Command::Fence {
+            table: self.table,
+            producer: producer.into(),
+            generation,
+            author: Author::Root,
+        }) {
+            Outcome::Fenced(fenced) => Ok(fenced),
+            Outcome::Refused(refusal) => Err(refusal),
+            other => panic!("{other:?}"),
+        }
     }
 
     /// How many of these new producers are taken.
@@ -127,11 +149,12 @@ fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
         digest: 0,
         body: None,
         behind: None,
+        generation: None,
     };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
             assert!(producers.has_room(table, &name, None, limit));
-            producers.record(table, &name, record);
+            producers.record(table, &name, record.clone());
         }
     }
 }
@@ -185,4 +208,39 @@ fn a_producer_passes_to_another_token_only_once_its_own_is_revoked() {
     script.run(commit(&script, new, 6, 66));
     assert_eq!(script.run(commit(&script, other, 7, 77)), Outcome::Refused(foreign));
     assert_eq!(script.rows(), 2);
+}
+
+#[test]
+fn a_fence_tells_the_last_note_and_stops_what_earlier_generations_have_on_its_way() {
+    let mut script = tight();
+    assert_eq!(script.fence("p", 1).unwrap().snapshot, Snapshot(0));
+    let (first, late) =
+        (script.proposal(script.commit_in(1, 0, "first")), script.proposal(script.commit_in(1, 1, "late")));
+    let reply = script.deliver(first.clone());
+    assert!(matches!(reply, Some(Outcome::Committed { .. })));
+
+    let fenced = script.fence("p", 5).unwrap();
+    assert_eq!((fenced.generation.number, fenced.sequence, &*fenced.generation.note.text()), (5, 0, "first"));
+    assert_eq!(script.deliver(late), Some(Outcome::Refused(Refusal::StaleGeneration)));
+    assert_eq!(script.produce("p", 9), Outcome::Refused(Refusal::StaleGeneration));
+    assert_eq!(script.deliver(first), reply);
+    assert_eq!(script.fence("p", 2), Ok(fenced));
+
+    assert!(matches!(script.run(script.commit_in(5, 1, "next")), Outcome::Committed { .. }));
+    assert_eq!(script.fence("p", 0).unwrap().generation.note.text(), "next");
+}
+
+#[test]
+fn a_fence_takes_room_unless_it_only_reads() {
+    let mut script = tight();
+    assert_eq!(script.fence("unknown", 0), Ok(Fenced::default()));
+    assert_eq!(
+        ["a", "b", "c", "d"].map(|name| script.fence(name, 1).err()),
+        [None, None, None, Some(Refusal::TooMany)]
+    );
+    assert_eq!(
+        script.run(Command::ForgetProducers { table: script.table, prefix: String::new() }),
+        Outcome::Forgot(3)
+    );
+    assert_eq!(script.admitted("e", 9), 4);
 }

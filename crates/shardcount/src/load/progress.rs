@@ -1,0 +1,147 @@
+//! How far a load has got. Each append carries that as its note, so the catalog has it exactly when it has the rows.
+//!
+//! The notes outlive the loader and its machine. They go when the table goes, and a `recover` takes them back together
+//! with the appends. Each run has a higher generation than those before it, and reads each producer's note in the request
+//! that raises its generation. No append of an earlier run commits after that, however late it comes.
+
+use anyhow::{Context, bail, ensure};
+use client::{Client, Failure, Fenced};
+use futures::future::try_join_all;
+use ring::digest::{Digest, SHA256, digest};
+
+use super::send::Target;
+
+/// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
+pub const PRODUCERS: usize = 8;
+
+/// A number of chunks, and a digest of all their rows. The last may have grown since.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub chunks: u64,
+    digest: u64,
+}
+
+impl Progress {
+    pub fn after(self, chunk: Digest) -> Progress {
+        let all = digest(&SHA256, &[&self.digest.to_le_bytes(), chunk.as_ref()].concat());
+        let digest = u64::from_le_bytes(*all.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        Progress { chunks: self.chunks + 1, digest }
+    }
+
+    pub fn note(self) -> String {
+        format!("{}-{:x}", self.chunks, self.digest)
+    }
+
+    fn of_note(note: &str) -> Option<Progress> {
+        let (chunks, digest) = note.split_once('-')?;
+        Some(Progress { chunks: chunks.parse().ok()?, digest: u64::from_str_radix(digest, 16).ok()? })
+    }
+
+    /// Which of the producers sends its last chunk.
+    fn producer(self) -> usize {
+        ((self.chunks - 1) % PRODUCERS as u64) as usize
+    }
+}
+
+struct Producer {
+    name: String,
+    next_sequence: u64,
+    /// By earlier runs.
+    stored: Progress,
+}
+
+/// One start of the loader.
+pub struct Run {
+    pub generation: u64,
+    /// It has all that earlier runs stored.
+    pub snapshot: u64,
+    producers: Vec<Producer>,
+}
+
+impl Run {
+    pub async fn first(client: &Client, table: &Target, load: &str) -> anyhow::Result<Run> {
+        Run::begin(client, table, load, 1).await
+    }
+
+    /// Stops all earlier runs.
+    pub async fn take_over(client: &Client, table: &Target, load: &str) -> anyhow::Result<Run> {
+        let (found, name) = (fence_all(client, table, load, 0).await?, &table.name);
+        if found.iter().any(|it| it.generation == 0 && it.latest.is_some()) {
+            bail!(
+                "load {load} was begun by an earlier version, and cannot be resumed; \
+                 load the rows that {name} lacks, or make it anew and load them all"
+            );
+        }
+        // If only some of its producers have been forgotten, nobody knows which of their chunks are stored.
+        ensure!(
+            found.iter().all(|it| it.generation > 0),
+            "{name} knows of no load {load}; check the name, the table and the cluster"
+        );
+        // Two runs that begin at once must not share a generation.
+        let step = 1 + u64::from(rand::random::<u32>());
+        let last = found.iter().fold(0, |last, it| it.generation.max(last));
+        Run::begin(client, table, load, last.checked_add(step).context("the load has no generation left")?)
+            .await
+    }
+
+    async fn begin(client: &Client, table: &Target, load: &str, generation: u64) -> anyhow::Result<Run> {
+        let mut run = Run { generation, snapshot: 0, producers: Vec::new() };
+        for (name, Fenced { latest, .. }) in
+            names(load).zip(fence_all(client, table, load, generation).await?)
+        {
+            let (mut next_sequence, mut stored) = Default::default();
+            if let Some(latest) = latest {
+                stored = Progress::of_note(&latest.note)
+                    .with_context(|| format!("another sender has used the producer {name}"))?;
+                (next_sequence, run.snapshot) = (latest.sequence + 1, run.snapshot.max(latest.snapshot));
+            }
+            run.producers.push(Producer { name, next_sequence, stored });
+        }
+        Ok(run)
+    }
+
+    /// Whether a later run has begun. It sends nothing until it has fenced all the producers, so one of them tells.
+    pub async fn is_overtaken(&self, client: &Client, table: &Target) -> Result<bool, Failure> {
+        Ok(fence(client, table, self.producers[0].name.clone(), 0).await?.generation > self.generation)
+    }
+
+    /// Earlier runs have stored nothing after so many chunks.
+    pub fn furthest(&self) -> u64 {
+        self.producers.iter().fold(0, |chunks, producer| producer.stored.chunks.max(chunks))
+    }
+
+    /// The last note that earlier runs left with the producer of the chunk that `progress` ends with.
+    pub fn stored_by_producer_of(&self, progress: Progress) -> Progress {
+        self.producers[progress.producer()].stored
+    }
+
+    /// The producer and the sequence for the append that `progress` ends with.
+    pub fn name_append(&mut self, progress: Progress) -> (String, u64) {
+        let producer = &mut self.producers[progress.producer()];
+        let sequence = producer.next_sequence.max(progress.chunks - 1);
+        producer.next_sequence = sequence + 1;
+        (producer.name.clone(), sequence)
+    }
+}
+
+fn names(load: &str) -> impl Iterator<Item = String> {
+    (0..PRODUCERS).map(move |number| format!("load-{load}-{number}"))
+}
+
+async fn fence_all(
+    client: &Client,
+    table: &Target,
+    load: &str,
+    generation: u64,
+) -> Result<Vec<Fenced>, Failure> {
+    try_join_all(names(load).map(|name| fence(client, table, name, generation))).await
+}
+
+async fn fence(
+    client: &Client,
+    table: &Target,
+    producer: String,
+    generation: u64,
+) -> Result<Fenced, Failure> {
+    client.anywhere().fence((&table.name, table.id), &producer, generation).await
+}
