@@ -67,6 +67,9 @@ pub struct Flow {
     pub packets: Option<i64>,
     pub sampling: u32,
     pub duration_ms: Option<u32>,
+    pub is_egress: Option<bool>,
+    pub tos: Option<u8>,
+    pub next_hop: Option<IpAddr>,
     /// Set if `bytes` or `packets` is counted from the flow's start. `totals` then takes off what earlier rows had.
     pub running: Option<Box<Running>>,
 }
@@ -85,6 +88,7 @@ impl Flow {
             dst_port: self.src_port,
             dst_asn: self.src_asn,
             duration_ms: self.duration_ms,
+            is_egress: self.is_egress.map(|is_egress| !is_egress),
             ..Self::default()
         }
     }
@@ -120,6 +124,13 @@ impl Record {
             (Content::Message(message), "message") => Some(message.message.clone()),
             (Content::Flow(flow), "src_ip") => flow.src_ip.map(|address| address.to_string()),
             (Content::Flow(flow), "dst_ip") => flow.dst_ip.map(|address| address.to_string()),
+            // Exporters write zeros where there is none.
+            (Content::Flow(flow), "next_hop") => {
+                flow.next_hop.filter(|it| !it.is_unspecified()).map(|it| it.to_string())
+            }
+            (Content::Flow(flow), "direction") => {
+                Some(if flow.is_egress? { "egress" } else { "ingress" }.into())
+            }
             _ => None,
         }
     }
@@ -136,6 +147,7 @@ impl Record {
             (Content::Flow(flow), "dst_port") => flow.dst_port.map(i64::from),
             (Content::Flow(flow), "dst_asn") => flow.dst_asn.map(i64::from),
             (Content::Flow(flow), "tcp_flags") => flow.tcp_flags.map(i64::from),
+            (Content::Flow(flow), "tos") => flow.tos.map(i64::from),
             (Content::Flow(flow), "bytes") => flow.bytes,
             (Content::Flow(flow), "packets") => flow.packets,
             (Content::Flow(flow), "sampling") => Some(flow.sampling.into()),
@@ -144,6 +156,9 @@ impl Record {
         }
     }
 }
+
+/// A table may have had its own columns of these names, in other types, before listeners filled them. It must lose no flow.
+const FILLED_IF_THEY_FIT: [&str; 3] = ["direction", "tos", "next_hop"];
 
 /// It never quotes a value, since it is logged.
 #[derive(Debug, thiserror::Error)]
@@ -157,11 +172,12 @@ pub fn rows(records: &[Record], schema: &SchemaRef) -> (RecordBatch, Option<Misf
     for field in schema.fields() {
         let (name, ty) = (field.name(), field.data_type());
         let given = values(records, name);
+        let is_essential = !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
         let column = cast(&given, ty).ok().filter(|_| name != "ts" || matches!(ty, DataType::Timestamp(..)));
         let column = column.unwrap_or_else(|| new_null_array(ty, records.len()));
         for (row, fits) in fits.iter_mut().enumerate() {
-            if column.is_null(row) && (given.is_valid(row) || !field.is_nullable()) {
+            if column.is_null(row) && (given.is_valid(row) && is_essential || !field.is_nullable()) {
                 *fits = false;
                 misfit.get_or_insert_with(|| Misfit(name.clone()));
             }

@@ -3,7 +3,7 @@
 
 CREATE TABLE IF NOT EXISTS flows (
     ts            TIMESTAMP NOT NULL, -- when the flow ended, or else when it was exported; for sFlow, when it arrived
-    exporter      VARCHAR   NOT NULL, -- the address that it came from
+    exporter      VARCHAR   NOT NULL, -- the address that it came from; for sFlow, its agent's
     in_interface  BIGINT,
     out_interface BIGINT,
     vlan          INT,
@@ -19,9 +19,12 @@ CREATE TABLE IF NOT EXISTS flows (
     packets       BIGINT,             -- likewise
     sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many
     duration_ms   BIGINT,
-    FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling),
+    direction     VARCHAR,            -- 'ingress' or 'egress': which way it passed the interface that measured it
+    tos           SMALLINT,           -- the whole byte, or IPv6's traffic class; tos / 4 is the DSCP
+    next_hop      VARCHAR,
+    FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos),
     FAMILY near_end (ts, src_ip, src_port, src_asn, vlan, duration_ms),
-    FAMILY far_end (dst_ip, dst_asn, tcp_flags)
+    FAMILY far_end (dst_ip, dst_asn, tcp_flags, next_hop)
 );
 
 CREATE ROLLUP IF NOT EXISTS flows_by_protocol AS

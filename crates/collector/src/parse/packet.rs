@@ -20,7 +20,7 @@ pub enum Layer {
     Ip,
 }
 
-/// Fills in the flow's VLAN, protocol, addresses, ports and flags. Returns the length of the IP packet.
+/// Fills in the flow's VLAN, protocol, type of service, addresses, ports and flags. Returns the length of the IP packet.
 pub fn read(layer: Layer, bytes: &[u8], frame_length: Option<u64>, flow: &mut Flow) -> Option<u64> {
     let packet = match layer {
         Layer::Ethernet => LaxSlicedPacket::from_ethernet(bytes).ok()?,
@@ -33,7 +33,7 @@ pub fn read(layer: Layer, bytes: &[u8], frame_length: Option<u64>, flow: &mut Fl
     }
     let (ip, transport) = (packet.net.as_ref()?, packet.ip_payload()?);
     (flow.src_ip, flow.dst_ip) = addresses(ip).unzip();
-    flow.protocol = Some(transport.ip_number.0);
+    (flow.protocol, flow.tos) = (Some(transport.ip_number.0), tos(ip));
     // The library reads no transport header that is cut short, or that is in a fragment.
     if matches!(transport.ip_number, IpNumber::TCP | IpNumber::UDP) && !is_later_fragment(ip) {
         (flow.src_port, flow.dst_port) = (short(transport.payload, 0), short(transport.payload, 2));
@@ -56,6 +56,14 @@ fn addresses(packet: &LaxNetSlice) -> Option<(IpAddr, IpAddr)> {
     match packet {
         LaxNetSlice::Ipv4(ip) => Some((ip.header().source().into(), ip.header().destination().into())),
         LaxNetSlice::Ipv6(ip) => Some((ip.header().source().into(), ip.header().destination().into())),
+        _ => None,
+    }
+}
+
+fn tos(packet: &LaxNetSlice) -> Option<u8> {
+    match packet {
+        LaxNetSlice::Ipv4(ip) => Some(ip.header().slice()[1]),
+        LaxNetSlice::Ipv6(ip) => Some(ip.header().traffic_class()),
         _ => None,
     }
 }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 
 use sflow_parser::models::record_flows::HeaderProtocol;
-use sflow_parser::models::{FlowData, FlowRecord, Interface, InterfaceExpanded};
+use sflow_parser::models::{Address, FlowData, FlowRecord, Interface, InterfaceExpanded};
 use sflow_parser::{SampleData, parse_datagram};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +23,8 @@ use crate::record::{Content, Flow, Record};
 const LARGEST_DATAGRAM: usize = 9216;
 /// Stands for the device itself. Above it, a compact sample's top bits say that the rest is not an interface's number.
 const NO_INTERFACE: u32 = (1 << 30) - 1;
+/// A kind of a sample's source.
+const INTERFACE: u32 = 0;
 const COMPACT_SAMPLE: u32 = 1;
 const EXPANDED_SAMPLE: u32 = 3;
 /// With more agents than this, the search for gaps starts afresh. No sample is lost by that.
@@ -38,6 +40,8 @@ pub struct Agents {
 struct Sample {
     one_in: u32,
     interfaces: [Option<u32>; 2],
+    /// The interface that took the sample, if the source is one.
+    sampled_at: Option<u32>,
     records: Vec<FlowRecord>,
 }
 
@@ -45,8 +49,8 @@ impl Agents {
     pub fn parse(&mut self, bytes: &[u8], arrival: Arrival) -> Vec<Parsed> {
         let Some((header, samples)) = header_and_samples(bytes) else { return vec![Err(Loss::Malformed)] };
         self.note_sequence(arrival.sender.ip(), header);
-        let record =
-            |flow| Record { time: arrival.time, sender: arrival.sender.ip(), content: Content::Flow(flow) };
+        let sender = agent(header).unwrap_or(arrival.sender.ip());
+        let record = |flow| Record { time: arrival.time, sender, content: Content::Flow(flow) };
         let flows = samples.iter().filter(|it| matches!(word(it, 0), Some(COMPACT_SAMPLE | EXPANDED_SAMPLE)));
         flows.map(|sample| flow(header, sample, arrival.given).map(record)).collect()
     }
@@ -64,6 +68,14 @@ impl Agents {
 /// Its length depends on the kind of the agent's address: none, IPv4 or IPv6.
 pub fn header(bytes: &[u8]) -> Option<&[u8]> {
     bytes.get(..20 + [0usize, 4, 16].get(word(bytes, 4)? as usize)?)
+}
+
+/// A relay's datagrams have only this to tell switches apart. `None` for an address that any switch may give itself.
+fn agent(header: &[u8]) -> Option<IpAddr> {
+    let bytes = &header[8..header.len() - 12];
+    let address =
+        <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+    address.ok().map(|it| it.to_canonical()).filter(|it| !it.is_unspecified() && !it.is_loopback())
 }
 
 pub fn numbered(header: &[u8]) -> Numbered {
@@ -105,16 +117,22 @@ impl Sample {
         let expanded = |InterfaceExpanded { format, value }| {
             Some(value).filter(|value| format == 0 && ![0, NO_INTERFACE, u32::MAX].contains(value))
         };
-        let (one_in, interfaces, records) = match datagram.samples.pop()?.sample_data {
-            SampleData::FlowSample(it) => {
-                (it.sampling_rate, [it.input, it.output].map(compact), it.flow_records)
-            }
-            SampleData::FlowSampleExpanded(it) => {
-                (it.sampling_rate, [it.input, it.output].map(expanded), it.flow_records)
-            }
+        let (one_in, interfaces, (source_kind, source), records) = match datagram.samples.pop()?.sample_data {
+            SampleData::FlowSample(it) => (
+                it.sampling_rate,
+                [it.input, it.output].map(compact),
+                (u32::from(it.source_id.source_type()), it.source_id.index()),
+                it.flow_records,
+            ),
+            SampleData::FlowSampleExpanded(it) => (
+                it.sampling_rate,
+                [it.input, it.output].map(expanded),
+                (it.source_id.source_id_type, it.source_id.source_id_index),
+                it.flow_records,
+            ),
             _ => return None,
         };
-        Some(Self { one_in, interfaces, records })
+        Some(Self { one_in, interfaces, sampled_at: (source_kind == INTERFACE).then_some(source), records })
     }
 
     fn readable_part(header: &[u8], kind: u32, content: &[u8]) -> Option<Self> {
@@ -131,6 +149,8 @@ impl Sample {
         let ([in_interface, out_interface], sampling) = (self.interfaces, rate.scale::<u32>(1)?);
         let mut flow =
             Flow { in_interface, out_interface, sampling, packets: Some(sampling.into()), ..Flow::default() };
+        let [came_in, went_out] = self.interfaces.map(|it| it.is_some() && it == self.sampled_at);
+        flow.is_egress = (came_in != went_out).then_some(went_out);
         let mut length = None;
         for record in self.records {
             match record.flow_data {
@@ -145,16 +165,25 @@ impl Sample {
                     packet::read(layer, &sampled.header, length.map(u64::from), &mut flow);
                 }
                 FlowData::SampledIpv4(ip) => {
+                    flow.tos = ip.tos.try_into().ok();
                     length = length.or(Some(ip.length));
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
                 FlowData::SampledIpv6(ip) => {
+                    flow.tos = ip.priority.try_into().ok();
                     length = length.or(Some(ip.length));
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
                 FlowData::ExtendedSwitch(switch) => flow.vlan = switch.src_vlan.try_into().ok(),
+                FlowData::ExtendedRouter(route) => {
+                    flow.next_hop = match route.next_hop {
+                        Address::IPv4(address) => Some(address.into()),
+                        Address::IPv6(address) => Some(address.into()),
+                        Address::Unknown => None,
+                    }
+                }
                 FlowData::ExtendedGateway(route) => {
                     let last = route.dst_as_path.iter().flat_map(|segment| &segment.path).next_back();
                     // The path to a destination in the router's own AS is empty.

@@ -1,5 +1,6 @@
 //! From one record's fields to rows: one row, and a second if the record also counts traffic that went the other way.
 
+use std::net::IpAddr;
 use std::num::NonZero;
 
 use super::fields::{Field, Fields};
@@ -18,6 +19,7 @@ const ACTIVE_TIMEOUT: u8 = 2;
 /// A firewall's events after which a connection is gone: it was deleted, or denied.
 const LAST_EVENTS: [u8; 2] = [2, 3];
 const ETHERNET: u16 = 1;
+const EGRESS: u8 = 1;
 
 /// A delta and its total: of what came in, of what went out, and of whole frames.
 const BYTES: [(Field, Field); 3] = [
@@ -54,6 +56,15 @@ fn counts(fields: &Fields) -> Counts {
     [&BYTES[..], &PACKETS].map(|names| names.iter().find_map(count))
 }
 
+fn tos(fields: &Fields) -> Option<u8> {
+    let of_dscp = || fields.number::<u8>(&[Field::IpDiffServCodePoint])?.checked_mul(4);
+    fields.number(&[Field::IpClassOfService]).or_else(of_dscp)
+}
+
+fn next_hop(fields: &Fields) -> Option<IpAddr> {
+    fields.address([Field::IpNextHopIpv4address, Field::IpNextHopIpv6address])
+}
+
 /// One record, and all that it takes to value it.
 pub struct Reading<'a> {
     pub fields: &'a Fields<'a>,
@@ -88,6 +99,8 @@ impl Reading<'_> {
         let way_back = reverse.iter().flatten().any(|count| count.value > 0).then(|| Flow {
             tcp_flags: back.number(&[Field::TcpControlBits]),
             vlan: back.number(&[Field::VlanId, Field::Dot1qVlanId]).or(flow.vlan),
+            tos: tos(&back),
+            next_hop: next_hop(&back),
             ..flow.reversed()
         });
         if way_back.is_none() || forward.iter().any(Option::is_some) {
@@ -111,6 +124,12 @@ impl Reading<'_> {
             dst_asn: fields.number(&[Field::BgpDestinationAsNumber]),
             tcp_flags: fields.number(&[Field::TcpControlBits]),
             duration_ms: self.times.duration.and_then(|micros| (micros / 1000).try_into().ok()),
+            is_egress: fields
+                .number(&[Field::FlowDirection])
+                .filter(|&code: &u8| code <= EGRESS)
+                .map(|code| code == EGRESS),
+            tos: tos(fields),
+            next_hop: next_hop(fields),
             ..Flow::default()
         }
     }
