@@ -48,3 +48,18 @@ kind is measured before the peer keeps any of it: Parquet in the child, gzip and
 Trusting a footer's sizes would be cheaper, but a dictionary's are honest and still say nothing of the rows.
 
 An Arrow body can also stand for far more than it holds without any compression: see [bug 49](bugs/49-small-arrow-bodies.md).
+
+## Epoch times and ignored keys
+
+Shippers send `"ts": 1799391600.25` and keys of their own, and one of either refused the whole batch.
+
+| for a number without a unit | |
+| --- | --- |
+| Refuse it | Safe, but most shippers cannot add a parameter for each field |
+| The unit that is nearest to the peer's clock | A retry or a resumed load could be read differently later |
+| Any year from 2001 to 2100 | `2027010409`, an hour as people write it, would silently be in 2034 |
+| **10, 13, 16 or 19 digits that begin with 1** | Chosen. That is September 2001 to May 2033, and the message names the parameter for anything else |
+
+`ignore=*` has traps that a list of names lacks, since a plain reading of CSV is tried first. With it, the header `a;b` is one unknown name, and so is a title, and every row would have been NULL.
+So a header or an object with only ignored names is refused, which sends CSV on to its second reading. A name that is a column's but for its padding is never ignored, for the same reason.
+A listed name is ignored even if the table has that column, so a field that a sender withholds is not stored after an `ADD COLUMN`.

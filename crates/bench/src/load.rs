@@ -132,7 +132,7 @@ impl Loader {
                 table,
                 table_id: None,
                 recovered_at: None,
-                generation: None,
+                parameters: &[],
                 content_type: "text/csv",
                 body,
                 producer,

@@ -56,8 +56,8 @@ pub struct Batch<'a> {
     pub body: Bytes,
     pub producer: &'a str,
     pub sequence: u64,
-    /// The producer's generation, and a note that [`Client::fence`] gives back.
-    pub generation: Option<(u64, &'a str)>,
+    /// Any others, such as `generation` or `epoch`.
+    pub parameters: &'a [(&'static str, String)],
 }
 
 /// Cheap to clone; clones share their connections and their budget of retries.
@@ -182,16 +182,15 @@ impl Client {
     }
 
     pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
-        let Batch { table, table_id, recovered_at, content_type, body, producer, sequence, generation } =
+        let Batch { table, table_id, recovered_at, content_type, body, producer, sequence, parameters } =
             batch;
         let (table, producer) = (escape(table), escape(producer));
         let id = table_id.map(|id| format!("&table_id={id}")).unwrap_or_default();
         let recovery = recovered_at.map(|at| format!("&recovered_at={at}")).unwrap_or_default();
-        let run = generation
-            .map(|(number, note)| format!("&generation={number}&note={}", escape(note)))
-            .unwrap_or_default();
+        let others =
+            String::from_iter(parameters.iter().map(|(name, value)| format!("&{name}={}", escape(value))));
         let path =
-            format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}{recovery}{run}");
+            format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}{recovery}{others}");
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 

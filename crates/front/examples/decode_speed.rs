@@ -23,10 +23,12 @@ fn main() {
         println!("{name}: {:.2} million rows a second ({:.2} to {:.2})", rates[7], rates[0], rates[14]);
     };
     println!("{} rows, {} bytes", batch.num_rows(), csv.len());
-    report("ours", &|| decode(Format::Csv, &csv, &batch.schema()).expect("sound rows").num_rows());
+    report("ours", &|| {
+        decode(Format::Csv, &csv, &batch.schema().clone().into()).expect("sound rows").num_rows()
+    });
     let titled = Bytes::from([b"A title\n", &csv[..]].concat());
     report("ours, under a title", &|| {
-        decode(Format::Csv, &titled, &batch.schema()).expect("sound rows").num_rows()
+        decode(Format::Csv, &titled, &batch.schema().clone().into()).expect("sound rows").num_rows()
     });
     report("arrow-csv", &|| {
         let reader =

@@ -9,7 +9,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Field, TimeUnit};
 
 use super::text::{self, MICROS_A_DAY, Number};
-use super::{Flaw, MAX_STRING_BYTES};
+use super::{Epoch, Flaw, MAX_STRING_BYTES};
 
 /// The years 1 to 9999, which are those that RFC 3339 and every client can write.
 const DAYS: RangeInclusive<i64> = -719_162..=2_932_896;
@@ -44,10 +44,11 @@ enum Values {
 pub struct Column {
     values: Values,
     nullable: bool,
+    epoch: Option<Epoch>,
 }
 
 impl Column {
-    pub fn new(field: &Field, rows: usize) -> Self {
+    pub fn new(field: &Field, rows: usize, epoch: Option<Epoch>) -> Self {
         let values = match *field.data_type() {
             DataType::Boolean => Values::Boolean(BooleanBuilder::with_capacity(rows)),
             DataType::Int16 => Values::SmallInt(Int16Builder::with_capacity(rows)),
@@ -66,7 +67,7 @@ impl Column {
             }
             ref other => unreachable!("no table has a column of {other}"),
         };
-        Self { values, nullable: field.is_nullable() }
+        Self { values, nullable: field.is_nullable(), epoch }
     }
 
     /// Returns the bytes that the value takes beyond its type's fixed width.
@@ -87,7 +88,9 @@ impl Column {
             }
             Values::Double(values) => values.append_option(value.map(Value::double).transpose()?),
             Values::Date(values) => values.append_option(value.map(Value::date).transpose()?),
-            Values::Timestamp(values) => values.append_option(value.map(Value::timestamp).transpose()?),
+            Values::Timestamp(values) => {
+                values.append_option(value.map(|value| value.timestamp(self.epoch)).transpose()?)
+            }
             Values::Varchar(values) => match value {
                 Some(Value::Text(text) | Value::Literal(text)) if text.len() > MAX_STRING_BYTES => {
                     return Err(Flaw::TooLong);
@@ -163,17 +166,23 @@ impl Value<'_> {
     fn date(self) -> Result<i32, Flaw> {
         let days = match self {
             Self::Text(text) => text::date(text)?,
-            Self::Time(micros) if micros % i128::from(MICROS_A_DAY) == 0 => self.timestamp()? / MICROS_A_DAY,
+            Self::Time(micros) if micros % i128::from(MICROS_A_DAY) == 0 => {
+                self.timestamp(None)? / MICROS_A_DAY
+            }
             _ => return Err(Flaw::Expected("a date")),
         };
         if DAYS.contains(&days) { Ok(days as i32) } else { Err(Flaw::OutOfRange) }
     }
 
-    fn timestamp(self) -> Result<i64, Flaw> {
+    fn timestamp(self, unit: Option<Epoch>) -> Result<i64, Flaw> {
+        let narrow = |micros| i64::try_from(micros).map_err(|_| Flaw::OutOfRange);
+        let as_number = |otherwise| narrow(Epoch::read(unit, self.number().map_err(|_| otherwise)?)?);
         let micros = match self {
-            Self::Text(text) => text::timestamp(text)?,
-            Self::Time(micros) => i64::try_from(micros).map_err(|_| Flaw::OutOfRange)?,
-            _ => return Err(Flaw::Expected("a timestamp")),
+            Self::Text(text) if !text.bytes().all(|byte| byte.is_ascii_digit()) => {
+                text::timestamp(text).or_else(as_number)?
+            }
+            Self::Time(micros) => narrow(micros)?,
+            _ => as_number(Flaw::Expected("a timestamp"))?,
         };
         if DAYS.contains(&micros.div_euclid(MICROS_A_DAY)) { Ok(micros) } else { Err(Flaw::OutOfRange) }
     }

@@ -24,9 +24,9 @@ use bytes::Bytes;
 use flatbuffers::VerifierOptions;
 
 use super::column::Value;
-use super::rows::Rows;
+use super::rows::{IGNORED, Rows};
 use super::text::{MICROS_A_DAY, Number};
-use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place};
+use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place, Reading};
 
 /// Each dictionary delta copies the dictionary so far, so their cost is quadratic.
 const MAX_DELTA_BYTES: usize = 16 * MAX_DECODED_BYTES;
@@ -39,9 +39,9 @@ pub fn unreadable(reason: impl Display) -> BodyError {
     BodyError::Unreadable { format: "an Arrow stream", reason: reason.to_string() }
 }
 
-pub fn decode(body: &Bytes, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     let Survey { given, rows, held_bytes } = survey(body)?;
-    let mut rows = Rows::new(schema, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
+    let mut rows = Rows::new(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
     let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
     let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
     while let Some((message, buffers)) = next_message(&mut rest)? {
@@ -58,7 +58,7 @@ pub fn decode(body: &Bytes, schema: &SchemaRef, room: usize) -> Result<RecordBat
                     .insert(sink.rows.header(given.fields().iter().map(|it| Ok(it.name())), Place::Schema)?),
             };
             sink.rows.admit(batch.num_rows())?;
-            for (&column, array) in header.given.iter().zip(batch.columns()) {
+            for (&column, array) in header.given.iter().zip(batch.columns()).filter(|it| *it.0 != IGNORED) {
                 sink.column = column;
                 sink.copy(array)?;
             }

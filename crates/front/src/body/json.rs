@@ -5,27 +5,32 @@ use std::fmt;
 use std::io::read_to_string;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use serde::de::{self, Deserializer as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::column::Value;
 use super::json_array::{ArrayLines, Strings, is_array};
-use super::rows::Rows;
-use super::{BodyError, Flaw, Place, newlines};
+use super::rows::{ALL_IGNORED, IGNORED, Rows};
+use super::{BodyError, Flaw, Place, Reading, newlines};
 
-pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     if !is_array(text.as_bytes()) {
-        return decode_lines(text, schema, room);
+        return decode_lines(text, reading, room);
     }
     let lines = read_to_string(ArrayLines::new(text.as_bytes()))
         .map_err(|error| BodyError::Unreadable { format: "JSON", reason: error.to_string() })?;
-    decode_lines(&lines, schema, room)
+    decode_lines(&lines, reading, room)
 }
 
-fn decode_lines(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
-    let rows = Rows::new(schema, newlines(text.as_bytes()) + 1, room);
-    let mut objects = Objects { rows, line: 0, given_on: vec![0; schema.fields().len()], refusal: None };
+fn decode_lines(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    let rows = Rows::new(reading, newlines(text.as_bytes()) + 1, room);
+    let mut objects = Objects {
+        rows,
+        line: 0,
+        given_on: vec![0; reading.schema.fields().len()],
+        ignored_on: 0,
+        refusal: None,
+    };
     for line in text.lines() {
         objects.line += 1;
         if !line.trim_ascii().is_empty() {
@@ -40,6 +45,8 @@ struct Objects {
     line: usize,
     /// The last line that gave each column a value.
     given_on: Vec<usize>,
+    /// The last line that had a key to ignore.
+    ignored_on: usize,
     /// Serde carries only its own errors, so ours waits here.
     refusal: Option<BodyError>,
 }
@@ -56,6 +63,9 @@ impl Objects {
                 flaw: Flaw::Expected("one whole JSON object on the line"),
             })
         })?;
+        if self.ignored_on == self.line && !self.given_on.contains(&self.line) {
+            return Err(self.rows.blame(place, IGNORED, ALL_IGNORED));
+        }
         for (column, &line) in self.given_on.iter().enumerate() {
             if line != self.line {
                 self.rows.push(place, column, Value::Null)?;
@@ -64,10 +74,14 @@ impl Objects {
         Ok(())
     }
 
-    /// Returns the column that the key names.
+    /// Returns the column that the next key is likely to name.
     fn set(&mut self, key: &str, guess: usize, source: &str) -> Result<usize, BodyError> {
         let place = Place::Line(self.line);
         let column = self.rows.find(key, guess, place)?;
+        if column == IGNORED {
+            self.ignored_on = self.line;
+            return Ok(guess);
+        }
         let blame = |flaw| self.rows.blame(place, column, flaw);
         if std::mem::replace(&mut self.given_on[column], self.line) == self.line {
             return Err(blame(Flaw::Repeated));
@@ -86,7 +100,7 @@ impl Objects {
             _ => Value::Literal(source),
         };
         self.rows.push(place, column, value)?;
-        Ok(column)
+        Ok(column + 1)
     }
 }
 
@@ -101,7 +115,7 @@ impl<'de> Visitor<'de> for &mut Objects {
         let mut guess = 0;
         while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
             match self.set(&unquote(key.get()).map_err(de::Error::custom)?, guess, value.get()) {
-                Ok(column) => guess = column + 1,
+                Ok(next) => guess = next,
                 Err(refusal) => return Err(de::Error::custom(self.refusal.insert(refusal))),
             }
         }

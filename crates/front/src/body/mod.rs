@@ -14,6 +14,7 @@ mod ipc;
 mod json;
 pub mod json_array;
 pub mod parquet;
+mod reading;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -23,10 +24,10 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 pub use compression::Compression;
 pub use ipc::little_endian;
+pub use reading::{Epoch, Ignored, Reading};
 
 /// The longest body, also once it is decompressed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -102,6 +103,10 @@ pub enum Flaw {
     DayOrMonth,
     #[error("the mark may set off decimals or thousands, so write the number as 1234 or 1.2340")]
     DecimalsOrThousands,
+    #[error(
+        "the number does not show its unit, so write a timestamp such as 2027-01-04 09:15:00, or give `epoch` as s, ms, us or ns"
+    )]
+    NoUnit,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]
@@ -109,8 +114,8 @@ pub enum Flaw {
 }
 
 /// Hostile bytes make this fail, but never panic or exhaust memory.
-pub fn decode(format: Format, body: &Bytes, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
-    decode_within(format, body, schema, usize::MAX)
+pub fn decode(format: Format, body: &Bytes, reading: &Reading) -> Result<RecordBatch, BodyError> {
+    decode_within(format, body, reading, usize::MAX)
 }
 
 /// Like [`decode`], but stops once the rows would take more than `room` bytes to hold and to encode. A body of a few
@@ -118,14 +123,14 @@ pub fn decode(format: Format, body: &Bytes, schema: &SchemaRef) -> Result<Record
 pub fn decode_within(
     format: Format,
     body: &Bytes,
-    schema: &SchemaRef,
+    reading: &Reading,
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => csv::decode(as_text(body)?, schema, room),
-        Format::Ndjson => json::decode(as_text(body)?, schema, room),
+        Format::Csv => csv::decode(as_text(body)?, reading, room),
+        Format::Ndjson => json::decode(as_text(body)?, reading, room),
         // The library asserts much of what it should check.
-        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, schema, room)))
+        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, reading, room)))
             .unwrap_or_else(|_| Err(ipc::unreadable("its buffers do not fit its schema"))),
     }
 }

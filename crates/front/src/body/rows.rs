@@ -1,18 +1,24 @@
 //! The batch being built from a body: columns found by name, within a bound on memory.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 
 use super::column::{Column, Value};
-use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place};
+use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place, Reading};
 
 /// A name from a body is quoted in an error only this far.
 const MAX_QUOTED_CHARS: usize = 64;
 /// About what sorting and dealing a row take.
 const ENCODING_BYTES: usize = 24;
+/// As many as a spreadsheet has columns.
+const MOST_NAMES: usize = 1 << 14;
+/// Stands for a column where a name is ignored. What is pushed there is dropped.
+pub const IGNORED: usize = usize::MAX - 1;
+/// Such a body is more likely for another table, or in another form, than meant to store only NULLs.
+pub const ALL_IGNORED: Flaw = Flaw::Expected("a name of one of the table's columns beside it");
 
 pub struct Rows {
-    schema: SchemaRef,
+    reading: Reading,
     columns: Vec<Column>,
     row_width: usize,
     rows: usize,
@@ -36,21 +42,29 @@ pub fn position_of(table: &Schema, name: &str) -> Option<usize> {
 }
 
 impl Rows {
-    pub fn new(schema: &SchemaRef, expected_rows: usize, room: usize) -> Self {
+    pub fn new(reading: &Reading, expected_rows: usize, room: usize) -> Self {
+        let schema = &reading.schema;
         let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4));
         let row_width: usize = widths.sum();
         let capacity = expected_rows.min(room.min(MAX_DECODED_BYTES / 2) / row_width);
-        let columns = schema.fields().iter().map(|field| Column::new(field, capacity)).collect();
-        Self { schema: schema.clone(), columns, row_width, rows: 0, bytes: 0, room }
+        let columns =
+            schema.fields().iter().map(|field| Column::new(field, capacity, reading.epoch)).collect();
+        Self { reading: reading.clone(), columns, row_width, rows: 0, bytes: 0, room }
     }
 
-    /// The column of that name. `guess` is tried first, as names mostly come in the table's order.
+    /// The column of that name, or [`IGNORED`]. `guess` is tried first, as names mostly come in the table's order.
     pub fn find(&self, name: &str, guess: usize, place: Place) -> Result<usize, BodyError> {
-        let fields = self.schema.fields();
-        if fields.get(guess).is_some_and(|field| field.name() == name) {
+        let Reading { schema, ignored, .. } = &self.reading;
+        if ignored.names(name) {
+            return Ok(IGNORED);
+        }
+        if schema.fields().get(guess).is_some_and(|field| field.name() == name) {
             return Ok(guess);
         }
-        position_of(&self.schema, name).ok_or_else(|| BodyError::Value {
+        // The values under a padded name must not be lost.
+        let is_unknown = || position_of(schema, name.trim().trim_matches('"')).is_none();
+        let passed_over = || (ignored.all_unknown && is_unknown()).then_some(IGNORED);
+        position_of(schema, name).or_else(passed_over).ok_or_else(|| BodyError::Value {
             place,
             column: format!("{:?}", name.chars().take(MAX_QUOTED_CHARS).collect::<String>()),
             flaw: Flaw::Unknown,
@@ -65,13 +79,19 @@ impl Rows {
         let mut given = Vec::new();
         for name in names {
             let column = self.find(name?.as_ref(), given.len(), place)?;
-            if given.contains(&column) {
+            if column != IGNORED && given.contains(&column) {
                 return Err(self.blame(place, column, Flaw::Repeated));
             }
             given.push(column);
+            if given.len() > MOST_NAMES {
+                return Err(self.blame(place, column, Flaw::Expected("a header of at most 16384 names")));
+            }
+        }
+        if !given.is_empty() && given.iter().all(|&column| column == IGNORED) {
+            return Err(self.blame(place, IGNORED, ALL_IGNORED));
         }
         let absent: Vec<usize> = (0..self.columns.len()).filter(|column| !given.contains(column)).collect();
-        match absent.iter().find(|&&column| !self.schema.field(column).is_nullable()) {
+        match absent.iter().find(|&&column| !self.reading.schema.field(column).is_nullable()) {
             Some(&column) => Err(self.blame(place, column, Flaw::Null)),
             None => Ok(Header { given, absent }),
         }
@@ -88,7 +108,8 @@ impl Rows {
 
     #[inline(always)]
     pub fn push(&mut self, place: Place, column: usize, value: Value<'_>) -> Result<(), BodyError> {
-        match self.columns[column].push(value) {
+        let Some(values) = self.columns.get_mut(column) else { return Ok(()) };
+        match values.push(value) {
             Ok(bytes) => self.charge(bytes),
             Err(flaw) => Err(self.blame(place, column, flaw)),
         }
@@ -108,11 +129,12 @@ impl Rows {
 
     #[cold]
     pub fn blame(&self, place: Place, column: usize, flaw: Flaw) -> BodyError {
-        BodyError::Value { place, column: self.schema.field(column).name().clone(), flaw }
+        let name = self.reading.schema.fields().get(column).map_or("that is ignored", |field| field.name());
+        BodyError::Value { place, column: name.into(), flaw }
     }
 
     pub fn finish(self) -> RecordBatch {
-        RecordBatch::try_new(self.schema, self.columns.into_iter().map(Column::finish).collect())
+        RecordBatch::try_new(self.reading.schema, self.columns.into_iter().map(Column::finish).collect())
             .expect("every column was given one checked value for each row")
     }
 }

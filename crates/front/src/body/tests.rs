@@ -4,7 +4,7 @@ use arrow::array::{
     ArrayRef, BinaryArray, Decimal128Array, DictionaryArray, Float64Array, Int8Array, Int32Array, NullArray,
     StringArray, StringViewArray, TimestampNanosecondArray, TimestampSecondArray, UInt64Array,
 };
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -28,7 +28,7 @@ fn schema() -> SchemaRef {
 
 /// The rows, each as its `column=value` pairs without the NULLs, or the error up to its advice.
 fn read(format: Format, body: impl AsRef<[u8]>) -> String {
-    let batch = match decode(format, &Bytes::copy_from_slice(body.as_ref()), &schema()) {
+    let batch = match decode(format, &Bytes::copy_from_slice(body.as_ref()), &schema().into()) {
         Ok(batch) => batch,
         Err(error) => return error.to_string().split(';').next().unwrap().to_owned(),
     };
@@ -215,7 +215,10 @@ fn arrow_cases() -> Vec<(RecordBatch, &'static str)> {
             with_ids("ts", TimestampSecondArray::from(vec![i64::MAX])),
             "row 1, column ts: the value is out of range for the column's type",
         ),
-        (with_ids("ts", Int32Array::from(vec![5])), "row 1, column ts: expected a timestamp"),
+        (
+            with_ids("ts", Int32Array::from(vec![5])),
+            "row 1, column ts: the number does not show its unit, so write a timestamp such as 2027-01-04 09:15:00, or give `epoch` as s, ms, us or ns",
+        ),
     ]
 }
 
@@ -240,7 +243,7 @@ fn a_small_body_cannot_take_much_memory() {
         RecordBatch::try_from_iter([("id", Arc::new(NullArray::new(1 << 40)) as ArrayRef)]).unwrap(),
     ] {
         let body = stream(&batch, Some(CompressionType::ZSTD));
-        assert_eq!(decode(Format::Arrow, &body.into(), &schema()), Err(BodyError::TooLarge));
+        assert_eq!(decode(Format::Arrow, &body.into(), &schema().into()), Err(BodyError::TooLarge));
     }
 }
 
@@ -253,7 +256,7 @@ fn larchmonts_logs_read_the_same_as_csv_and_as_arrow() {
         for (format, body) in
             [(Format::Csv, Bytes::from(world.csv(append))), (Format::Arrow, stream(&batch, None).into())]
         {
-            assert_eq!(decode(format, &body, &batch.schema()).as_ref(), Ok(&batch));
+            assert_eq!(decode(format, &body, &batch.schema().into()).as_ref(), Ok(&batch));
         }
     }
 }
@@ -278,10 +281,10 @@ fn edits() -> impl Strategy<Value = Vec<(Index, Vec<u8>)>> {
 
 /// Whatever is accepted must be rows that the table can hold: written out and read again, they are the same.
 fn decode_soundly(format: Format, body: &Bytes) {
-    if let Ok(batch) = decode(format, body, &schema()) {
+    if let Ok(batch) = decode(format, body, &schema().into()) {
         assert_eq!(batch.schema(), schema());
         batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
-        assert_eq!(decode(Format::Arrow, &stream(&batch, None).into(), &schema()), Ok(batch));
+        assert_eq!(decode(Format::Arrow, &stream(&batch, None).into(), &schema().into()), Ok(batch));
     }
 }
 
@@ -301,7 +304,7 @@ proptest! {
     fn a_row_means_the_same_in_a_body_that_is_not_plain(edits in edits()) {
         let rows = mutated("1, a ,1.234,2027-01-04\n2,\"\",,\n3,n/a,-1e3,\n".into(), edits);
         let body = |title: &str| Bytes::from([title.as_bytes(), b"id,note,ratio,day\n", &rows].concat());
-        let [plain, titled] = ["", "Title\n"].map(|title| decode(Format::Csv, &body(title), &schema()).ok());
+        let [plain, titled] = ["", "Title\n"].map(|title| decode(Format::Csv, &body(title), &schema().into()).ok());
         prop_assert_eq!(plain, titled);
     }
 

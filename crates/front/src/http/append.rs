@@ -1,6 +1,7 @@
 //! `POST /v1/tables/TABLE/rows`.
 
 use std::panic::resume_unwind;
+use std::str::FromStr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -24,7 +25,9 @@ use super::intake::SMALL_BODY_BYTES;
 use super::producers::checked_name;
 use super::{Bearer, Front, SentAfter};
 use crate::FREE_BYTES;
-use crate::body::{self, BodyError, Compression, Flaw, Format, MAX_BODY_BYTES, parquet};
+use crate::body::{
+    self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
+};
 use crate::connections::{Connection, Stage};
 
 /// Text this short is read in about the time that handing it to another thread would take.
@@ -49,6 +52,8 @@ pub struct Parameters {
     note: Option<String>,
     table_id: Option<u64>,
     recovered_at: Option<u64>,
+    epoch: Option<String>,
+    ignore: Option<String>,
 }
 
 enum Content {
@@ -73,6 +78,12 @@ pub async fn append(
     permit.require(Role::Append)?;
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
     let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
+    let (epoch, ignored) = (parsed(&parameters.epoch)?, parsed(&parameters.ignore)?.unwrap_or_default());
+    // The same bytes are other rows if they are read otherwise.
+    let how_read = [&parameters.epoch, &parameters.ignore]
+        .into_iter()
+        .flatten()
+        .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -94,13 +105,19 @@ pub async fn append(
         let _held = (share, turn);
         let envelope = Envelope {
             permit: Some(permit),
-            body: if producer.is_some() { Some(digest(&front, bytes.clone()).await) } else { None },
+            body: if producer.is_some() {
+                Some(digest(&front, bytes.clone()).await ^ how_read)
+            } else {
+                None
+            },
             producer,
             generation,
             last_recovery: recovered_at,
             sent_after: table_id.is_none().then_some(sent_after),
         };
-        Append { permit, format, bytes, envelope }.deliver(&front, admission, table, sender).await
+        Append { permit, format, epoch, ignored, bytes, envelope }
+            .deliver(&front, admission, table, sender)
+            .await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     let mut reply = json!({"snapshot": ack.snapshot.0, "rows": ack.rows});
@@ -108,6 +125,10 @@ pub async fn append(
         reply["expired"] = ack.expired.into();
     }
     Ok(Json(reply))
+}
+
+fn parsed<T: FromStr<Err = String>>(parameter: &Option<String>) -> Result<Option<T>, Refusal> {
+    parameter.as_deref().map(str::parse).transpose().map_err(Refusal::bad_request)
 }
 
 /// The catalog stores it, so the function must never change.
@@ -122,6 +143,8 @@ async fn digest(front: &Front, body: Bytes) -> u64 {
 struct Append {
     permit: Permit,
     format: Format,
+    epoch: Option<Epoch>,
+    ignored: Ignored,
     bytes: Bytes,
     envelope: Envelope,
 }
@@ -190,14 +213,15 @@ impl Append {
     }
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, bytes, envelope } = self;
+        let Self { permit, format, epoch, ignored, bytes, envelope } = self;
+        let reading = Reading { schema: table.schema.arrow(), epoch, ignored };
         let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {
             // A short Arrow stream may take long all the same.
             let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && share.is_none();
-            let (bytes, schema) = (bytes.clone(), table.schema.arrow());
-            let decode = move || body::decode_within(format, &bytes, &schema, room);
+            let (bytes, reading) = (bytes.clone(), reading.clone());
+            let decode = move || body::decode_within(format, &bytes, &reading, room);
             match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
                 Err(BodyError::NeedsRoom) => room = room.saturating_mul(ROOM_STEP),
                 rows => break rows?,

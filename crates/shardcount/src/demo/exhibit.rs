@@ -48,7 +48,7 @@ pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::R
             table: TABLE,
             table_id: None,
             recovered_at: None,
-            generation: None,
+            parameters: &[],
             content_type: "text/csv",
             body,
             producer: TABLE,

@@ -60,7 +60,8 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
-        match (body::decode(chunk.format, &body, &rules.schema).map(|rows| rules.first_closed(&rows)), some) {
+        match (body::decode(chunk.format, &body, &rules.reading).map(|rows| rules.first_closed(&rows)), some)
+        {
             (Ok(None), _) => {
                 fitting.extend_from_slice(&body[header.len()..]);
                 good.extend_from_slice(&body[header.len()..]);
@@ -104,7 +105,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
 
 /// The header is a stream's schema, and each bad row is a batch.
 fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
-    let all = body::decode(chunk.format, &chunk.body, &rules.schema)?;
+    let all = body::decode(chunk.format, &chunk.body, &rules.reading)?;
     let (closed, flaw) = rules.closed(&all).context("no time is closed")?;
     let start = || StreamWriter::try_new(Vec::new(), &all.schema());
     let (mut good, mut bad, mut rows) = (start()?, start()?, Vec::new());

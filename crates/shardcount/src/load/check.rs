@@ -8,7 +8,7 @@ use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
 use front::body::csv::{self, Remark, Remarks};
-use front::body::{self, BodyError, Flaw, Place};
+use front::body::{self, BodyError, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
 
@@ -37,7 +37,7 @@ pub struct Checked {
 /// What a table asks of a row.
 #[derive(Clone)]
 pub struct Rules {
-    pub schema: SchemaRef,
+    pub reading: Reading,
     pub closed_times: Option<ClosedTimes>,
 }
 
@@ -71,8 +71,8 @@ pub fn schema(columns: &[TableColumn]) -> anyhow::Result<SchemaRef> {
 pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
     let title_lines = chunk.layout.as_ref().map_or(0, |layout| layout.title_lines);
     let decoded = match chunk.format {
-        body::Format::Csv => csv::decode_with_remarks(&chunk.body, &rules.schema),
-        format => body::decode(format, &chunk.body, &rules.schema).map(|rows| (rows, Remarks::new())),
+        body::Format::Csv => csv::decode_with_remarks(&chunk.body, &rules.reading),
+        format => body::decode(format, &chunk.body, &rules.reading).map(|rows| (rows, Remarks::new())),
     };
     match decoded {
         Ok((rows, mut remarks)) => {

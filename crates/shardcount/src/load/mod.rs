@@ -19,6 +19,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use client::{Client, Table};
+use front::body::Reading;
 use indicatif::HumanCount;
 
 use crate::connect::Connect;
@@ -57,6 +58,12 @@ pub struct Args {
     /// takes only rows from before the table's retained_from, as Arrow
     #[arg(long, value_name = "FILE")]
     bad_rows: Option<PathBuf>,
+    /// The unit of times that are numbers since 1970: s, ms, us or ns [default: the one that gives a time from late 2001 to early 2033]
+    #[arg(long, value_name = "UNIT", conflicts_with = "create")]
+    epoch: Option<String>,
+    /// Keys or columns not to store, separated by commas. '*' stands for all that the table lacks
+    #[arg(long, value_name = "NAMES", conflicts_with = "create")]
+    ignore: Option<String>,
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then
     #[arg(long, value_name = "NAME")]
     resume: Option<String>,
@@ -116,14 +123,20 @@ async fn load(args: &Args) -> anyhow::Result<()> {
 }
 
 async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender, Chunks)> {
+    let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+    let ignored = args.ignore.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     let files = args.files.iter().map(|path| {
         let format = args.format.or_else(|| Format::of(path));
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
     let files = files.collect::<anyhow::Result<_>>()?;
     let (Table { id, columns, closed_times, recovered_at }, unchecked) = table(args, &client, files).await?;
-    let rules = Rules { schema: check::schema(&columns)?, closed_times };
-    let table = Target { name: args.table.clone(), id, recovered_at, schema: rules.schema.clone() };
+    let reading = Reading { schema: check::schema(&columns)?, epoch, ignored: ignored.unwrap_or_default() };
+    let rules = Rules { reading: reading.clone(), closed_times };
+    let parameters = [("epoch", &args.epoch), ("ignore", &args.ignore)];
+    let parameters =
+        parameters.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))).collect();
+    let table = Target { name: args.table.clone(), id, recovered_at, reading, parameters };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
     let run = match args.resume {

@@ -24,8 +24,8 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use anyhow::{Context, bail, ensure};
-use arrow::datatypes::SchemaRef;
 use client::{Ack, Batch, Client, ClosedTimes, Failure};
+use front::body::Reading;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::check::{Checked, Rules, check};
@@ -43,7 +43,9 @@ pub struct Target {
     pub name: String,
     pub id: u64,
     pub recovered_at: u64,
-    pub schema: SchemaRef,
+    pub reading: Reading,
+    /// They tell the peers to read the rows in that way too.
+    pub parameters: Vec<(&'static str, String)>,
 }
 
 pub struct Sender {
@@ -230,6 +232,8 @@ impl Target {
         checked: Checked,
     ) -> anyhow::Result<Ack> {
         let Checked { mut chunk, rows, .. } = checked;
+        let parameters =
+            [&self.parameters[..], &[("generation", generation.to_string()), ("note", note.into())]].concat();
         let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
         loop {
             let (content_type, body) = (chunk.content_type(), chunk.body.clone());
@@ -242,7 +246,7 @@ impl Target {
                     body,
                     producer,
                     sequence,
-                    generation: Some((generation, note)),
+                    parameters: &parameters,
                 })
                 .await
                 .0
@@ -279,7 +283,7 @@ impl Target {
     }
 
     async fn without_closed_times(&self, client: &Client, chunk: Chunk) -> anyhow::Result<Checked> {
-        let rules = Rules { schema: self.schema.clone(), closed_times: self.closed_times(client).await? };
+        let rules = Rules { reading: self.reading.clone(), closed_times: self.closed_times(client).await? };
         spawn_blocking(move || check(chunk, &rules, true)).await?
     }
 }

@@ -11,7 +11,6 @@ mod saved;
 mod spelling;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use fields::Reader;
 pub use layout::Layout;
 pub use records::{Record, Records, SUMMARY, SUMMARY_NAMES, Shape};
@@ -20,32 +19,32 @@ pub use spelling::{Conventions, Kind, is_missing};
 
 use super::column::Value;
 use super::rows::Rows;
-use super::{BodyError, Flaw, Place, as_text, newlines};
+use super::{BodyError, Flaw, Place, Reading, as_text, newlines};
 
 const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 
-pub(super) fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
-    match plain(text, schema, room) {
-        Err(BodyError::Value { .. }) => Ok(saved::decode(text, schema, room)?.0),
+pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    match plain(text, reading, room) {
+        Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, room)?.0),
         outcome => outcome,
     }
 }
 
 /// The rows that [`super::decode`] gives, and what a person should be told about them.
-pub fn decode_with_remarks(body: &[u8], schema: &SchemaRef) -> Result<(RecordBatch, Remarks), BodyError> {
+pub fn decode_with_remarks(body: &[u8], reading: &Reading) -> Result<(RecordBatch, Remarks), BodyError> {
     let text = as_text(body)?;
     if !records::may_have_odd_lines(text)
-        && let Ok(rows) = plain(text, schema, usize::MAX)
+        && let Ok(rows) = plain(text, reading, usize::MAX)
     {
         return Ok((rows, Remarks::new()));
     }
-    saved::decode(text, schema, usize::MAX)
+    saved::decode(text, reading, usize::MAX)
 }
 
-fn plain(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
-    let mut rows = Rows::new(schema, newlines(text.as_bytes()), room);
+fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
     let mut reader = Reader::new(text);
     let names = (0..).map_while(|position| {
         let name = (!reader.line_ended).then(|| reader.field(b',', false))?;

@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 
 use super::fields::filled;
 use super::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
 use crate::body::column::Value;
 use crate::body::rows::Rows;
-use crate::body::{BodyError, Flaw, Place, newlines};
+use crate::body::{BodyError, Flaw, Place, Reading, newlines};
 
 /// What was made of a line that is not a plain row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,12 +46,13 @@ impl fmt::Display for Remark {
     }
 }
 
-pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<(RecordBatch, Remarks), BodyError> {
-    let layout = Layout::of(text, Some(schema))?;
-    let mut rows = Rows::new(schema, newlines(text.as_bytes()), room);
+pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch, Remarks), BodyError> {
+    let layout = Layout::of(text, Some(&reading.schema))?;
+    let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
     let header = rows.header(layout.names.iter().map(Ok), Place::Line(layout.title_lines + 1))?;
-    let columns: Vec<_> = header.given.iter().map(|&column| schema.field(column)).collect();
-    let kinds: Vec<_> = columns.iter().map(|column| Kind::of(column.data_type())).collect();
+    let columns: Vec<_> = header.given.iter().map(|&column| reading.schema.fields().get(column)).collect();
+    let kinds: Vec<_> =
+        columns.iter().map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
     let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
 
     let (records, mut remarks) = (Records::new(text, &layout), Remarks::new());
@@ -78,7 +78,10 @@ pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<(RecordBatc
             Shape::Summary => Some(Remark::TotalsSkipped),
             Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),
             Shape::Header if !header_fits => Some(Remark::HeaderSkipped),
-            Shape::Empty if (0..fields.len()).any(|at| is_null(at) && !columns[at].is_nullable()) => {
+            Shape::Empty
+                if (0..fields.len())
+                    .any(|at| is_null(at) && columns[at].is_some_and(|it| !it.is_nullable())) =>
+            {
                 Some(Remark::EmptySkipped)
             }
             _ => None,
