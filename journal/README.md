@@ -12,6 +12,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 ## Coding and storing
 
 - [Stored data that opens in every later version](stored-formats.md)
+- [Upgrades one peer at a time](rolling-upgrades.md)
 - [The code](code.md)
 - [The layout](layout.md)
 - [The column format](column-format.md)

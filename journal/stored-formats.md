@@ -63,7 +63,7 @@ A shape cannot see meaning. Digests of pieces and of rollup counters, made by f0
 
 ## Left out
 
-- Upgrades one peer at a time, and any way back but copies.
+- Upgrades one peer at a time, and any way back but copies. Those [came later](rolling-upgrades.md).
 - A rollup's sheets are derived, so a file of them that does not decode is built again, and does not stop the peer.
 - A rollup's definition is converted, but its SQL is still not stored. The names of its functions therefore stay part of the format.
 - Nothing tests resuming a load across an upgrade, or an invitation that is open across one.

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
 use crate::feed::{Feed, Following};
+use crate::gate::GateFile;
 use crate::join::Joiner;
 use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
@@ -38,6 +39,7 @@ struct Parts {
     seat: Arc<Seat>,
     views: Arc<Views>,
     tokens: Arc<TokenFile>,
+    gate: Arc<GateFile>,
     routes: Arc<Routes>,
     arbiters: Arc<Arbiters>,
     reader: Arc<Reader>,
@@ -62,6 +64,7 @@ impl Catalog {
         };
         let (seat, orders) = Seat::new(link.clone(), seat_config);
         let tokens = Arc::new(TokenFile::open(host, views.clone()).await?);
+        let gate = Arc::new(GateFile::open(link.clone(), views.clone()).await?);
         let routes = Arc::new(Routes::new(config.clone(), link.clone(), seat.clone(), views.clone()));
         let arbiters = Arc::new(Arbiters::open(link.clone(), seat.clone(), routes.clone()).await?);
         let reader =
@@ -91,6 +94,7 @@ impl Catalog {
             reader: reader.clone(),
             outbox: outbox.clone(),
             tokens: tokens.clone(),
+            gate: gate.clone(),
             note: Default::default(),
             note_wanted: Default::default(),
             recovering: Default::default(),
@@ -108,12 +112,14 @@ impl Catalog {
         joiner.start();
         reader.start();
         link.spawn(tokens.clone().keep());
+        link.spawn(gate.clone().keep());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
             seat,
             views,
             tokens,
+            gate,
             routes,
             arbiters,
             reader,
@@ -209,6 +215,13 @@ impl Catalog {
     /// Call this before deleting a stripe that the view lacks, so that a `recover` which brings the stripe back hears why.
     pub async fn note_deletions(&self) {
         self.0.recovery.await_note().await;
+    }
+
+    /// Returns once this peer's disk has the gate as of `snapshot`, or a later one. `hint` is a peer that has that view.
+    pub async fn note_gate(&self, snapshot: Snapshot, hint: PeerId) -> Result<(), CatalogError> {
+        self.view_at(snapshot, Some(hint)).await?;
+        _ = self.0.gate.saved.subscribe().wait_for(|saved| *saved == Some(self.view().gate())).await;
+        Ok(())
     }
 
     /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.

@@ -126,6 +126,7 @@ impl Joiner {
             Settings { expected_peers, ..self.config.settings },
         );
         state.panels = Arc::new(Panels::first(Panel::of(self.config.seeds.iter().cloned())));
+        state.common.gate = format::Gate::at(self.link.net.program().newest);
         tracing::info!(?voters, "founding the cluster");
         if self.seat.begin_log(0, 0, voters, Replicated(state)).await.is_some() {
             self.link.known_roster().await;
@@ -163,7 +164,7 @@ impl Joiner {
             let address = loop {
                 let view = views.borrow_and_update().clone();
                 match view.peer(self.link.me()) {
-                    Some(me) if view.snapshot() >= joined && me.address != self.link.net.address() => {
+                    Some(me) if view.snapshot() >= joined && !self.is_this_process(me) => {
                         break me.address.clone();
                     }
                     _ => drop(view),
@@ -176,6 +177,10 @@ impl Joiner {
             sleep(LONGEST_PATIENCE).await;
             joined = self.announce().await;
         }
+    }
+
+    fn is_this_process(&self, listed: &records::PeerInfo) -> bool {
+        listed.address == self.link.net.address() && listed.program == Some(self.link.net.program())
     }
 
     /// An earlier process that still leads the catalog would never get this one's `Join`, since calls to its own id stay here.
@@ -194,8 +199,9 @@ impl Joiner {
     /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
     async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.link.net.address().to_owned(), self.config.domain.clone());
+        let (cell, program) = (self.config.cell, Some(self.link.net.program()));
         self.outbox
-            .until_decided(Command::Join { peer: self.link.me(), address, domain, cell: self.config.cell })
+            .until_decided(Command::Join { peer: self.link.me(), address, domain, cell, program })
             .await
     }
 

@@ -3,7 +3,7 @@
 //! Each part uses only those above it:
 //!
 //! - `machine` makes the records the log's state machine.
-//! - `views` holds this peer's [`View`] of its own cell, and `tokens` keeps a part of that on disk.
+//! - `views` holds this peer's [`View`] of its own cell, and `tokens` and `gate` keep parts of that on disk.
 //! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
@@ -17,6 +17,7 @@ mod arbiters;
 mod config;
 mod error;
 mod feed;
+mod gate;
 mod handle;
 mod join;
 mod latest;
@@ -32,6 +33,7 @@ pub use config::{Config, Founding};
 pub use consensus::VOTERS;
 pub use error::CatalogError;
 pub use feed::Following;
+pub use gate::check_saved_gate;
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
@@ -40,6 +42,6 @@ pub use records::{
     Ticket, Undated, Verifier, View, seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
-pub use records::{Cohort, Run, StripeRef, Tally};
+pub use records::{Cohort, Run, StripeRef, Tally, UpgradeStep};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};

@@ -11,6 +11,7 @@
 //!   type, and never change.
 //! - [`carry`] moves a frozen value into the live types by the names of its fields.
 //! - [`shape`] lets tests notice any change of a stored type.
+//! - A [`Gate`] says which formats may be written, and which messages sent, while programs of two releases run.
 //!
 //! This crate knows no live type. Its README says how to change one.
 
@@ -20,11 +21,14 @@ pub mod rollup1;
 pub mod shape;
 pub mod store2;
 pub mod v22;
+mod version;
 
 use std::any::type_name;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use crate::version::{Gate, Program, Unsupported, Version};
 
 /// Why a record with a sound checksum cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -15,9 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::link::HOPEFUL_DIAL;
 use crate::read_ahead::ReadAhead;
+use crate::versions::Speaks;
 use crate::{Net, PeerId, identity};
 
 const MAGIC: [u8; 4] = *b"SHRD";
+/// Of the hello and the frames. It stays when messages change, so that peers can be upgraded one by one: see `versions`.
 const VERSION: u8 = 30;
 const LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 256;
@@ -38,15 +40,16 @@ pub(crate) struct Hello {
 pub(crate) type Greeted = (Box<dyn Stream>, Hello);
 
 impl Hello {
-    async fn write(&self, stream: &mut Box<dyn Stream>) -> io::Result<()> {
-        let body = postcard::to_stdvec(self).map_err(io::Error::other)?;
+    async fn write(&self, speaks: Speaks, stream: &mut Box<dyn Stream>) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(self, speaks)).map_err(io::Error::other)?;
         let len =
             u8::try_from(body.len()).map_err(|_| io::Error::other("this peer's address is too long"))?;
         stream.write_all(&[&MAGIC[..], &[VERSION, len], &body].concat()).await?;
         stream.flush().await
     }
 
-    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<Self> {
+    /// The gate cannot govern a hello, so one grows only at its end. What it lacks there has a default, and what is unknown is skipped.
+    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<(Self, Speaks)> {
         let mut header = [0; 6];
         stream.read_exact(&mut header).await?;
         let [magic @ .., version, len] = header;
@@ -57,7 +60,10 @@ impl Hello {
         }
         let mut body = vec![0; len.into()];
         stream.read_exact(&mut body).await?;
-        postcard::from_bytes(&body).map_err(io::Error::other)
+        match postcard::take_from_bytes(&body).map_err(io::Error::other)? {
+            (hello, []) => Ok((hello, Speaks::default())),
+            (hello, rest) => Ok((hello, postcard::from_bytes(rest).map_err(io::Error::other)?)),
+        }
     }
 }
 
@@ -88,10 +94,10 @@ impl Net {
             if let Some(tls) = &self.0.tls {
                 stream = Box::new(tls.connector.connect(identity::name(peer), ReadAhead::new(stream)).await?);
             }
-            self.0.hello.write(&mut stream).await?;
+            self.0.hello.write(self.speaks(), &mut stream).await?;
             match Hello::read(&mut stream).await? {
-                hello if hello.id == peer => Ok((stream, hello)),
-                hello => Err(io::Error::other(format!("{address} is {}", hello.id))),
+                (hello, speaks) if hello.id == peer => self.meet(peer, speaks).map(|()| (stream, hello)),
+                (hello, _) => Err(io::Error::other(format!("{address} is {}", hello.id))),
             }
         };
         let turn = if was_down { None } else { self.0.dials.acquire().await.ok() };
@@ -134,7 +140,7 @@ impl Net {
             certificate = secured.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
             stream = Box::new(secured);
         }
-        let hello = Hello::read(&mut stream).await?;
+        let (hello, speaks) = Hello::read(&mut stream).await?;
         if self.0.tls.is_some()
             && !certificate.is_some_and(|certificate| identity::is_for(&certificate, hello.id))
         {
@@ -143,11 +149,12 @@ impl Net {
         if self.link(hello.id).is_revoked() {
             return Err(io::Error::other(format!("{} may not connect", hello.id)));
         }
-        self.0.hello.write(&mut stream).await?;
+        self.0.hello.write(self.speaks(), &mut stream).await?;
         if hello.id == self.me() {
             self.hear_twin(stream, hello).await;
             return Err(io::Error::other("the caller has this peer's id"));
         }
+        self.meet(hello.id, speaks)?;
         Ok((stream, hello))
     }
 }
@@ -166,7 +173,9 @@ mod tests {
             let tls = nets[1].0.tls.as_ref().unwrap();
             let mut stream: Box<dyn Stream> =
                 Box::new(tls.connector.connect(identity::name(PeerId(0)), socket).await?);
-            Hello { id, incarnation: 1, address: String::new() }.write(&mut stream).await?;
+            Hello { id, incarnation: 1, address: String::new() }
+                .write(Speaks::default(), &mut stream)
+                .await?;
             Hello::read(&mut stream).await
         };
         assert!(greet_as(PeerId(1)).await.is_ok());

@@ -23,6 +23,7 @@ mod payload;
 mod read_ahead;
 mod ticks;
 mod twin;
+mod versions;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +80,7 @@ pub struct Net(Arc<Shared>);
 struct Shared {
     host: Host,
     hello: handshake::Hello,
+    versions: versions::Versions,
     tls: Option<identity::Tls>,
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
@@ -113,6 +115,7 @@ impl Net {
         let address = config.advertise.map_or_else(|| listener.address(), Ok)?;
         let net = Self(Arc::new(Shared {
             hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
+            versions: Default::default(),
             host,
             tls,
             links: RwLock::default(),

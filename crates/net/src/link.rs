@@ -168,6 +168,10 @@ impl Link {
         Arc::new(Self { peer, state: Mutex::new(state), changed: Notify::new() })
     }
 
+    pub(crate) fn hang_up(&self) {
+        self.state.lock().open.iter().for_each(|connection| connection.close(NetError::Lost(self.peer)));
+    }
+
     pub(crate) fn is_revoked(&self) -> bool {
         self.state.lock().revoked
     }

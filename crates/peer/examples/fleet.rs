@@ -94,7 +94,7 @@ fn add_cell(state: &mut State, cell: CellId, stripes: usize) {
     let peers = || (0..PEERS_IN_A_CELL).map(|number| PeerId(cell.0 * PEERS_IN_A_CELL + number));
     for peer in peers() {
         let (address, domain) = (format!("nowhere {peer}"), format!("switch-{peer}"));
-        run(state, Command::Join { peer, address, domain, cell: None });
+        run(state, Command::Join { peer, address, domain, cell: None, program: Some(Default::default()) });
     }
     run(state, Command::Admit(peers().map(|peer| (peer, cell)).collect()));
     for _ in 0..HOMES {

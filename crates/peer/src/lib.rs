@@ -23,6 +23,7 @@ pub mod scram;
 mod statement;
 mod status;
 mod trash;
+mod upgrade;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Catalog, View};
+use format::Program;
 use host::Host;
 use layout::{Slot, StripeId, Table};
 use net::Net;
@@ -41,10 +43,11 @@ use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint};
 pub use append::{Ack, Admission, Envelope};
-pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
+pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use escrow::Escrow;
+pub use format::Version;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
@@ -85,13 +88,19 @@ struct Parts {
 impl Peer {
     /// Returns once the disk has been read and the port is open, which may be before the cluster is reachable.
     pub async fn start(config: Config, host: Host) -> io::Result<Self> {
+        Self::start_as(upgrade::PROGRAM, config, host).await
+    }
+
+    async fn start_as(program: Program, config: Config, host: Host) -> io::Result<Self> {
         let (disk, owner) = (host.disk().clone(), Owner { cluster: config.cluster, peer: config.id.0 });
         let disk = host.blocking(move || OwnedDisk::claim(disk, owner)).await?;
         let host = host.with_disk(Arc::new(disk));
+        let floor = catalog::check_saved_gate(&host, program).await?;
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
+        net.run_as(program, floor);
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &host, &store);
@@ -132,17 +141,13 @@ impl Peer {
         peer.serve_status();
         peer.serve_kills();
         peer.serve_escrows();
+        peer.serve_gates();
         peer.start_upkeep();
         peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         tokio::spawn(host::vital(peer.clone().keep_ticking()));
         Ok(peer)
-    }
-
-    /// Resolves if a file turns out to be of another version. The process must end then, and say this.
-    pub async fn met_another_version(&self) -> impl std::error::Error + use<> {
-        self.0.store.met_another_version().await
     }
 
     pub fn id(&self) -> net::PeerId {

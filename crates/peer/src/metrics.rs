@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use format::{Gate, Version};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::upgrade::VersionStatus;
 use crate::{Error, Peer, Status};
 
 type Source = Box<dyn Fn(&mut Registry) + Send + Sync>;
@@ -130,6 +132,8 @@ impl Peer {
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value));
         }
+        let (program, gate) = (self.0.net.program(), self.0.net.gate());
+        register_versions(&mut registry, gate, [(program.release_name(), program.newest, 1)]);
         metrics.others.lock().iter().for_each(|source| source(&mut registry));
         encode(&registry)
     }
@@ -172,8 +176,34 @@ impl Status {
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value as f64));
         }
+        let VersionStatus { active, floor, ref binaries } = self.versions;
+        let binaries = binaries.iter().map(|it| (it.release.clone(), it.version, it.count));
+        register_versions(&mut registry, Gate { active, floor }, binaries);
         encode(&registry)
     }
+}
+
+/// Each of `binaries` is a release, its newest version, and how many peers run it.
+fn register_versions(
+    registry: &mut Registry,
+    Gate { active, floor }: Gate,
+    binaries: impl IntoIterator<Item = (String, Version, usize)>,
+) {
+    registry.register(
+        "version_active",
+        "The version whose messages are sent",
+        ConstGauge::new(i64::from(active.0)),
+    );
+    registry.register(
+        "version_floor",
+        "The version whose files are written",
+        ConstGauge::new(i64::from(floor.0)),
+    );
+    let peers = Family::<[(&str, String); 2], Gauge>::default();
+    for (release, version, count) in binaries {
+        peers.get_or_create(&[("release", release), ("version", version.to_string())]).set(count as i64);
+    }
+    registry.register("binaries", "Peers by the binary that they last started", peers);
 }
 
 fn encode(registry: &Registry) -> String {

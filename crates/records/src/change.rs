@@ -52,6 +52,7 @@ pub enum CommonChange {
         passed: Duration,
     },
     Clock(crate::Clock),
+    Gate(format::Gate),
     Salvage(Option<Box<crate::Salvage>>),
 }
 
@@ -126,6 +127,7 @@ impl Common {
             CommonChange::LeftTrash(table) => drop(self.trash.remove(table)),
             CommonChange::TrashAged { since, passed } => self.age_trash(*since, *passed),
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
+            CommonChange::Gate(gate) => self.gate = *gate,
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {

@@ -106,6 +106,9 @@ pub enum Command {
         domain: String,
         /// The cell that it has fragments of. If it is not listed, it goes there.
         cell: Option<CellId>,
+        /// Logs of version 22 have none.
+        #[serde(default)]
+        program: Option<format::Program>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),
@@ -209,6 +212,8 @@ pub enum Command {
     NoSuchRollup {
         name: String,
     },
+
+    Upgrade(crate::UpgradeStep),
 
     /// Brings a table back from the trash, under this name.
     Undrop {
@@ -400,6 +405,8 @@ pub enum Refusal {
     ForeignProducer,
     #[error("a voter's disk is full")]
     VoterFull,
+    #[error("a peer's binary lacks the version")]
+    PeersLackVersion,
     #[error("the cell would have under 14 peers")]
     TooFewPeers,
     #[error("another change of the same thing came in between")]

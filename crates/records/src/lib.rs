@@ -52,7 +52,7 @@ pub use runs::Run;
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
 pub use state::Sealed;
-pub use state::{Part, State};
+pub use state::{Part, State, UpgradeStep};
 pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};

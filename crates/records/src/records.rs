@@ -59,6 +59,9 @@ pub struct PeerInfo {
     /// Its drain has ended. It gets no seat again, even if appends need one more peer, since it may be switched off at any moment.
     pub drained: bool,
     pub condition: Condition,
+    /// The one that it last started. `None` for f03f0682.
+    #[serde(default)]
+    pub program: Option<format::Program>,
 }
 
 /// A peer that is not sound takes no new slot and no vote either.

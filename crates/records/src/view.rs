@@ -43,6 +43,8 @@ pub struct Common {
     pub trash: OrdMap<TableId, crate::Trashed>,
     #[serde(default)]
     pub clock: crate::Clock,
+    #[serde(default)]
+    pub gate: format::Gate,
     /// Worked out from `cells` and the peers' domains, and forgotten when those change.
     #[serde(skip)]
     pub lines: Arc<OnceLock<crate::feeders::Lines>>,
@@ -115,6 +117,10 @@ impl View {
     /// The first snapshot after the last `recover`.
     pub fn recovered_at(&self) -> Option<Snapshot> {
         self.common.lost.last().map(|lost| lost.end)
+    }
+
+    pub fn gate(&self) -> format::Gate {
+        self.common.gate
     }
 
     pub fn access(&self) -> &crate::Access {

@@ -27,6 +27,7 @@ mod schema;
 mod shell;
 mod status;
 mod supervisor;
+mod upgrade;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -61,6 +62,8 @@ enum Command {
     Remove(drain::Target),
     /// Restart a catalog that has lost five or more of its voters for good
     Recover(recover::Args),
+    /// Move the cluster to a new version, or back, while it runs
+    Upgrade(upgrade::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),
     /// Create, list and revoke clients' tokens
@@ -107,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Remove(target) => drain::remove(target),
         Command::Recover(args) => recover::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),
         Command::Token(args) => access::token(args),

@@ -73,6 +73,7 @@ fn describe(status: &Value) {
             "          it takes so much of {voter}'s memory that {voter} may pass its limit: raise memory_mib"
         );
     }
+    crate::upgrade::Versions::describe_if_unsettled(&status["versions"]);
     for entry in status["trash"].as_array().into_iter().flatten() {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
         let (cause, minutes) = (cause.replace('_', " "), entry["age_seconds"].as_u64().unwrap_or(0) / 60);

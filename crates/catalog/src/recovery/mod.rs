@@ -4,8 +4,10 @@
 //! - `claim` lets one of several recoveries win.
 //! - `tail` says how much of a log is kept beyond the entries that are known to be committed.
 //! - `note` keeps what every peer must remember of deletions, in case the end of the log is given up.
+//! - `floor` finds out whether an upgrade was finalized in that end.
 
 mod claim;
+mod floor;
 mod note;
 mod recover;
 mod search;
@@ -20,6 +22,7 @@ use tokio::time::Instant;
 
 pub use self::recover::{RecoverError, Recovered};
 use crate::arbiters::Arbiters;
+use crate::gate::GateFile;
 use crate::latest::Reader;
 use crate::machine::Seat;
 use crate::propose::Outbox;
@@ -37,6 +40,7 @@ pub(crate) struct Recovery {
     pub reader: Arc<Reader>,
     pub outbox: Arc<Outbox>,
     pub tokens: Arc<TokenFile>,
+    pub gate: Arc<GateFile>,
     /// As it is on this peer's disk.
     pub note: watch::Sender<note::Note>,
     /// A deletion waits for a note of this snapshot.
@@ -52,5 +56,6 @@ impl Recovery {
         self.link.spawn(self.clone().keep_note());
         self.link.serve(self, Recovery::tell_deleted);
         self.link.serve(self, Recovery::tell_cuts);
+        self.link.serve(self, Recovery::tell_floor);
     }
 }

@@ -182,7 +182,7 @@ impl Recovery {
     }
 
     /// Asks `peers`, and all others that the search for logs has reached.
-    async fn ask_all<R: Request + Clone + Sync>(
+    pub(super) async fn ask_all<R: Request + Clone + Sync>(
         &self,
         peers: impl Iterator<Item = PeerId>,
         request: R,

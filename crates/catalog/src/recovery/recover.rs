@@ -126,8 +126,8 @@ impl Recovery {
             }
             break later;
         };
-        let (kept, deleted) =
-            (state.snapshot, self.noted_deletions(&state, last_kept, later.keys().copied()).await);
+        let (kept, peers) = (state.snapshot, || Vec::from_iter(later.keys().copied()).into_iter());
+        let (deleted, floor) = tokio::join!(biased; self.noted_deletions(&state, last_kept, peers()), self.highest_floor(peers()));
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
@@ -136,6 +136,7 @@ impl Recovery {
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.recover(last_kept, index - kept.0);
         deleted.repeat_in(&mut state);
+        state.keep_gate(floor);
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);

@@ -149,6 +149,7 @@ mod tests {
                 draining: false,
                 drained: false,
                 condition: Default::default(),
+                program: None,
             };
             change(&mut peer);
             common.peers.insert(id, Arc::new(peer));

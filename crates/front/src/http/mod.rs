@@ -12,6 +12,7 @@ mod intake;
 mod members;
 mod tables;
 mod trace;
+mod upgrade;
 mod watch;
 
 use std::sync::Arc;
@@ -76,6 +77,7 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))
         .route("/v1/catalog/recover", post(members::recover))
+        .merge(upgrade::routes())
         .merge(watch::routes())
         .merge(console::routes())
         .fallback(unknown)

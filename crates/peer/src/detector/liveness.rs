@@ -146,6 +146,7 @@ mod tests {
             draining: false,
             drained: false,
             condition,
+            program: None,
         };
         (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
     }

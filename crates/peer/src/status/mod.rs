@@ -51,6 +51,7 @@ pub struct Status {
     pub trash: Vec<trash::TrashEntry>,
     /// From a recovery until what it gave up is purged.
     pub salvage: Option<crate::salvage::SalvageStatus>,
+    pub versions: crate::upgrade::VersionStatus,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -299,6 +300,7 @@ impl Peer {
             clock_lead_seconds: view.clock().lead / 1_000_000,
             trash: trash::list(&view, surveys.iter().map(|survey| &survey.trash)),
             salvage: crate::salvage::SalvageStatus::of(&view),
+            versions: crate::upgrade::VersionStatus::of(&view),
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),

@@ -260,6 +260,7 @@ mod tests {
                 draining: false,
                 drained: false,
                 condition,
+                program: None,
             };
             common.peers.insert(id, peer.into());
         }

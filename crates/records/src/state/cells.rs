@@ -14,6 +14,8 @@ pub struct Applicant {
     pub address: String,
     pub domain: String,
     pub cell: Option<CellId>,
+    #[serde(default)]
+    pub program: Option<format::Program>,
 }
 
 impl State {
@@ -21,12 +23,14 @@ impl State {
         if self.common.access.is_revoked(id) {
             return Err(Refusal::Outdated);
         }
+        self.check_program(id, applicant.program)?;
         if !self.common.peers.contains_key(&id) {
             self.waiting.insert(id, applicant);
             return Ok(Outcome::Done);
         }
         self.update_peer(id, |peer| {
             (peer.address, peer.domain, peer.up) = (applicant.address, applicant.domain, true);
+            peer.program = applicant.program;
         })
     }
 
@@ -88,9 +92,10 @@ impl State {
 
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
-            if let Some(Applicant { address, domain, .. }) = self.waiting.remove(&id) {
+            if let Some(Applicant { address, domain, program, .. }) = self.waiting.remove(&id) {
                 let (draining, drained, condition) = (false, false, Condition::Sound);
-                let peer = PeerInfo { id, address, cell, domain, up: true, draining, drained, condition };
+                let peer =
+                    PeerInfo { id, address, cell, domain, up: true, draining, drained, condition, program };
                 self.change_common(CommonChange::Peer(Arc::new(peer)));
             }
         }

@@ -7,6 +7,7 @@ mod appends;
 mod arrivals;
 mod cells;
 mod clock;
+mod gate;
 mod groups;
 mod last_appends;
 mod late;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 use self::arrivals::Arrivals;
 use self::cells::Applicant;
+pub use self::gate::UpgradeStep;
 use self::order::Touched;
 pub use self::parts::Part;
 use self::producers::Producers;
@@ -152,6 +154,7 @@ impl State {
                 | Command::ForgetProducers { .. }
                 | Command::SetDraining { .. }
                 | Command::Remove { .. }
+                | Command::Upgrade(_)
                 | Command::Access(_)
                 | Command::Redeem { .. }
                 | Command::Vet { .. }
@@ -216,9 +219,10 @@ impl State {
             Command::DeleteExpired { table, floor, stripes, seen } => {
                 self.delete_expired(table, floor, stripes, seen)
             }
-            Command::Join { peer, address, domain, cell } => {
-                self.join(peer, Applicant { address, domain, cell })
+            Command::Join { peer, address, domain, cell, program } => {
+                self.join(peer, Applicant { address, domain, cell, program })
             }
+            Command::Upgrade(step) => self.move_gate(step),
             Command::Access(change) => self.change_access(change),
             Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
             Command::Vet { change, sent_after } => self.vet(change, sent_after, born),

@@ -10,6 +10,7 @@ use crate::{Commit, Group, Stripe, Target, seats};
 mod balance;
 mod churn;
 mod domains;
+mod gate;
 mod late;
 mod log;
 mod order;
@@ -68,6 +69,7 @@ impl Script {
                 address: String::new(),
                 domain: domain(peer).to_string(),
                 cell: None,
+                program: None,
             });
         }
         self.write(self.state.welcome());

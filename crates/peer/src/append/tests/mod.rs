@@ -91,6 +91,30 @@ impl File for Moody<Arc<dyn File>> {
     }
 }
 
+/// Of peers on free loopback ports, who are all seeds.
+pub(crate) fn configs(count: u32, settings: Settings) -> Vec<Config> {
+    // The ports are free for a moment, so clusters that start together must not share an address.
+    static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+    let address = (Ipv4Addr::new(127, 0, 9, CLUSTERS.fetch_add(1, Relaxed)), 0);
+    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind(address).unwrap()).collect();
+    let seeds: Vec<_> =
+        (0..).map(PeerId).zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string())).collect();
+    let config = |(id, listen): (PeerId, String)| Config {
+        id,
+        listen,
+        advertise: None,
+        seeds: seeds.clone(),
+        founding: crate::Founding::AtOnce,
+        domain: id.to_string(),
+        credentials: None,
+        cluster: 1,
+        root_token: crate::fingerprint("root"),
+        root_verifier: Default::default(),
+        settings,
+    };
+    seeds.iter().cloned().map(config).collect()
+}
+
 pub(crate) struct Cluster {
     pub peers: Vec<Peer>,
     switches: Vec<Switch>,
@@ -105,32 +129,11 @@ impl Cluster {
 
     pub async fn with_settings(count: u32, settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        // The ports are free for a moment, so clusters that start together must not share an address.
-        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
-        let address = (Ipv4Addr::new(127, 0, 9, CLUSTERS.fetch_add(1, Relaxed)), 0);
-        let ports: Vec<_> = (0..count).map(|_| TcpListener::bind(address).unwrap()).collect();
-        let seeds: Vec<_> = (0..)
-            .map(PeerId)
-            .zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string()))
-            .collect();
         let (mut peers, mut switches) = (Vec::new(), Vec::new());
-        for (id, listen) in seeds.clone() {
+        for config in configs(count, settings) {
             let switch = Switch::default();
-            let disk = Moody(LocalDisk::new(dir.path().join(id.to_string())), switch.clone());
+            let disk = Moody(LocalDisk::new(dir.path().join(config.id.to_string())), switch.clone());
             let host = Host::new(Arc::new(disk), Arc::new(Tcp), Arc::new(LocalMachine::default()));
-            let config = Config {
-                id,
-                listen,
-                advertise: None,
-                seeds: seeds.clone(),
-                founding: crate::Founding::AtOnce,
-                domain: id.to_string(),
-                credentials: None,
-                cluster: 1,
-                root_token: crate::fingerprint("root"),
-                root_verifier: Default::default(),
-                settings,
-            };
             peers.push(Peer::start(config, host).await.unwrap());
             switches.push(switch);
         }

@@ -1,0 +1,69 @@
+use format::{Gate, Program, Version};
+
+use super::*;
+
+const OLD: Version = Version::FIRST_GATED;
+const NEW: Version = Version(3);
+const LACKING: Outcome = Outcome::Refused(Refusal::PeersLackVersion);
+const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);
+
+/// The peer joins as it did at first, but for its program.
+fn restart(script: &mut Script, id: u32, newest: Version) -> Outcome {
+    let mut join = script.log[id as usize][0].command.clone();
+    let Command::Join { program, .. } = &mut join else { panic!("the log begins with the joins") };
+    *program = Some(Program { newest, ..Program::default() });
+    script.run(join)
+}
+
+fn activate(without_absent: bool) -> Command {
+    Command::Upgrade(UpgradeStep::Activate { version: NEW, without_absent })
+}
+
+fn upgraded(peers: std::ops::Range<u32>) -> Script {
+    let mut script = Script::small(15);
+    peers.for_each(|peer| assert_eq!(restart(&mut script, peer, NEW), Outcome::Done));
+    script
+}
+
+#[test]
+fn only_a_peer_that_is_down_and_has_no_vote_may_be_passed_over_and_then_it_stays_down() {
+    let (mut script, peer) = (upgraded(1..15), PeerId(0));
+    assert_eq!(script.run(activate(true)), LACKING);
+    script.run(Command::SetUp { peer, up: false });
+    assert_eq!(script.run(activate(false)), LACKING);
+    script.state.seated = vec![peer];
+    assert_eq!(script.run(activate(true)), LACKING);
+    script.state.seated.clear();
+    assert_eq!(script.run(activate(true)), Outcome::Done);
+    assert_eq!(script.followed.gate(), Gate { active: NEW, floor: OLD });
+
+    assert_eq!(restart(&mut script, 0, OLD), LACKING);
+    assert!(!script.followed.is_up(peer));
+    assert_eq!(restart(&mut script, 0, NEW), Outcome::Done);
+    assert!(script.followed.is_up(peer));
+}
+
+#[test]
+fn the_floor_rises_only_to_the_active_version_and_never_falls() {
+    let mut script = upgraded(0..15);
+    let mut step = |step| (script.run(Command::Upgrade(step)), script.followed.gate());
+    let to = |version| UpgradeStep::Activate { version, without_absent: true };
+    assert_eq!(step(UpgradeStep::Finalize(NEW)), (OUTDATED, Gate::at(OLD)));
+    step(to(NEW));
+    assert_eq!(step(UpgradeStep::Revert(OLD)), (Outcome::Done, Gate::at(OLD)));
+    step(to(NEW));
+    assert_eq!(step(UpgradeStep::Finalize(NEW)), (Outcome::Done, Gate::at(NEW)));
+    for back in [UpgradeStep::Revert(OLD), UpgradeStep::Finalize(OLD), to(OLD)] {
+        assert_eq!(step(back), (OUTDATED, Gate::at(NEW)));
+    }
+    assert_eq!(step(to(Version(4))), (LACKING, Gate::at(NEW)));
+}
+
+#[test]
+fn a_late_activation_does_not_undo_a_revert() {
+    let mut script = upgraded(0..15);
+    let late = script.proposal(activate(false));
+    script.run(Command::Upgrade(UpgradeStep::Revert(OLD)));
+    assert_eq!(script.deliver(late), Some(Outcome::Refused(Refusal::Overtaken)));
+    assert_eq!(script.followed.gate(), Gate::at(OLD));
+}

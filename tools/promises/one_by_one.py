@@ -1,0 +1,123 @@
+"""Scenarios in which the binary under test gives way to a later one, peer by peer and under load. ../next_version.py makes that one."""
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from forced import metric
+from nemesis import Nemesis
+from restoring import scenario
+
+from audit.cluster import Stuck, request
+from audit.history import field, outcome
+
+ONE_BY_ONE = "56 upgrades one by one"
+OLD, NEW = 2, 3
+NEW_MESSAGE, NEW_FORMAT = 'peer_calls_total{request="peer.put_pieces.3"}', b"written by version 3"
+
+
+def replace(n: Nemesis, peers: list[str], binary: str) -> None:
+    """Each as soon as the last is ready. While one of them is off, the leader is killed too."""
+    def is_ready(peer: str) -> bool:
+        return bool(request(n.cluster.peers[peer]["http"], None, "/v1/ready").get("status") == 200)
+
+    with_the_leader = n.rng.choice(peers)
+    for peer in peers:
+        off = sorted({peer, n.voters()[0]}) if peer == with_the_leader else [peer]
+        n.kill(off)
+        n.cluster.binaries[peer] = binary
+        n.mend(off)
+        n.each(off, ONE_BY_ONE, "to be ready", is_ready)
+    wanted = sum(n.cluster.binaries.get(peer, n.cluster.binary) != n.cluster.binary for peer in n.everyone())
+    n.status(lambda status: sum(it["count"] for it in status["versions"]["binaries"] if it["version"] == NEW) == wanted,
+             ONE_BY_ONE, f"{wanted} peers to be listed with the new binary")
+
+
+def take_step(n: Nemesis, step: str, version: int) -> None:
+    """The leader is killed while the request is on its way. Then the command is run until every peer has noted the step."""
+    def all_have_noted() -> bool:
+        argv = [n.run.options["later"], "upgrade", step, "--cluster", n.cluster.home / "plan"]
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=120, check=False)
+        return done.returncode == 0 and f"Version {version} is active" in done.stdout and "not noted" not in done.stdout
+
+    leader = n.voters()[0]
+    with ThreadPoolExecutor() as pool:
+        pool.submit(request, n.cluster.peers[n.some(1, but=[leader])[0]]["http"], n.cluster.token, f"/v1/upgrade/{step}",
+                    f'{{"version": {version}}}', timeout=30)
+        n.rest(0, 0.06)
+        n.kill([leader])
+    n.mend([leader])
+    n.run.require(ONE_BY_ONE, f"every peer to note the step {step}", all_have_noted)
+
+
+def expect_in_use(n: Nemesis, *, message: bool, stored: bool) -> None:
+    before = metric(n, NEW_MESSAGE)
+    n.must_serve()
+    n.expect(ONE_BY_ONE, "the new message is sent", bool(metric(n, NEW_MESSAGE) - before), message)
+    found = subprocess.run(["grep", "-rqsF", NEW_FORMAT, n.cluster.home / "data"], check=False).returncode == 0
+    n.expect(ONE_BY_ONE, "the new format is on a disk", found, stored)
+
+
+def expect_refusal(n: Nemesis, step: str, version: int) -> None:
+    n.expect(ONE_BY_ONE, f"{step} {version}", outcome(n.settle(f"/v1/upgrade/{step}", {"version": version})), "bad_request")
+
+
+def start_old_binary(n: Nemesis, peer: str, why: str) -> None:
+    argv = [n.cluster.binary, "peer", "--config", n.cluster.file(peer)]
+    try:
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=60, check=False)
+        ending = why if done.returncode == 1 and why in done.stderr else done.stderr[-400:]
+    except subprocess.TimeoutExpired:
+        ending = "it ran on"
+    n.expect(ONE_BY_ONE, f"why the old binary ends at {peer}", ending, why)
+
+
+def expect_old_binary_to_change_nothing(n: Nemesis, why: str) -> None:
+    n.kill([peer := n.voters()[0]])
+    before = {file: file.read_bytes() for file in n.cluster.files(peer)}
+    start_old_binary(n, peer, why)
+    n.expect(ONE_BY_ONE, f"{peer}'s files are as they were", {file: file.read_bytes() for file in n.cluster.files(peer)} == before, True)
+    n.mend([peer])
+
+
+@scenario(20, "--grace-seconds", 60)
+def one_by_one(n: Nemesis) -> None:
+    """Half of the peers get the later binary and go back, and then all get it. Activate, revert, back, activate, finalize. The leader dies at each step."""
+    old, new = n.cluster.binary, n.run.options["later"]
+    if not new:
+        raise Stuck("give --later with a binary that was built after tools/next_version.py")
+    n.rest(4, 6)
+    n.quorum_and_rest()
+    n.save_disks(copied := n.voters()[1:2])
+    half = n.some(len(n.everyone()) // 2)
+    replace(n, half, new)
+    expect_refusal(n, "activate", NEW)
+    expect_in_use(n, message=False, stored=False)
+    replace(n, half, old)
+    n.must_serve()
+    replace(n, n.some(len(n.everyone())), new)
+    expect_refusal(n, "finalize", NEW)
+    expect_in_use(n, message=False, stored=False)
+
+    take_step(n, "activate", NEW)
+    expect_in_use(n, message=True, stored=False)
+    expect_old_binary_to_change_nothing(n, "has activated version 3")
+    take_step(n, "revert", OLD)
+    replace(n, voters := n.voters()[:5], old)
+    expect_in_use(n, message=False, stored=False)
+    replace(n, voters, new)
+
+    take_step(n, "activate", NEW)
+    take_step(n, "finalize", NEW)
+    n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
+    expect_in_use(n, message=True, stored=True)
+    expect_refusal(n, "revert", OLD)
+    expect_old_binary_to_change_nothing(n, "has finalized version 3")
+    for is_old_disk in (True, False):
+        n.wipe(copied, old=is_old_disk)
+        start_old_binary(n, copied[0], "has finalized version 3")
+        n.mend(copied, repaired=True)
+
+
+@scenario(36, "--cell-size", 18, "--grace-seconds", 60)
+def one_by_one_in_cells(n: Nemesis) -> None:
+    """As `one-by-one`, in two cells."""
+    one_by_one(n)
