@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Link, SeatConfig, VOTERS, marks};
+use futures::FutureExt;
 use host::Host;
 use layout::Snapshot;
 use net::{Net, PeerId};
-use records::{Access, CellId, Command, Outcome, Proposal, View};
+use records::{Access, CellId, Command, Outcome, Proposal, Receipt, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
@@ -23,6 +24,7 @@ use crate::routes::Routes;
 use crate::steward::{Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
+use crate::warrant::{Courier, Guard, Warrant};
 use crate::{CatalogError, Config};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -45,6 +47,7 @@ struct Parts {
     reader: Arc<Reader>,
     feed: Arc<Feed>,
     outbox: Arc<Outbox>,
+    courier: Arc<Courier>,
     recovery: Arc<Recovery>,
 }
 
@@ -71,6 +74,12 @@ impl Catalog {
             Arc::new(Reader { link: link.clone(), routes: routes.clone(), arbiters: arbiters.clone() });
         let feed = Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone()));
         let (outbox, proposals) = Outbox::new(link.clone(), seat.clone(), views.clone(), routes.clone());
+        let courier = Arc::new(Courier {
+            link: link.clone(),
+            seat: seat.clone(),
+            routes: routes.clone(),
+            outbox: outbox.clone(),
+        });
         let steward = Arc::new(Steward {
             link: link.clone(),
             routes: routes.clone(),
@@ -109,6 +118,7 @@ impl Catalog {
         feed.start();
         routes.start();
         outbox.start(proposals);
+        courier.start();
         joiner.start();
         reader.start();
         link.spawn(tokens.clone().keep());
@@ -125,6 +135,7 @@ impl Catalog {
             reader,
             feed,
             outbox,
+            courier,
             recovery,
         })))
     }
@@ -281,7 +292,7 @@ impl Catalog {
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };
-        self.submit(Proposal::new(id, born, command)).await
+        self.await_verdict(self.0.outbox.send(Proposal::new(id, born, command))?.map(Result::ok)).await
     }
 
     /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as
@@ -290,15 +301,27 @@ impl Catalog {
         &self,
         asked: Snapshot,
         command: Command,
+        warrant: Warrant,
     ) -> Result<(Snapshot, Outcome), CatalogError> {
         self.0.views.check_unforked()?;
-        self.submit(Proposal::new(self.0.link.host.random(), asked, command)).await
+        let proposal = Proposal::new(self.0.link.host.random(), asked, command);
+        self.await_verdict(
+            Box::pin(self.0.courier.deliver(proposal, warrant, self.view().snapshot())).map(Some),
+        )
+        .await
     }
 
-    async fn submit(&self, proposal: Proposal) -> Result<(Snapshot, Outcome), CatalogError> {
-        let reply = self.0.outbox.send(proposal)?;
+    /// Has `guard` judge the proposals that reach this peer as the leader. Call it once, before anything is awaited after the start.
+    pub fn set_guard(&self, guard: impl Guard + 'static) {
+        assert!(self.0.outbox.guard.0.set(Box::new(guard)).is_ok(), "a catalog has one guard");
+    }
+
+    async fn await_verdict(
+        &self,
+        reply: impl Future<Output = Option<Receipt>>,
+    ) -> Result<(Snapshot, Outcome), CatalogError> {
         match self.0.link.within(PROPOSAL_LIMIT, reply).await? {
-            Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
+            Some((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),
         }
     }

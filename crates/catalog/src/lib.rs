@@ -7,6 +7,7 @@
 //! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
+//! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
 //! - `steward` is the leader's work, and `join` is a newcomer's.
 //! - `recovery` goes on from the best log that is left.
 //! - `handle` puts them together.
@@ -28,6 +29,7 @@ mod routes;
 mod steward;
 mod tokens;
 mod views;
+mod warrant;
 
 pub use config::{Config, Founding};
 pub use consensus::VOTERS;
@@ -42,7 +44,8 @@ pub use records::{
     Ticket, Undated, Verifier, View, seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
-pub use records::{Cohort, Run, StripeRef, Tally, UpgradeStep};
+pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
+pub use warrant::{Guard, Warrant};

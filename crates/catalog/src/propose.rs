@@ -20,9 +20,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::CatalogError;
-use crate::machine::Seat;
+use crate::machine::{Seat, Voter};
 use crate::routes::Routes;
 use crate::views::Views;
+use crate::warrant::{GuardPost, Warrant};
 
 const MOST_WAITING: usize = 16_384;
 /// By [`Pending::weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
@@ -104,6 +105,7 @@ pub(crate) struct Outbox {
     relayed: Queue,
     /// Proposals that wait for the next entry, if this peer leads. Each start of Raft has its own queue.
     inbox: Mutex<Option<Queue>>,
+    pub guard: GuardPost,
     /// What a voter last said of who leads, and when. Locked while one is asked, so that all who wait share the answer.
     named: tokio::sync::Mutex<Option<(PeerId, Instant)>>,
 }
@@ -116,8 +118,8 @@ impl Outbox {
         routes: Arc<Routes>,
     ) -> (Arc<Outbox>, [mpsc::Receiver<Pending>; 2]) {
         let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
-        let (inbox, named) = Default::default();
-        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox, named };
+        let (inbox, guard, named) = Default::default();
+        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox, guard, named };
         (Arc::new(outbox), [own_waiting, relayed_waiting])
     }
 
@@ -143,6 +145,17 @@ impl Outbox {
         waiting
     }
 
+    /// On the leader. Every proposal reaches the log this way, but for those that the leader's own chores write.
+    pub async fn write(
+        &self,
+        voter: &Voter,
+        proposals: Vec<Proposal>,
+        warrant: Option<Warrant>,
+    ) -> Option<Vec<Receipt>> {
+        let inbox = self.inbox.lock().clone()?;
+        self.guard.screen(voter, proposals, warrant, |passed| inbox.send_all(&self.link, passed)).await
+    }
+
     pub fn start(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
         self.link.serve(self, |outbox, _, WhoLeads| async move {
             let voter = outbox.seat.voter()?;
@@ -152,10 +165,7 @@ impl Outbox {
         self.link.serve(self, |outbox, _, Submit { proposals, relay }| async move {
             let receipts = match outbox.seat.voter().filter(|voter| voter.leads()) {
                 _ if relay => outbox.relayed.send_all(&outbox.link, proposals).await?,
-                Some(_) => {
-                    let inbox = outbox.inbox.lock().clone()?;
-                    inbox.send_all(&outbox.link, proposals).await?
-                }
+                Some(voter) => outbox.write(&voter, proposals, None).await?,
                 None => Vec::new(),
             };
             Some((receipts, outbox.routes.leader()))

@@ -8,9 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::Stream;
+use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -31,8 +34,27 @@ pub(crate) const USE_TLS: &str = "this peer takes your token only over TLS; conn
 #[derive(Clone)]
 pub struct Door {
     tls: TlsAcceptor,
+    shown: Arc<Shown>,
     plaintext: Plaintext,
     passage: Arc<Passage>,
+}
+
+/// The certificate that the next client gets.
+#[derive(Debug)]
+struct Shown(Mutex<Arc<CertifiedKey>>);
+
+impl ResolvesServerCert for Shown {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.lock().clone())
+    }
+}
+
+/// Fails unless the key is the certificate's.
+fn certified(certificate: &str, key: &str) -> io::Result<Arc<CertifiedKey>> {
+    let chain: Result<_, _> = CertificateDer::pem_slice_iter(certificate.as_bytes()).collect();
+    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(io::Error::other)?;
+    let certified = CertifiedKey::from_der(chain.map_err(io::Error::other)?, key, &net::identity::ciphers());
+    Ok(Arc::new(certified.map_err(io::Error::other)?))
 }
 
 /// What the stream of a client that has been let in is put through.
@@ -65,16 +87,18 @@ pub(crate) struct Visitor {
 impl Door {
     /// Both in PEM. The certificate may be followed by its chain.
     pub fn new(certificate: &str, key: &str, plaintext: Plaintext) -> io::Result<Self> {
-        let chain: Result<_, _> = CertificateDer::pem_slice_iter(certificate.as_bytes()).collect();
-        let (chain, key) = (
-            chain.map_err(io::Error::other)?,
-            PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(io::Error::other)?,
-        );
-        let config = ServerConfig::builder_with_provider(net::identity::ciphers())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-        let tls = Arc::new(config.map_err(io::Error::other)?).into();
-        Ok(Self { tls, plaintext, passage: Arc::new(|stream| stream) })
+        let shown = Arc::new(Shown(certified(certificate, key)?.into()));
+        let builder = ServerConfig::builder_with_provider(net::identity::ciphers())
+            .with_safe_default_protocol_versions();
+        let config =
+            builder.map_err(io::Error::other)?.with_no_client_auth().with_cert_resolver(shown.clone());
+        Ok(Self { tls: Arc::new(config).into(), shown, plaintext, passage: Arc::new(|stream| stream) })
+    }
+
+    /// Shows new clients this certificate, at every clone of the door. Returns whether it is another than before.
+    pub fn renew(&self, certificate: &str, key: &str) -> io::Result<bool> {
+        let renewed = certified(certificate, key)?;
+        Ok(std::mem::replace(&mut *self.shown.0.lock(), renewed.clone()).cert != renewed.cert)
     }
 
     /// Clients do not come through `host`, so this is where a test slows their streams.

@@ -4,19 +4,24 @@
 //! peer's view: that may lag, so a statement checks again once it has a fresh one, and an append's commit names its
 //! token for the catalog to check. Until a peer has a view it goes by the tokens on its disk, and with none there it
 //! lets nobody in.
+//!
+//! The catalog's leader checks an administrator's token once more, since this peer may be stolen: see `guard`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, View};
+use catalog::{
+    Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, Verifier, View, Warrant,
+};
 use host::{Disk, Host, Priority};
 use layout::Snapshot;
 use net::PeerId;
 use ring::digest::{SHA256, digest};
 use tokio::time::{sleep, timeout};
 
+use crate::scram::Secret;
 use crate::{Arrival, Error, Peer, scram};
 
 const TOKEN_PREFIX: &str = "sc_";
@@ -35,17 +40,35 @@ pub fn fingerprint(secret: &str) -> Fingerprint {
     Fingerprint(digest(&SHA256, secret.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
 }
 
+/// For the peers' files. The founder may choose a long token, and to SCRAM the plain fingerprint of that is as good as the token.
+pub fn root_fingerprint(token: &str) -> Fingerprint {
+    if token.len() > scram::BLOCK_BYTES { fingerprint(&format!("long:{token}")) } else { fingerprint(token) }
+}
+
 /// A client's token and what it allowed when it was checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Permit {
     pub(crate) token: Fingerprint,
     role: Role,
+    secret: Secret,
 }
 
 impl Permit {
     pub fn require(self, needed: Role) -> Result<(), Error> {
         if self.role == needed || self.role == Role::Admin { Ok(()) } else { Err(Error::Forbidden) }
     }
+
+    pub(crate) fn asked_at(self, at: Snapshot) -> Asked {
+        Asked { at, secret: self.secret }
+    }
+}
+
+/// By whom, and as of when, a change of the catalog was asked for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asked {
+    /// The latest snapshot, as the voters told it after the request had arrived, or an earlier one if the request may be older.
+    pub at: Snapshot,
+    pub secret: Secret,
 }
 
 /// Who asks for a change of members, tokens or producers, and when that request began to arrive.
@@ -57,14 +80,29 @@ pub struct Order {
 
 impl Peer {
     pub async fn authorize(&self, token: &str) -> Result<Permit, Error> {
-        let print = fingerprint(token);
-        match self.permit(print) {
+        let (print, secret) = (self.fingerprint_of(token), Secret::of(token));
+        match self.permit(print, secret) {
             // It may have been made a moment ago, or this peer may just have started.
             Err(error) if token.starts_with(TOKEN_PREFIX) || matches!(error, Error::NoQuorum) => {
-                self.catch_up().await.and_then(|_| self.permit(print))
+                self.catch_up().await.and_then(|_| self.permit(print, secret))
             }
             known => known,
         }
+    }
+
+    fn fingerprint_of(&self, token: &str) -> Fingerprint {
+        Some(root_fingerprint(token))
+            .filter(|&print| print == self.0.config.root_token)
+            .unwrap_or_else(|| fingerprint(token))
+    }
+
+    /// Of the founding token too, whether or not it is revoked.
+    pub(crate) fn verifiers(&self, access: &Access) -> impl Iterator<Item = (Fingerprint, Verifier)> {
+        std::iter::once((self.0.config.root_token, self.0.config.root_verifier)).chain(access.verifiers())
+    }
+
+    pub(crate) async fn warrant_for(&self, asked: Asked) -> Warrant {
+        self.0.host.compute(Priority::Urgent, move || asked.secret.warrant()).await
     }
 
     /// Like [`Self::authorize`], for a SCRAM proof over `transcript`. Also gives this peer's own signature.
@@ -83,14 +121,14 @@ impl Peer {
     /// On the compute pool, since there may be thousands of tokens.
     async fn try_proof(&self, transcript: String, proof: scram::Key) -> Result<(Permit, scram::Key), Error> {
         let access = self.0.catalog.tokens().ok_or(Error::NoQuorum)?;
-        let root = (self.0.config.root_token, self.0.config.root_verifier);
+        let peer = self.clone();
         let find = move || {
             let check = |(token, verifier)| Some((token, scram::check(&verifier, &transcript, &proof)?));
-            std::iter::once(root).chain(access.verifiers()).find_map(check)
+            peer.verifiers(&access).find_map(check)
         };
-        let (token, signature) =
+        let (token, (secret, signature)) =
             self.0.host.compute(Priority::Normal, find).await.ok_or(Error::Unauthorized)?;
-        Ok((self.permit(token)?, signature))
+        Ok((self.permit(token, secret)?, signature))
     }
 
     /// Succeeds for an administrator, also while the catalog is down. This peer's own list may then be old or
@@ -100,21 +138,21 @@ impl Peer {
             Ok(_) => self.0.catalog.view().access().clone(),
             Err(_) => self.0.catalog.tokens_after_recovery().await?,
         };
-        self.permit_by(&access, fingerprint(token))?.require(Role::Admin)
+        self.permit_by(&access, self.fingerprint_of(token), Secret::of(token))?.require(Role::Admin)
     }
 
     /// Checks the token again, for work that has brought the view up to date since it was let in.
     pub fn confirm(&self, permit: Permit) -> Result<(), Error> {
-        self.permit(permit.token).map(drop)
+        self.permit(permit.token, permit.secret).map(drop)
     }
 
-    fn permit(&self, token: Fingerprint) -> Result<Permit, Error> {
-        self.permit_by(&self.0.catalog.tokens().ok_or(Error::NoQuorum)?, token)
+    fn permit(&self, token: Fingerprint, secret: Secret) -> Result<Permit, Error> {
+        self.permit_by(&self.0.catalog.tokens().ok_or(Error::NoQuorum)?, token, secret)
     }
 
-    fn permit_by(&self, access: &Access, token: Fingerprint) -> Result<Permit, Error> {
+    fn permit_by(&self, access: &Access, token: Fingerprint, secret: Secret) -> Result<Permit, Error> {
         let role = access.role(token, self.0.config.root_token);
-        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)? })
+        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)?, secret })
     }
 
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
@@ -122,11 +160,11 @@ impl Peer {
         self.begin_change(Order { permit, arrival: self.arrival() }).await.map(drop)
     }
 
-    /// Like [`Self::administer`], and gives the snapshot for [`Self::change`].
-    pub(crate) async fn begin_change(&self, Order { permit, arrival }: Order) -> Result<Snapshot, Error> {
+    /// Like [`Self::administer`], and gives what [`Self::change`] needs.
+    pub(crate) async fn begin_change(&self, Order { permit, arrival }: Order) -> Result<Asked, Error> {
         permit.require(Role::Admin)?;
         let asked = self.asked_at(arrival, self.catch_up().await?);
-        self.confirm(permit).map(|()| asked)
+        self.confirm(permit).map(|()| permit.asked_at(asked))
     }
 
     /// Checks the token again, in a view that has every revocation answered so far.
@@ -262,13 +300,14 @@ impl Peer {
 
     /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.
     ///
-    /// A revocation is for good, so this peer tells the catalog again of any that `recover` has given up.
+    /// A revocation is for good, so this peer tells the catalog again of any that `recover` has given up, for as
+    /// long as the leader takes its word.
     pub(crate) async fn keep_revocations(self, mut known: BTreeSet<PeerId>) {
         let mut views = self.0.catalog.watch();
         loop {
             let forgotten = |view: &View| {
                 let forgotten = known.iter().filter(|&&peer| !view.access().is_revoked(peer));
-                Vec::from_iter(forgotten.filter(|_| view.recovered_at().is_some()).copied())
+                Vec::from_iter(forgotten.filter(|_| view.is_recovering()).copied())
             };
             let is_news = |view: &View| view.access().revoked().any(|peer| !known.contains(&peer));
             let differs = views.wait_for(|view| is_news(view) || !forgotten(view).is_empty());

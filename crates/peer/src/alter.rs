@@ -7,6 +7,7 @@ use catalog::{Command, MAX_LOOKUP_BYTES, Outcome, Refusal, View};
 use layout::{Family, SchemaError, Snapshot, Table};
 use sql::{Alteration, Mistake, NewColumn};
 
+use crate::access::Asked;
 use crate::define::too_many_columns;
 use crate::{Error, Peer};
 
@@ -14,7 +15,7 @@ impl Peer {
     /// Returns the first snapshot that has the change.
     pub(crate) async fn alter_table(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         name: String,
         if_exists: bool,
@@ -36,7 +37,7 @@ impl Peer {
     /// If another column is added meanwhile, the family is chosen again.
     async fn add_column(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         mut table: Arc<Table>,
         column: &NewColumn,
         if_not_exists: bool,
@@ -76,7 +77,7 @@ impl Peer {
 
     async fn set_retention(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         table: &Table,
         period: Option<Duration>,
     ) -> Result<Snapshot, Error> {

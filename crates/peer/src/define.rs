@@ -6,6 +6,7 @@ use futures::future::join_all;
 use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
 use rollup::Definition;
 
+use crate::access::Asked;
 use crate::{Error, Peer};
 
 pub(crate) fn too_many_columns() -> Error {
@@ -15,14 +16,10 @@ pub(crate) fn too_many_columns() -> Error {
 }
 
 impl Peer {
-    /// Makes an operator's change. `asked` is the latest snapshot, as the voters told it after the request had arrived,
-    /// or an earlier one if the request may be older.
-    pub(crate) async fn change(
-        &self,
-        asked: Snapshot,
-        command: Command,
-    ) -> Result<(Snapshot, Outcome), Error> {
-        match self.0.catalog.propose_as_of(asked, command).await? {
+    /// Makes an operator's change.
+    pub(crate) async fn change(&self, asked: Asked, command: Command) -> Result<(Snapshot, Outcome), Error> {
+        match self.0.catalog.propose_as_of(asked.at, command, self.warrant_for(asked).await).await? {
+            (_, Outcome::Refused(Refusal::Forbidden)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
             (snapshot, outcome) => {
                 // Whatever is asked for after this answer comes after it, even if a pause follows.
@@ -34,7 +31,7 @@ impl Peer {
 
     pub(crate) async fn create_table(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         name: String,
         schema: Schema,
         plain: bool,
@@ -50,7 +47,9 @@ impl Peer {
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
-                let declare = |(name, definition)| self.declare(snapshot, id, name, definition, true);
+                let declare = |(name, definition)| {
+                    self.declare(Asked { at: snapshot, ..asked }, id, name, definition, true)
+                };
                 // The table is there and right without them, so their failure is not the client's.
                 join_all(defaults.into_iter().map(declare)).await;
                 Ok(snapshot)
@@ -61,7 +60,7 @@ impl Peer {
 
     pub(crate) async fn drop_table(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         name: String,
         if_exists: bool,
@@ -78,7 +77,7 @@ impl Peer {
 
     pub(crate) async fn drop_view(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         name: String,
         if_exists: bool,
@@ -94,7 +93,7 @@ impl Peer {
     /// There is no command if the name is unknown.
     async fn drop_relation(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         command: Option<Command>,
         name: String,
         if_exists: bool,
@@ -117,7 +116,7 @@ impl Peer {
 
     pub(crate) async fn create_view(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: SqlView,
         or_replace: bool,
     ) -> Result<Snapshot, Error> {
@@ -137,7 +136,7 @@ impl Peer {
 
     pub(crate) async fn create_rollup(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         name: String,
         job: &Job,
@@ -155,7 +154,7 @@ impl Peer {
 
     pub(crate) async fn drop_rollup(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         name: &str,
         if_exists: bool,
@@ -172,7 +171,7 @@ impl Peer {
 
     async fn declare(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         table: TableId,
         name: String,
         definition: Definition,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sql::{Alteration, Statement, TrashOrder};
 use tokio::time::Instant;
 
+use crate::access::Asked;
 use crate::trash::table_to_purge;
 use crate::{Error, Peer};
 
@@ -48,9 +49,9 @@ impl Peer {
         &self,
         change: Undated,
         sent_after: Snapshot,
-        arrived: Snapshot,
+        arrived: Asked,
     ) -> Result<(), Error> {
-        if sent_after >= arrived {
+        if sent_after >= arrived.at {
             return Ok(());
         }
         match self.change(arrived, Command::Vet { change, sent_after }).await? {

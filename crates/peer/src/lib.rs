@@ -11,6 +11,7 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod guard;
 mod late;
 mod membership;
 mod metrics;
@@ -41,7 +42,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Order, Permit, fingerprint};
+pub use access::{Order, Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
@@ -109,8 +110,6 @@ impl Peer {
         let catalog =
             catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
-        // Only now is it known that this version can read all the files, and so may change them.
-        store.remove_unfinished().await;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
         let grace = Duration::from_millis(settings.grace_ms);
@@ -137,6 +136,9 @@ impl Peer {
             spare_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
+        peer.guard_catalog();
+        // Only now is it known that this version can read all the files, and so may change them.
+        peer.0.store.remove_unfinished().await;
         peer.start_asking_witnesses();
         peer.serve_pieces();
         peer.serve_status();

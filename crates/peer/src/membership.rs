@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Asked;
 use crate::status::{StripeCounts, Survey};
 use crate::{Error, Order, Peer};
 
@@ -61,17 +62,23 @@ impl Peer {
         if draining && seats == Seats::default() {
             let silent;
             (seats.stripes, silent) = self.kept_and_silent(&cell, peer).await?;
-            seats.needed = seats.stripes == 0 && !self.end_drain(&cell, peer, silent).await?;
+            seats.needed = seats.stripes == 0 && !self.end_drain(asked, &cell, peer, silent).await?;
         }
         Ok(seats)
     }
 
     /// Returns whether the peer may be switched off. Only the catalog's record of that keeps appends away from it.
-    async fn end_drain(&self, cell: &View, peer: PeerId, silent: Vec<PeerId>) -> Result<bool, Error> {
+    async fn end_drain(
+        &self,
+        asked: Asked,
+        cell: &View,
+        peer: PeerId,
+        silent: Vec<PeerId>,
+    ) -> Result<bool, Error> {
         if cell.is_needed(peer, &silent) {
             return Ok(false);
         }
-        let (_, outcome) = self.0.catalog.propose(Command::EndDrain { peer, silent }).await?;
+        let (_, outcome) = self.change(asked, Command::EndDrain { peer, silent }).await?;
         Ok(outcome == Outcome::Done)
     }
 

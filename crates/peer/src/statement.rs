@@ -216,6 +216,7 @@ impl Peer {
             (None, Some(Undated::Addition { .. })) => (told_first, Some(if_it_waited)),
             (None, _) => (if_it_waited, options.sent_after),
         };
+        let asked = permit.asked_at(asked);
         if let Some((change, sent_after)) = undated.zip(sent_after)
             && permit.require(Role::Admin).is_ok()
             && at.is_none()

@@ -4,6 +4,7 @@ use catalog::{Cause, Command, Outcome, Purged, Refusal, Trashed, View};
 use layout::Snapshot;
 use sql::{InTrash, Mistake, TrashOrder};
 
+use crate::access::Asked;
 use crate::salvage::SalvageStatus;
 use crate::{Error, Peer};
 
@@ -41,11 +42,11 @@ pub(crate) fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Err
 impl Peer {
     pub(crate) async fn tend_trash(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         order: TrashOrder,
     ) -> Result<Snapshot, Error> {
-        let purge = |what| Command::Purge { what, seen: asked };
+        let purge = |what| Command::Purge { what, seen: asked.at };
         let command = match order {
             TrashOrder::Undrop { table, new_name } => return self.undrop(asked, view, table, new_name).await,
             TrashOrder::PurgeTable(table) => purge(table_to_purge(view, &table)?),
@@ -64,7 +65,7 @@ impl Peer {
 
     async fn undrop(
         &self,
-        asked: Snapshot,
+        asked: Asked,
         view: &View,
         table: InTrash,
         new_name: Option<String>,

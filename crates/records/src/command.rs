@@ -416,6 +416,9 @@ pub enum Refusal {
     ForeignProducer,
     #[error("a voter's disk is full")]
     VoterFull,
+    /// By the leader, and not by the state machine: see [`crate::Proposer`].
+    #[error("it takes an administrator's token")]
+    Forbidden,
     #[error("a peer's binary lacks the version")]
     PeersLackVersion,
     #[error("the cell would have under 14 peers")]

@@ -119,6 +119,11 @@ impl View {
         self.common.lost.last().map(|lost| lost.end)
     }
 
+    /// From a `recover` until an administrator has confirmed it, and what it gave up has been purged.
+    pub fn is_recovering(&self) -> bool {
+        self.common.salvage.is_some() || self.common.clock.is_recovered
+    }
+
     pub fn gate(&self) -> format::Gate {
         self.common.gate
     }

@@ -21,6 +21,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::certificate::{self, TlsFiles};
+
 pub const DESCRIPTION: &str = "cluster.json";
 /// HTTP, PostgreSQL, and the one for other peers, in that order.
 pub const PORTS_A_PEER: u16 = 3;
@@ -86,12 +88,6 @@ pub struct PeerFile {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub found_was_run: bool,
     pub peer: peer::Config,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct TlsFiles {
-    certificate: PathBuf,
-    key: PathBuf,
 }
 
 /// So that a key that is `null` has its default. Among the settings, `null` is a value of its own.
@@ -161,15 +157,17 @@ impl PeerFile {
         addresses.all(|address| address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback()))
     }
 
+    /// It follows changes of the `tls` files, so it needs a runtime.
     pub fn door(&self) -> anyhow::Result<front::Door> {
-        let read =
-            |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
         let (certificate, key) = match (&self.tls, &self.peer.credentials) {
-            (Some(files), _) => (read(&files.certificate)?, read(&files.key)?),
+            (Some(files), _) => files.read()?,
             (None, Some(own)) => (own.certificate.clone(), own.key.clone()),
             (None, None) => bail!("the peer's file has no credentials"),
         };
-        front::Door::new(&certificate, &key, self.plaintext).context("cannot use the certificate for clients")
+        let door = front::Door::new(&certificate, &key, self.plaintext)
+            .context("cannot use the certificate for clients")?;
+        certificate::keep_current(self.tls.clone(), door.clone())?;
+        Ok(door)
     }
 
     /// Where other machines find one of its ports.
@@ -413,7 +411,7 @@ impl Charter {
             founding: Default::default(),
             domain: String::new(),
             credentials: None,
-            root_token: peer::fingerprint(&token),
+            root_token: peer::root_fingerprint(&token),
             root_verifier: peer::scram::verifier(&token),
             settings,
         };

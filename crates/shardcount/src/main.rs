@@ -8,6 +8,7 @@
 mod access;
 mod allocator;
 mod benchmark;
+mod certificate;
 mod config;
 mod connect;
 mod daemon;

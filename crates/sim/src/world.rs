@@ -105,6 +105,7 @@ impl World {
 
     pub fn of(seed: u64, dice: Dice, Design { peers, newcomers, settings, clocks }: Design) -> World {
         tracing::info!(peers, ?settings);
+        let root_verifier = peer::scram::verifier(TOKEN);
         let site = |id: u32| {
             let config = Config {
                 id: PeerId(id),
@@ -116,7 +117,7 @@ impl World {
                 domain: id.to_string(),
                 credentials: None,
                 root_token: peer::fingerprint(TOKEN),
-                root_verifier: Default::default(),
+                root_verifier,
                 settings,
             };
             RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })

@@ -11,7 +11,7 @@ mod heartbeat;
 mod liveness;
 mod plan;
 mod probes;
-mod purge;
+pub(crate) mod purge;
 mod stopwatch;
 mod stragglers;
 

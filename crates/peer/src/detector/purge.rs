@@ -19,13 +19,13 @@ const MOST_DELETIONS: usize = 1024;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
 
 /// Whether full disks leave the cell too few peers for an append. A disk that fails, and a peer that is down, are not full.
-pub(super) fn lacks_room(view: &View, is_full: impl Fn(PeerId) -> bool) -> bool {
+pub(crate) fn lacks_room(view: &View, is_full: impl Fn(PeerId) -> bool) -> bool {
     let staying = view.peers_of(view.cell()).filter(|peer| !peer.draining);
     let (full, others): (Vec<_>, Vec<_>) = staying.partition(|peer| is_full(peer.id));
     others.len() < WIDTH && full.len() + others.len() >= WIDTH
 }
 
-pub(super) struct Purger {
+pub(crate) struct Purger {
     period: Duration,
     /// Expired rows are kept this long in any case, for the queries that are reading them.
     delay: Duration,
@@ -46,8 +46,7 @@ impl Purger {
     pub fn plan(&mut self, view: &View, lacks_room: bool, now: Instant) -> Vec<Command> {
         let (hold, seen, mut commands) = (view.clock().hold(), view.snapshot(), Vec::new());
         for (table, retention) in view.retentions() {
-            let is_held = hold.is_some() || retention.is_held;
-            let floor = if is_held { retention.floor } else { self.due_floor(retention, lacks_room) };
+            let floor = self.due_floor(view, retention, lacks_room);
             let expired = view.stripes_before(table, floor).map(|stripe| stripe.id);
             let stripes: Vec<_> =
                 expired.filter(|&id| !view.awaits_search(id)).take(MOST_DELETIONS).collect();
@@ -61,10 +60,10 @@ impl Purger {
         if hold == Some(Hold::Recover) {
             return commands;
         }
-        if view.salvage().is_some_and(|salvage| salvage.age >= self.period) {
+        if view.salvage().is_some_and(|salvage| self.is_of_age(salvage.age)) {
             commands.push(Command::Purge { what: Purged::Unsalvaged, seen });
         }
-        let mut tables = Vec::from_iter(view.trash().filter(|trashed| trashed.age >= self.period));
+        let mut tables = Vec::from_iter(view.trash().filter(|trashed| self.is_of_age(trashed.age)));
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
             let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);
             let here = dropped.filter(|trashed| view.has_stripes(trashed.table.id));
@@ -81,9 +80,16 @@ impl Purger {
         commands
     }
 
-    fn due_floor(&self, retention: &Retention, lacks_room: bool) -> i64 {
+    pub fn is_of_age(&self, age: Duration) -> bool {
+        age >= self.period
+    }
+
+    pub fn due_floor(&self, view: &View, retention: &Retention, lacks_room: bool) -> i64 {
+        if view.clock().hold().is_some() || retention.is_held {
+            return retention.floor;
+        }
         let unread = retention.trash.iter().take_while(|rows| rows.age >= self.delay);
-        let due = unread.take_while(|rows| rows.age >= self.period || lacks_room && !rows.is_sudden);
+        let due = unread.take_while(|rows| self.is_of_age(rows.age) || lacks_room && !rows.is_sudden);
         due.last().map_or(retention.floor, |rows| rows.until)
     }
 }

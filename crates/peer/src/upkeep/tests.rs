@@ -7,7 +7,7 @@ use catalog::{Command, Target, View};
 
 use super::chore::Chore;
 use super::member::Member;
-use crate::append::tests::Cluster;
+use crate::append::tests::{Cluster, order_at};
 
 #[tokio::test]
 async fn a_view_that_is_older_than_a_stripe_discards_no_fragment_of_it() {
@@ -48,11 +48,7 @@ async fn a_fragment_that_is_installed_after_its_stripe_has_gone_is_deleted() {
         tokio::time::timeout(Duration::from_secs(30), gone).await.is_ok()
     };
 
-    assert!(
-        holder
-            .propose_all(vec![Command::DropTable { table: stripe.table, cascade: false, to_trash: false }])
-            .await
-    );
+    order_at(holder, Command::DropTable { table: stripe.table, cascade: false, to_trash: false }).await;
     assert!(is_deleted().await);
     // Until that chore is over, upkeep would look at the stripe again anyway.
     tokio::time::sleep(Duration::from_millis(200)).await;
@@ -67,11 +63,7 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
     let mut to = cluster.peers[0].fresh_view().await.unwrap().homes().next().unwrap().members;
     let outsider = cluster.peers.iter().find(|peer| !to.contains(&peer.id())).unwrap();
     // So that no detour gives it a piece.
-    assert!(
-        cluster.peers[0]
-            .propose_all(vec![Command::SetDraining { peer: outsider.id(), draining: true }])
-            .await
-    );
+    order_at(&cluster.peers[0], Command::SetDraining { peer: outsider.id(), draining: true }).await;
     cluster.append(0, 1, 30).await.unwrap();
     let view = cluster.peers[0].fresh_view().await.unwrap();
     let stripe = view.all_stripes().next().unwrap();
@@ -79,7 +71,7 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
 
     let start = Command::Move { stripe: stripe.id, moves: stripe.moves, to: Target::New(to) };
     let proposer = cluster.peers[0].clone();
-    assert!(proposer.propose_all(vec![Command::SetDraining { peer: outsider.id(), draining: false }]).await);
+    order_at(&proposer, Command::SetDraining { peer: outsider.id(), draining: false }).await;
     tokio::spawn(async move { proposer.propose_all(vec![start]).await });
     let is_moving = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > stripe.moves);
     let view = outsider.0.catalog.watch().wait_for(is_moving).await.unwrap().clone();

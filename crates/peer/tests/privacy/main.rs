@@ -92,7 +92,7 @@ impl Cluster {
                 credentials: None,
                 cluster: 1,
                 root_token: fingerprint("root"),
-                root_verifier: Default::default(),
+                root_verifier: shardcount_peer::scram::verifier("root"),
                 settings: Settings { catalog, grace_ms, ..Settings::default() },
             };
             drop(port);

@@ -109,10 +109,17 @@ pub(crate) fn configs(count: u32, settings: Settings) -> Vec<Config> {
         credentials: None,
         cluster: 1,
         root_token: crate::fingerprint("root"),
-        root_verifier: Default::default(),
+        root_verifier: crate::scram::verifier("root"),
         settings,
     };
     seeds.iter().cloned().map(config).collect()
+}
+
+/// Has the catalog decide an administrator's command, and waits until the peer's view has it.
+pub(crate) async fn order_at(peer: &Peer, command: Command) {
+    let asked = peer.authorize("root").await.unwrap().asked_at(peer.0.catalog.view().snapshot());
+    let (snapshot, _) = peer.change(asked, command).await.unwrap();
+    peer.0.catalog.view_at(snapshot, None).await.unwrap();
 }
 
 pub(crate) struct Cluster {
@@ -140,7 +147,7 @@ impl Cluster {
         join_all(peers.iter().map(|peer| peer.0.catalog.placed())).await;
         let columns = ["a", "b", "c", "d"].map(|name| (name.to_owned(), Type::BigInt, false));
         let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
-        peers[0].0.catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
+        order_at(&peers[0], Command::CreateTable { name: "t".into(), schema }).await;
         let table = peers[0].table("t").await.unwrap();
         Self { peers, switches, table, dir }
     }

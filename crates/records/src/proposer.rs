@@ -1,0 +1,74 @@
+//! Who may propose each command. The leader checks that before it writes one, so it is no part of what a command does.
+
+use crate::{AccessChange, Command};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proposer {
+    /// A peer that shows an administrator's token.
+    Administrator,
+    /// That, or any peer if the leader finds the same grounds. These hide or delete rows, or bring that nearer.
+    PeerWithGrounds,
+    /// What an append or the upkeep of a cell needs. None of these makes a member delete a fragment that its successor lacks.
+    AnyPeer,
+    /// It writes these itself, and takes them from nobody.
+    Leader,
+}
+
+impl Command {
+    pub fn proposer(&self) -> Proposer {
+        match self {
+            Command::CreateTable { .. }
+            | Command::DropTable { .. }
+            | Command::Undrop { .. }
+            | Command::AddColumn { .. }
+            | Command::SetRetention { .. }
+            | Command::ResumeExpiry
+            | Command::CreateView { .. }
+            | Command::DropView { .. }
+            | Command::CreateRollup { .. }
+            | Command::DropRollup { .. }
+            | Command::NoSuchRelation { .. }
+            | Command::NoSuchRollup { .. }
+            | Command::Vet { .. }
+            | Command::ForgetProducers { .. }
+            | Command::SetDraining { .. }
+            | Command::EndDrain { .. }
+            | Command::Remove { .. }
+            | Command::Upgrade(_)
+            | Command::Access(
+                AccessChange::Grant { .. } | AccessChange::RevokeToken { .. } | AccessChange::Invite { .. },
+            ) => Proposer::Administrator,
+
+            Command::Expire { .. }
+            | Command::DeleteExpired { .. }
+            | Command::Purge { .. }
+            | Command::Tick(_)
+            | Command::Access(AccessChange::RevokePeer(_)) => Proposer::PeerWithGrounds,
+
+            Command::SetPanels(_) => Proposer::Leader,
+            Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,
+
+            Command::Admit(_)
+            | Command::Access(AccessChange::Redeem { .. })
+            | Command::Redeem { .. }
+            | Command::Join { .. }
+            | Command::SetUp { .. }
+            | Command::SetFull { .. }
+            | Command::SetSlow { .. }
+            | Command::Commit(_)
+            | Command::Fence { .. }
+            | Command::AdmitLabels { .. }
+            | Command::CloseStripe { .. }
+            | Command::RaiseFloor { .. }
+            | Command::Holds { .. }
+            | Command::HasHeld { .. }
+            | Command::FormGroup { .. }
+            | Command::CloseGroup { .. }
+            | Command::Move { .. }
+            | Command::Fold { .. }
+            | Command::Salvage(_)
+            | Command::Rechain(_)
+            | Command::AbandonRollup { .. } => Proposer::AnyPeer,
+        }
+    }
+}
