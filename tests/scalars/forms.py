@@ -26,6 +26,7 @@ UNREPEATABLE = {"now()", "current_date()", "random()"}
 
 #: Arguments that must mean something, or be small, by their place.
 SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit", 2: "zone"}, "to_char": {1: "format"}, "in_subnet": {0: "address", 1: "subnet"},
+           **{f"to_char({ty}, VARCHAR)": {1: "digits"} for ty in ["DECIMAL", "NUMERIC", "DOUBLE"]},
            "~": {1: "pattern"}, "~*": {1: "pattern"}, "regexp_like": {1: "pattern", 2: "flags"}, "regexp_count": {1: "pattern"},
            "regexp_substr": {1: "pattern"}, "regexp_replace": {1: "pattern", 2: "replacement", 3: "flags"},
            "substring(VARCHAR, VARCHAR)": {1: "pattern"}, "repeat": {1: "few"}, "lpad": {1: "few"}, "rpad": {1: "few"},

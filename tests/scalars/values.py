@@ -90,6 +90,8 @@ DOMAINS = {
     "unit": Domain("VARCHAR", UNITS),
     "unscaled": Domain("NUMERIC", words("0|0.00|1|-1|2|0.5|-2.50|10000|9999.9999|0.33333333333333333333|-0.000000000012|1000|3.0|"
                                         "1234567890.12345678901234567890123456789012345"), lambda rng: digits(24, rng.randrange(22))(rng)),
+    "digits": Domain("VARCHAR", ["FM999,999,990.00", "999.99", "0000"], lambda rng: rng.choice(["", "FM"]) + rng.choice(["9", "0", "99,909", "9G999G999G999"])
+                     + rng.choice(["", ".9", "D00", ".909"]) + rng.choice(["", "%", ' "ms"'])),
     "format": Domain("VARCHAR", ["YYYY-MM-DD HH24:MI:SS"], lambda rng: "".join(rng.choices(FIELDS, k=rng.randint(1, 5)))),
     "zone": Domain("VARCHAR", words("UTC|utc|Europe/London|europe/paris|America/New_York|America/Sao_Paulo|Asia/Kolkata|Asia/Kathmandu|"
                                     "Australia/Lord_Howe|Pacific/Apia|Etc/GMT+5|CET|EST|pdt|Mars/Olympus")),

@@ -27,7 +27,7 @@ pub enum Error {
     )]
     ForeignProducer,
     /// Holds the table's name.
-    #[error("there is no table {0}; create it first")]
+    #[error("there is no table {0}; {advice}", advice = sql::advice_for_unknown_table(.0))]
     UnknownTable(String),
     #[error("the trash has no table {0}; /v1/status lists what it has")]
     NotInTrash(String),
@@ -100,6 +100,23 @@ pub enum Error {
 }
 
 impl Error {
+    /// Its message for the client that sent this statement. A query has changed nothing, however it ended.
+    pub fn message_for(&self, statement: &str) -> String {
+        let first = script::Tokens { rest: statement }.next().unwrap_or_default();
+        let is_query = ["select", "with", "values", "explain", "show", "("]
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(first));
+        match self {
+            Self::Timeout if is_query => {
+                "the time ran out; ask about fewer rows, or raise statement_timeout (timeout_ms over HTTP)"
+                    .into()
+            }
+            Self::NoQuorum if is_query => "the catalog cannot be reached; send the query again".into(),
+            Self::Killed if is_query => "somebody killed this query; ask before you send it again".into(),
+            _ => self.to_string(),
+        }
+    }
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::BadRequest(_) => "bad_request",

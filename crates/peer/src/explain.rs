@@ -1,7 +1,9 @@
 //! What `EXPLAIN` says of each aggregate's route, and the rollup that it advises.
 //!
 //! It asks the same questions as a relay does: whether a rollup fits, and whether the job is linear. Advice is given
-//! only after its very text has been planned and found to fit.
+//! only after its very text has been planned and found to fit, and its keys have been counted.
+
+mod census;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -12,10 +14,12 @@ use aggregate::{Aggregation, Function, Job};
 use catalog::{Rollup, View};
 use expr::Expr;
 use host::Priority;
-use layout::{HOUR, MINUTE, Table};
+use layout::{HOUR, MINUTE, Snapshot, Table};
 use rollup::{Definition, Fit, Refusal};
-use sql::{Planner, Query, Statement};
+use sql::Query;
+use tokio::time::{Instant, timeout_at};
 
+use self::census::{Candidate, Finding};
 use crate::Peer;
 
 /// The buckets that may be advised.
@@ -30,18 +34,41 @@ const TWO_PHASE: &str =
     "route: two_phase. The peers that hold the columns scan them. Those of a slow or dead peer are rebuilt.";
 
 impl Peer {
-    pub(crate) async fn explain(&self, query: Query, view: Arc<View>) -> String {
+    /// A first draft finds the rollups that could be advised. The plan is written again once their keys have been counted.
+    pub(crate) async fn explain(&self, query: Query, view: Arc<View>, snapshot: Snapshot) -> String {
+        let (draft, mut findings) = self.write_plan(query.clone(), view.clone(), Vec::new()).await;
+        if findings.is_empty() {
+            return draft;
+        }
+        let deadline = Instant::now() + census::PATIENCE;
+        for (candidate, finding) in &mut findings {
+            let Ok(found) =
+                timeout_at(deadline, Box::pin(self.take_census(candidate, &view, snapshot))).await
+            else {
+                break;
+            };
+            *finding = found;
+        }
+        self.write_plan(query, view, findings).await.0
+    }
+
+    async fn write_plan(&self, query: Query, view: Arc<View>, findings: Findings) -> (String, Findings) {
         let now = self.0.host.wall_clock();
         let explain = move || {
-            let advised = &RefCell::default();
-            query.explain(&|table, query| match query.job() {
-                Ok(job) => Routing { view: &view, table, query, job: Arc::new(job), now, advised }.notes(),
+            let (advised, findings) = (&RefCell::default(), &RefCell::new(findings));
+            let plan = query.explain(&|table, query| match query.job() {
+                Ok(job) => {
+                    Routing { view: &view, table, query, job: Arc::new(job), now, advised, findings }.notes()
+                }
                 Err(_) => Vec::new(),
-            })
+            });
+            (plan, findings.take())
         };
         self.0.host.compute(Priority::Urgent, explain).await
     }
 }
+
+type Findings = Vec<(Candidate, Finding)>;
 
 /// Why no rollup is advised.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +85,10 @@ enum Obstacle {
     Refused(Refusal),
     #[error("one with the same expressions may fit, but they cannot be written out here")]
     Unwritable,
+    #[error("it would have about {0} keys or more, and one with over {most} is abandoned", most = rollup::MAX_KEYS)]
+    TooManyKeys(u64),
+    #[error("a rollup has no WHERE, and one of these expressions fails on a stored row")]
+    Fails,
 }
 
 struct Routing<'a> {
@@ -68,6 +99,7 @@ struct Routing<'a> {
     now: SystemTime,
     /// The statements that this plan has advised so far, by their rollups' names.
     advised: &'a RefCell<BTreeMap<String, String>>,
+    findings: &'a RefCell<Findings>,
 }
 
 impl Routing<'_> {
@@ -120,10 +152,17 @@ impl Routing<'_> {
                 )]
             }
             None => match self.advice() {
-                Ok(statement) => vec![
-                    "  This would make it coded. It pays only if many rows share its keys:".into(),
-                    format!("  {statement}"),
-                ],
+                Ok((statement, keys)) => {
+                    let keys = keys.map_or(", which could not be counted".into(), |keys| {
+                        format!(", about {keys} so far")
+                    });
+                    vec![
+                        format!(
+                            "  This would make it coded. It pays only if many rows share its keys{keys}:"
+                        ),
+                        format!("  {statement}"),
+                    ]
+                }
                 Err(obstacle) => vec![format!("  No rollup is advised: {obstacle}.")],
             },
         }
@@ -146,17 +185,43 @@ impl Routing<'_> {
         Some((range.lo, if range.hi == i64::MAX && range.lo < now { now } else { range.hi }))
     }
 
-    fn advice(&self) -> Result<String, Obstacle> {
+    /// How many keys a rollup by these would have, if that is known yet.
+    fn count(&self, keys: &[Expr]) -> Result<Option<u64>, Obstacle> {
+        let candidate = Candidate {
+            table: self.table.clone(),
+            keys: keys.to_vec(),
+            aggregates: self.query.aggregates.clone(),
+        };
+        let mut findings = self.findings.borrow_mut();
+        match findings.iter().find(|(known, _)| *known == candidate).map(|(_, finding)| finding.clone()) {
+            // The count may be a few percent too low.
+            Some(Finding::Keys(keys)) if keys > rollup::MAX_KEYS as u64 * 19 / 20 => {
+                Err(Obstacle::TooManyKeys(keys))
+            }
+            Some(Finding::Keys(keys)) => Ok(Some(keys)),
+            Some(Finding::Fails) => Err(Obstacle::Fails),
+            Some(Finding::Unknown) => Ok(None),
+            None => {
+                findings.push((candidate, Finding::Unknown));
+                Ok(None)
+            }
+        }
+    }
+
+    /// A statement, and the number of its keys.
+    fn advice(&self) -> Result<(String, Option<u64>), Obstacle> {
         let keys = rollup::keys_for(self.query, self.table);
         let length = self.window().map_or(i64::MAX, |(lo, hi)| hi.saturating_sub(lo).saturating_add(1));
         let mut widths = WIDTHS;
         widths.sort_by_key(|width| length / width < BUCKETS_IN_A_WINDOW);
         let mut obstacle = Obstacle::ExactTimes;
         for width in widths {
-            let keys: Vec<_> = rollup::bucket(self.table, width).into_iter().chain(keys.clone()).collect();
-            let job = Job::new(self.table.id, &[], keys, self.job.measures.clone());
+            let all: Vec<_> = rollup::bucket(self.table, width).into_iter().chain(keys.clone()).collect();
+            let job = Job::new(self.table.id, &[], all, self.job.measures.clone());
             match Definition::new(&job, self.table).map(|definition| self.fits(definition)) {
-                Ok(true) => return self.statement(&job.keys).ok_or(Obstacle::Unwritable),
+                Ok(true) => {
+                    return Ok((self.statement(&job.keys).ok_or(Obstacle::Unwritable)?, self.count(&keys)?));
+                }
                 Ok(false) => {}
                 Err(Refusal::NotLinear) => return Err(self.not_linear()),
                 Err(Refusal::CompleteRecords | Refusal::ShortBuckets | Refusal::EveryColumn) => {
@@ -183,12 +248,9 @@ impl Routing<'_> {
 
     fn statement(&self, keys: &[Expr]) -> Option<String> {
         let text = self.under_a_free_name(keys);
-        let tables = |name: &str| self.view.table(name).cloned();
-        let Ok(Statement::CreateRollup { job, .. }) = Planner::shared().plan(&text, &tables, self.now) else {
-            return None;
-        };
+        let definition = crate::show::defined_by(&text, self.table, self.now)?;
         // Each line of a plan is a row of its own, and nobody could copy a string that spans two.
-        (self.fits(Definition::new(&job, self.table).ok()?) && !text.contains(['\n', '\r'])).then_some(text)
+        (self.fits(definition) && !text.contains(['\n', '\r'])).then_some(text)
     }
 
     fn under_a_free_name(&self, keys: &[Expr]) -> String {

@@ -20,6 +20,7 @@ mod producers;
 mod running;
 mod salvage;
 pub mod scram;
+mod show;
 mod statement;
 mod status;
 mod trash;

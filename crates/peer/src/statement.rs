@@ -230,12 +230,17 @@ impl Peer {
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
-                let (mut text, mut report) = (self.explain(query.clone(), view).await, Report::default());
+                let (mut text, mut report) =
+                    (self.explain(query.clone(), view, latest).await, Report::default());
                 if analyze {
                     report = self.run_query(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());
                 }
                 Ok(Answer::rows(snapshot, Output::text("plan", &text), report))
+            }
+            Statement::ShowCreate(name) => {
+                let output = self.show_create(name, view).await?;
+                Ok(Answer { reads_only_catalog: true, ..Answer::rows(snapshot, output, Report::default()) })
             }
             _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
             _ if at.is_some() => {
@@ -331,7 +336,7 @@ impl Peer {
     }
 
     /// Answers `query` over exactly the appends that `snapshot` contains.
-    async fn run_query(
+    pub(crate) async fn run_query(
         &self,
         query: Query,
         snapshot: Snapshot,

@@ -24,7 +24,7 @@ pub use defaults::defaults;
 pub use definition::{Definition, Refusal, bucket};
 pub use fit::Fit;
 pub use keys::keys_for;
-pub use names::Names;
+pub use names::{MAX_NAMES as MAX_KEYS, Names};
 pub use sheet::{Reading, Sheet};
 
 /// The start of a span of time as wide as the rollup's buckets, or `None` for rows with no time.

@@ -14,7 +14,7 @@ use zstd::bulk::Decompressor;
 use crate::{Error, Result};
 
 /// Beyond this, decoding the keys takes longer than scanning the rows would.
-const MAX_NAMES: usize = 100_000;
+pub const MAX_NAMES: usize = 100_000;
 const MAX_BYTES: usize = 16 << 20;
 
 /// Keys in Arrow's row format, each after its length.

@@ -46,6 +46,25 @@ fn as_written_address(address: &Expr) -> &Expr {
     }
 }
 
+/// `floor(extract(epoch FROM t) / 300)`, as Grafana writes a bucket, reads only the start of `t`'s five minutes. Saying so
+/// lets rollups and zones stand in for the rows. `quotient` is the operand of `floor`.
+fn floor_the_time_of(quotient: &mut Expr) {
+    let Node::Apply(Op::Call(name), operands) = &mut quotient.node else { return };
+    let ("/", [seconds, divisor]) = (&**name, &mut operands[..]) else { return };
+    let micros = |(digits, scale): (i128, u8)| digits.checked_mul(10i128.pow(6u8.checked_sub(scale)?.into()));
+    let width =
+        divisor.as_number().zip(divisor.ty.scale()).and_then(micros).and_then(|it| i64::try_from(it).ok());
+    if let Some(width) = width.filter(|width| (1..=1000 * expr::DAY).contains(width))
+        && let Node::Apply(Op::Call(name), operands) = &mut seconds.node
+        && let ("extract", [field, time]) = (&**name, &mut operands[..])
+        && field.as_text().is_some_and(|field| field.eq_ignore_ascii_case("epoch"))
+        && time.ty == ValueType::Timestamp
+        && time.as_column().is_some()
+    {
+        *time = Expr::apply(time.ty, Op::Floor { width, origin: 0 }, vec![time.clone()]);
+    }
+}
+
 fn test(op: Op, operands: Vec<Expr>) -> Expr {
     Expr::apply(ValueType::Boolean, op, operands)
 }
@@ -224,6 +243,9 @@ impl Converter<'_> {
         }
         if Inside::of_operator(call.name()).is_some() {
             operands[0] = as_written_address(&operands[0]).clone();
+        }
+        if let ("floor", [quotient]) = (call.name(), &mut operands[..]) {
+            floor_the_time_of(quotient);
         }
         let bound = functions::bind(call.name(), operands)?;
         // Ranges and rollups know the day of a time as a cast.

@@ -100,23 +100,11 @@ fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
     notes(&gather.table, &aggregation).iter().for_each(|note| line(depth + 1, note, text));
 }
 
-fn column_names(table: &Table) -> Vec<String> {
+pub(crate) fn column_names(table: &Table) -> Vec<String> {
     table.schema.columns().iter().map(|column| identifier(&column.name)).collect()
 }
 
-/// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.
-pub fn write_rollup(name: &str, table: &Table, keys: &[Expr], aggregates: &[Aggregate]) -> String {
-    let names = &column_names(table);
-    let columns = keys.iter().map(|key| sql(key, names)).chain(aggregates.iter().map(|it| call(it, names)));
-    let (name, table, columns) = (identifier(name), identifier(&table.name), columns.format(", "));
-    let group_by = if keys.is_empty() { "" } else { " GROUP BY " };
-    format!(
-        "CREATE ROLLUP {name} AS SELECT {columns} FROM {table}{group_by}{};",
-        (1..=keys.len()).format(", ")
-    )
-}
-
-fn call(call: &Aggregate, names: &[String]) -> String {
+pub(crate) fn call(call: &Aggregate, names: &[String]) -> String {
     let distinct = if matches!(call.function, Function::CountDistinct | Function::StringAgg { .. }) {
         "DISTINCT "
     } else {
@@ -140,7 +128,7 @@ fn call(call: &Aggregate, names: &[String]) -> String {
 }
 
 /// SQL, or close to it where an operation has no spelling of its own.
-fn sql(expr: &Expr, names: &[String]) -> String {
+pub(crate) fn sql(expr: &Expr, names: &[String]) -> String {
     let (op, operands) = match &expr.node {
         Node::Column(id) => return names[usize::from(id.0)].clone(),
         Node::Literal(Literal::Null) => return "NULL".into(),

@@ -29,7 +29,7 @@ pub enum SqlError {
     #[error("{0}")]
     RawRows(String),
     /// Holds the table's name.
-    #[error("there is no table {0}; create it first")]
+    #[error("there is no table {0}; {advice}", advice = advice_for_unknown_table(.0))]
     UnknownTable(String),
     #[error("{0}")]
     TooLarge(String),
@@ -57,6 +57,15 @@ pub enum Mistake {
 impl Mistake {
     pub(crate) fn error<T>(self, why: impl AsRef<str>) -> Result<T, DataFusionError> {
         Err(SqlError::Mistaken(self, brief(why.as_ref())).into())
+    }
+}
+
+pub fn advice_for_unknown_table(name: &str) -> &'static str {
+    match name.starts_with("pg_") || name.starts_with("information_schema.") {
+        true => {
+            "Shardcount has only the parts of PostgreSQL's catalog that list tables, columns, types and settings"
+        }
+        false => "create it first",
     }
 }
 

@@ -28,14 +28,15 @@ mod syntax;
 mod system;
 mod top;
 mod typing;
+mod write;
 
 pub use aggregate::{Bound, BoundKind};
 pub use convert::from_logical;
-pub use describe::write_rollup;
-pub use error::{Mistake, SqlError, place_of_error};
+pub use error::{Mistake, SqlError, advice_for_unknown_table, place_of_error};
 pub use functions::{scalar_functions, signatures};
 pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
 pub use syntax::{InTrash, TrashOrder};
+pub use write::{write_census, write_rollup, write_table, write_view};

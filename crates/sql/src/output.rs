@@ -33,7 +33,16 @@ pub struct OutputColumn {
 impl Output {
     /// One column of text, a row for each line: the answer to `EXPLAIN`.
     pub fn text(name: &str, text: &str) -> Self {
-        let lines: ArrayRef = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
+        Self::texts(name, text.lines().collect())
+    }
+
+    /// The answer to `SHOW CREATE TABLE`.
+    pub fn statements(statements: &[String]) -> Self {
+        Self::texts("statement", statements.iter().map(String::as_str).collect())
+    }
+
+    fn texts(name: &str, texts: Vec<&str>) -> Self {
+        let lines: ArrayRef = Arc::new(StringArray::from(texts));
         Self {
             columns: vec![OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None }],
             batches: vec![RecordBatch::try_from_iter([(name, lines)]).expect("one column has one length")],

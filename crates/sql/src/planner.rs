@@ -5,6 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aggregate::Job;
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{EmptyRelation, FetchType, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use layout::{Schema, Snapshot, SqlView, Table, Type};
 
@@ -92,6 +95,8 @@ pub enum Statement {
         name: String,
         if_exists: bool,
     },
+    /// Of the table or view with this name.
+    ShowCreate(String),
     Query(Query),
     Explain {
         analyze: bool,
@@ -175,6 +180,12 @@ impl Planner {
         now: SystemTime,
     ) -> Result<Description, SqlError> {
         let (parsed, arrays) = parse(text, tables, session)?;
+        if let Parsed::Ddl(Statement::ShowCreate(_)) = parsed {
+            return Ok(Description {
+                columns: Some(Output::statements(&[]).columns),
+                ..Description::default()
+            });
+        }
         let is_explained = matches!(parsed, Parsed::Explain { .. });
         let (Parsed::Query(query) | Parsed::Explain { query, .. }) = parsed else {
             return Ok(Description::default());
@@ -221,7 +232,14 @@ impl Planner {
     ) -> Result<Query, SqlError> {
         let (budget, names) = (Budget::new(), Names::for_binding());
         let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query)?;
-        Query::new(cut::cut(plan, &budget)?)
+        // Tools learn a table's columns by asking for none of its rows.
+        let schema = has_no_rows(&plan).then(|| plan.schema().clone());
+        Query::new(match (cut::cut(plan, &budget).map_err(SqlError::from), schema) {
+            (Err(SqlError::RawRows(_)), Some(schema)) => {
+                LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema })
+            }
+            (cut, _) => cut?,
+        })
     }
 
     fn binder<'a>(
@@ -248,4 +266,21 @@ impl Planner {
             nesting: Nesting::default(),
         }
     }
+}
+
+/// Whether a `LIMIT 0`, or a test that is always false, lets no row out.
+fn has_no_rows(plan: &LogicalPlan) -> bool {
+    let lets_none_out = match plan {
+        LogicalPlan::Limit(limit) => matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(0)))),
+        LogicalPlan::Filter(filter) => {
+            let never = ScalarValue::Boolean(Some(false));
+            split_conjunction(&filter.predicate).iter().any(|test| test.as_literal() == Some(&never))
+        }
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Distinct(_) => false,
+        _ => return false,
+    };
+    lets_none_out || has_no_rows(plan.inputs()[0])
 }

@@ -15,6 +15,8 @@ pub struct Session {
     pub settings: BTreeMap<String, String>,
     /// When its transaction began, which is then the value of `now()`.
     pub now: Option<SystemTime>,
+    /// The value of `pg_backend_pid()`.
+    pub pid: Option<i32>,
 }
 
 #[derive(Clone, Debug)]

@@ -8,6 +8,7 @@ mod buckets;
 mod fields;
 mod from_char;
 mod kernel;
+mod number_text;
 mod numbers;
 mod numerics;
 mod regex;
@@ -47,6 +48,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         fields::TRUNCATE,
         buckets::ALL,
         to_char::ALL,
+        number_text::ALL,
         from_char::ALL,
     ];
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
@@ -138,6 +140,9 @@ pub fn as_floor(name: &str, call: &Expr) -> Option<Expr> {
 /// What an argument should be sent as, if nothing else is known of it. Where overloads differ, it is the type that
 /// loses no fraction. `None` for text.
 pub fn argument_type(name: &str, place: usize, arguments: usize) -> Option<ValueType> {
+    if (name, place) == ("to_char", 0) {
+        return Some(ValueType::Timestamp);
+    }
     let name = if (name, arguments) == ("substring", 3) { "substr" } else { name };
     let overloads = OVERLOADS.get(name)?.iter().filter(|overload| overload.parameters.len() == arguments);
     let taken: Vec<Parameter> = overloads.map(|overload| overload.parameters[place]).collect();
@@ -176,10 +181,10 @@ fn resolve(name: &str, operands: &[Expr]) -> Result<(&'static Overload, Vec<Valu
             .iter()
             .filter_map(move |&overload| Some((overload, overload.takes(operands, read_strings)?)))
     };
-    // It may then spell a fraction.
+    // It may then spell a fraction. `to_char` reads it as a time.
     let strings_not_doubles = |(_, types): &(_, Vec<ValueType>)| {
         let read = operands.iter().zip(types).filter(|(operand, _)| operand.ty == ValueType::Varchar);
-        read.filter(|(_, ty)| **ty != ValueType::Double).count()
+        read.filter(|(_, ty)| **ty != ValueType::Double || name == "to_char").count()
     };
     fitting(false).next().or_else(|| fitting(true).min_by_key(strings_not_doubles)).ok_or_else(|| {
         let types: Vec<_> = operands.iter().map(|operand| operand.ty.to_string()).collect();

@@ -62,7 +62,8 @@ pub async fn ask(
     })?;
     let options = Options { arrival: Some(arrival), sent_after: Some(sent_after), ..question.options() };
     let deadline = Instant::now() + options.timeout;
-    let answer = front.peer.sql(permit, &question.sql, options).await?;
+    let refusal = |error| Refusal::of_statement(error, &question.sql);
+    let answer = front.peer.sql(permit, &question.sql, options).await.map_err(refusal)?;
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
@@ -70,7 +71,8 @@ pub async fn ask(
     } else {
         let rendered = front.host.compute(Priority::Urgent, move || render(answer, trace, &memory));
         timeout_at(deadline, rendered).await.unwrap_or(Err(Error::Timeout))
-    }?;
+    }
+    .map_err(refusal)?;
     let length = chunks.iter().map(String::len).sum::<usize>().to_string();
     let body = Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, "application/json"), (CONTENT_LENGTH, &length)], body).into_response())

@@ -14,24 +14,31 @@ use serde_json::{Value, json};
 
 use crate::cells::{Cell, Dialect};
 
-pub struct Refusal(Error);
+pub struct Refusal {
+    error: Error,
+    message: String,
+}
 
 impl Refusal {
     pub fn bad_request(advice: impl Display) -> Self {
-        Self(Error::BadRequest(advice.to_string()))
+        Error::BadRequest(advice.to_string()).into()
+    }
+
+    pub fn of_statement(error: Error, statement: &str) -> Self {
+        Self { message: error.message_for(statement), error }
     }
 }
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        Self(error)
+        Self { message: error.to_string(), error }
     }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let Self(error) = self;
-        let mut body = json!({"code": error.code(), "message": error.to_string()});
+        let Self { error, message } = self;
+        let mut body = json!({"code": error.code(), "message": message});
         if let Error::RangeUnavailable(ranges) = &error {
             body["ranges"] = ranges.iter().map(describe).collect();
         }

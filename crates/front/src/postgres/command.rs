@@ -1,4 +1,6 @@
-//! The statements that concern only a session: transactions, settings and cursors.
+//! The statements that concern only a session: transactions, settings, cursors and `COPY`.
+
+use std::borrow::Cow;
 
 use script::Tokens;
 
@@ -35,6 +37,10 @@ pub enum Command<'a> {
         cursor: String,
         rows: usize,
     },
+    Copy {
+        query: Cow<'a, str>,
+        options: super::copy::Options,
+    },
     Discard,
     Unlisten,
     /// DDL for the peer, by which nothing is deleted.
@@ -47,7 +53,7 @@ pub enum Command<'a> {
 
 impl<'a> Command<'a> {
     pub fn read(statement: &'a str) -> Result<Self> {
-        let mut words = Words(Tokens { rest: statement });
+        let mut words = Words::of(statement);
         let first = words.0.next().filter(|first| first.len() <= MAX_NAME_CHARS).unwrap_or_default();
         let command = match &*first.to_ascii_lowercase() {
             "begin" | "start" => Self::Begin(words.transaction().modes("")?),
@@ -60,10 +66,12 @@ impl<'a> Command<'a> {
             "release" => Self::Release(words.skip("savepoint").name()?),
             "set" => words.set()?,
             "reset" => Self::Reset(words.all_or(Words::setting)?),
+            "show" if words.take("create") => return Ok(Self::Query),
             "show" => Self::Show(words.all_or(Words::setting)?),
             "deallocate" => Self::Deallocate(words.skip("prepare").all_or(Words::name)?),
             "close" => Self::Close(words.all_or(Words::name)?),
             "declare" => return words.declare(),
+            "copy" => words.copy()?,
             "fetch" => words.fetch()?,
             "discard" if words.take("all") => Self::Discard,
             "unlisten" if words.take("*") => Self::Unlisten,
@@ -76,20 +84,24 @@ impl<'a> Command<'a> {
     }
 }
 
-struct Words<'a>(Tokens<'a>);
+pub struct Words<'a>(pub Tokens<'a>);
 
 impl<'a> Words<'a> {
-    fn is_over(&self) -> bool {
+    pub fn of(text: &'a str) -> Self {
+        Self(Tokens { rest: text })
+    }
+
+    pub fn is_over(&self) -> bool {
         self.0.clone().next().is_none()
     }
 
-    fn unexpected(&self) -> Failure {
+    pub fn unexpected(&self) -> Failure {
         let place = self.0.clone().next().map_or("the end".into(), |token| format!("\"{token:.60}\""));
         refusal(state::SYNTAX_ERROR, format!("syntax error at {place}"))
     }
 
     /// Takes these words, if they come next.
-    fn take(&mut self, words: &str) -> bool {
+    pub fn take(&mut self, words: &str) -> bool {
         let mut ahead = self.0.clone();
         let found =
             words.split(' ').all(|word| ahead.next().is_some_and(|next| next.eq_ignore_ascii_case(word)));
@@ -109,7 +121,7 @@ impl<'a> Words<'a> {
         true
     }
 
-    fn skip(&mut self, words: &str) -> &mut Self {
+    pub fn skip(&mut self, words: &str) -> &mut Self {
         self.take(words);
         self
     }
@@ -128,7 +140,7 @@ impl<'a> Words<'a> {
     }
 
     /// A word in lower case, or what is in quotes.
-    fn word(&mut self) -> Result<String> {
+    pub fn word(&mut self) -> Result<String> {
         let word = self.0.clone().next().and_then(|token| match token.chars().next()? {
             quote @ ('\'' | '"') => {
                 let inner = token[1..].strip_suffix(quote)?;
@@ -141,7 +153,7 @@ impl<'a> Words<'a> {
         Ok(word)
     }
 
-    fn name(&mut self) -> Result<String> {
+    pub fn name(&mut self) -> Result<String> {
         Ok(self.word()?.chars().take(MAX_NAME_CHARS).collect())
     }
 

@@ -33,6 +33,7 @@ pub mod state {
     pub const INVALID_SAVEPOINT_SPECIFICATION: &str = "3B001";
     pub const INVALID_CATALOG_NAME: &str = "3D000";
     pub const SYNTAX_ERROR: &str = "42601";
+    pub const UNDEFINED_COLUMN: &str = "42703";
     pub const UNDEFINED_OBJECT: &str = "42704";
     pub const DUPLICATE_CURSOR: &str = "42P03";
     pub const DUPLICATE_PREPARED_STATEMENT: &str = "42P05";
@@ -105,6 +106,14 @@ impl Complaint {
 }
 
 impl Failure {
+    /// For a failure of a text that the client did not write.
+    pub fn without_place(mut self) -> Self {
+        if let Self::Refused(complaint) = &mut self {
+            complaint.place = None;
+        }
+        self
+    }
+
     /// Points into `text`, for a failure of `part`, which is a slice of it.
     pub fn located(mut self, part: &str, text: &str) -> Self {
         if let Self::Refused(complaint) = &mut self {
@@ -126,7 +135,13 @@ impl From<io::Error> for Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let mut complaint = Complaint::new(sqlstate(&error), error.to_string());
+        Self::of_statement(error, "")
+    }
+}
+
+impl Failure {
+    pub fn of_statement(error: Error, statement: &str) -> Self {
+        let mut complaint = Complaint::new(sqlstate(&error), error.message_for(statement));
         if let Error::RangeUnavailable(ranges) = &error {
             complaint.detail = Some(ranges.iter().map(describe_range).collect::<Vec<_>>().join("\n"));
         }

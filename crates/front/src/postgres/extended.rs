@@ -314,7 +314,7 @@ impl Session<'_> {
         let (outcome, portal) = self.take_outcome(name, true).await?;
         let rows = match &outcome {
             Outcome::Rows(rows) => Some(rows::describe(&rows.columns, &portal.formats)),
-            Outcome::Done(_) => None,
+            Outcome::Done(_) | Outcome::Copy(..) => None,
         };
         self.kept.portals.insert(name.into(), Portal { progress: Progress::Ran(outcome), ..portal });
         Ok(rows)
@@ -325,6 +325,11 @@ impl Session<'_> {
         fields.end()?;
         let (mut rows, portal) = match self.take_outcome(name, false).await? {
             (Outcome::Rows(rows), portal) => (rows, portal),
+            (Outcome::Copy(rows, options), _) => {
+                let tag = options.send(rows, &mut self.wire, &self.state.settings).await?;
+                self.complete(Some(tag));
+                return Ok(());
+            }
             (Outcome::Done(tag), _) => {
                 self.complete(tag.map(String::from));
                 return Ok(());

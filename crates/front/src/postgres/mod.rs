@@ -8,6 +8,7 @@
 
 mod command;
 mod complaint;
+mod copy;
 mod extended;
 mod login;
 mod rows;

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Backend;
-use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
+use pgwire::messages::data::{FieldDescription, RowDescription};
 use sql::{Output, OutputColumn};
 
 use super::complaint::{Result, refuse, state};
@@ -17,7 +17,7 @@ use super::wire::{Fields, Wire, malformed};
 use crate::cells::{Cell, Dialect};
 
 /// PostgreSQL's own limit, which its clients count on.
-const MAX_COLUMNS: usize = 1664;
+pub const MAX_COLUMNS: usize = 1664;
 
 /// Which values are binary: none if it is empty, and all alike if it has one entry.
 #[derive(Clone, Default)]
@@ -30,6 +30,10 @@ impl Formats {
             _ => Err(malformed()),
         };
         fields.list(is_binary).map(Self)
+    }
+
+    pub fn all(is_binary: bool) -> Self {
+        Self(vec![is_binary])
     }
 
     pub fn check(&self, values: usize) -> Result<()> {
@@ -99,18 +103,17 @@ impl Rows {
         Self { verb: "FETCH", ..self }
     }
 
+    pub fn into_batches(self) -> VecDeque<RecordBatch> {
+        self.batches
+    }
+
     /// Gives the tag that completes the statement.
     pub async fn send(self, wire: &mut Wire, formats: &Formats, settings: &Settings) -> Result<String> {
-        let float_digits = settings.float_digits();
         formats.check(self.columns.len())?;
-        let binary = |(place, column): (usize, &OutputColumn)| {
-            formats.is_binary(place).then(|| postgres_type(&column.ty))
-        };
-        let (binary_types, mut sent): (Vec<_>, _) =
-            (self.columns.iter().enumerate().map(binary).collect(), 0);
+        let (mut encoder, mut sent) = (Encoder::new(&self.columns, formats, settings), 0);
         for batch in self.batches {
             for row in 0..batch.num_rows() {
-                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types, float_digits)?));
+                wire.put_with(b'D', |out| encoder.put_row(&batch, row, out))?;
                 wire.make_room().await?;
             }
             sent += batch.num_rows();
@@ -161,32 +164,57 @@ fn rounded(cell: Cell, float_digits: Option<usize>) -> Cell {
     rounded.filter(|it: &f64| it.is_finite()).map_or(cell, Cell::Double)
 }
 
-fn data_row(
-    batch: &RecordBatch,
-    row: usize,
-    binary_types: &[Option<&Type>],
-    float_digits: Option<usize>,
-) -> Result<DataRow> {
-    let (mut data, mut text) = (BytesMut::new(), String::new());
-    for (array, binary_type) in batch.columns().iter().zip(binary_types) {
-        // The length of a NULL, until there is another.
-        data.put_i32(-1);
-        let (Some(cell), start) = (Cell::at(array, row), data.len()) else { continue };
-        // Clients in C would stop at it, and show another string.
-        if matches!(cell, Cell::Text(text) if text.contains('\0')) {
-            let advice = "a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '[^ -~]', '?', 'g')";
-            return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
-        }
-        match binary_type {
-            Some(ty) => put_binary(cell, ty, &mut data),
-            None => {
-                text.clear();
-                rounded(cell, float_digits).push(Dialect::Postgres, &mut text);
-                data.put_slice(text.as_bytes());
-            }
-        }
-        let length = (data.len() - start) as u32;
-        data[start - 4..start].copy_from_slice(&length.to_be_bytes());
+fn cell_at(array: &ArrayRef, row: usize) -> Result<Option<Cell<'_>>> {
+    let cell = Cell::at(array, row);
+    // Clients in C would stop at it, and show another string.
+    if matches!(cell, Some(Cell::Text(text)) if text.contains('\0')) {
+        let advice = "a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '[^ -~]', '?', 'g')";
+        return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
     }
-    Ok(DataRow::new(data, batch.num_columns() as i16))
+    Ok(cell)
+}
+
+/// Writes an answer's values in the forms that the client has asked for.
+pub struct Encoder {
+    binary_types: Vec<Option<&'static Type>>,
+    float_digits: Option<usize>,
+    text: String,
+}
+
+impl Encoder {
+    pub fn new(columns: &[OutputColumn], formats: &Formats, settings: &Settings) -> Self {
+        let binary = |(place, column): (usize, &OutputColumn)| {
+            formats.is_binary(place).then(|| postgres_type(&column.ty))
+        };
+        let binary_types = columns.iter().enumerate().map(binary).collect();
+        Self { binary_types, float_digits: settings.float_digits(), text: String::new() }
+    }
+
+    fn spell(&mut self, cell: Cell) -> &str {
+        self.text.clear();
+        rounded(cell, self.float_digits).push(Dialect::Postgres, &mut self.text);
+        &self.text
+    }
+
+    /// `None` for NULL.
+    pub fn text(&mut self, array: &ArrayRef, row: usize) -> Result<Option<&str>> {
+        Ok(cell_at(array, row)?.map(|cell| self.spell(cell)))
+    }
+
+    /// The number of values, and then each after its length.
+    pub fn put_row(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) -> Result<()> {
+        out.put_u16(batch.num_columns() as u16);
+        for (place, array) in batch.columns().iter().enumerate() {
+            // The length of a NULL, until there is another.
+            out.put_i32(-1);
+            let (Some(cell), start) = (cell_at(array, row)?, out.len()) else { continue };
+            match self.binary_types[place] {
+                Some(ty) => put_binary(cell, ty, out),
+                None => out.put_slice(self.spell(cell).as_bytes()),
+            }
+            let length = (out.len() - start) as u32;
+            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+        Ok(())
+    }
 }

@@ -40,6 +40,8 @@ pub struct Session<'a> {
     pub last_answer: Option<(Snapshot, String)>,
     /// What the peer had heard of at its last reply. The client's next statement is sent after that.
     pub replied_at: Snapshot,
+    /// What stands for its process in the key that cancels its statements.
+    pub pid: i32,
     canceller: Arc<ConnectionHandle>,
     /// The settings as the client last heard of them.
     reported: BTreeMap<&'static str, String>,
@@ -60,6 +62,7 @@ impl<'a> Session<'a> {
             kept,
             last_answer: None,
             replied_at: Snapshot(0),
+            pid,
             canceller,
             reported,
         };
@@ -189,6 +192,9 @@ impl<'a> Session<'a> {
                 .map_err(|failure| failure.located(statement, text))?
             {
                 Outcome::Done(tag) => tag.map(String::from),
+                Outcome::Copy(rows, options) => {
+                    Some(options.send(rows, &mut self.wire, &self.state.settings).await?)
+                }
                 Outcome::Rows(rows) => {
                     self.wire.put(rows::describe(&rows.columns, &Formats::default()));
                     Some(rows.send(&mut self.wire, &Formats::default(), &self.state.settings).await?)
@@ -209,15 +215,15 @@ impl<'a> Session<'a> {
     }
 
     /// Waits for the peer's work, and drops it if the client cancels it or goes away.
-    pub async fn attend<T>(
+    pub async fn attend<T, E: Into<Failure>>(
         &mut self,
-        work: impl Future<Output = std::result::Result<T, peer::Error>>,
+        work: impl Future<Output = std::result::Result<T, E>>,
     ) -> Result<T> {
         let cancelled = self.canceller.start_query().await;
         self.wire.connection.enter(Stage::Working);
         let outcome = tokio::select! {
             outcome = AssertUnwindSafe(Box::pin(work)).catch_unwind() => match outcome {
-                Ok(outcome) => outcome.map_err(Failure::from),
+                Ok(outcome) => outcome.map_err(E::into),
                 Err(_) => refuse(state::INTERNAL_ERROR, "this met a bug; report it with the peer's log"),
             },
             _ = cancelled => refuse(state::QUERY_CANCELED, "the statement was cancelled"),

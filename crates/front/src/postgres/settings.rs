@@ -36,7 +36,7 @@ enum Takes {
     DateStyle,
     Duration,
     Snapshot,
-    /// A list that has `public`, the only schema with tables.
+    /// A list that has `public`, the only schema with tables. Or just `pg_catalog`, from a tool that qualifies every name.
     Path,
 }
 
@@ -46,7 +46,7 @@ type Definition = (&'static str, &'static str, bool, Takes);
 const SERVER_VERSION: &str = concat!("16.0 (Shardcount ", env!("CARGO_PKG_VERSION"), ")");
 const _: () = assert!(sql::POSTGRES_VERSION == 16);
 
-static DEFINITIONS: [Definition; 29] = [
+static DEFINITIONS: [Definition; 30] = [
     ("application_name", "", true, Takes::Anything),
     ("bytea_output", "hex", false, Takes::Anything),
     ("client_encoding", "UTF8", true, Takes::Only(&["utf8", "unicode", "sqlascii"])),
@@ -64,6 +64,7 @@ static DEFINITIONS: [Definition; 29] = [
     ("jit", "off", false, Takes::Switch),
     ("lock_timeout", "0", false, Takes::Duration),
     ("max_identifier_length", "63", false, Takes::Nothing),
+    ("max_index_keys", "32", false, Takes::Nothing),
     ("search_path", "\"$user\", public", false, Takes::Path),
     ("server_encoding", "UTF8", true, Takes::Nothing),
     ("server_version", SERVER_VERSION, true, Takes::Nothing),
@@ -119,6 +120,10 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
         Takes::DateStyle if ["iso", "isomdy"].contains(&&*bare) => Some(*default),
         Takes::DateStyle if bare == "isodmy" => Some("ISO, DMY"),
         Takes::DateStyle if bare == "isoymd" => Some("ISO, YMD"),
+        Takes::Only(_) if *name == "TimeZone" => {
+            let advice = "TimeZone can only be UTC; for local times, write ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'";
+            return refuse(state::FEATURE_NOT_SUPPORTED, advice);
+        }
         Takes::Only(_) | Takes::DateStyle => {
             return refuse(state::FEATURE_NOT_SUPPORTED, format!("{name} can only be {default}"));
         }
@@ -131,6 +136,7 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
         }
         Takes::Duration => duration(value).map(|_| value),
         Takes::Snapshot => (value.is_empty() || value.parse::<u64>().is_ok()).then_some(value),
+        Takes::Path if lower == "pg_catalog" => Some(value),
         Takes::Path => {
             lower.split(',').any(|schema| schema.trim_matches([' ', '"']) == "public").then_some(value)
         }

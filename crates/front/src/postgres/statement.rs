@@ -1,14 +1,16 @@
 //! Runs one statement, however it came.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use layout::Snapshot;
 use peer::{Answer, Options};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
 use super::command::Command;
-use super::complaint::{Complaint, Result, refuse, state};
+use super::complaint::{Complaint, Failure, Result, refuse, state};
 use super::rows::{Rows, check_width};
 use super::session::Session;
 use super::settings;
@@ -18,6 +20,7 @@ pub enum Outcome {
     /// With its tag, unless the statement was empty.
     Done(Option<&'static str>),
     Rows(Rows),
+    Copy(Rows, super::copy::Options),
 }
 
 impl Session<'_> {
@@ -56,6 +59,16 @@ impl Session<'_> {
                 self.kept.declare(cursor, rows)?;
                 "DECLARE CURSOR"
             }
+            Command::Copy { query, options } => {
+                if Command::read(&query)? != Command::Query {
+                    return refuse(state::SYNTAX_ERROR, "COPY takes a query in its parentheses");
+                }
+                let rows = self.query(&query, parameters).await.map_err(|failure| match query {
+                    Cow::Borrowed(query) => failure.located(query, text),
+                    Cow::Owned(_) => failure.without_place(),
+                })?;
+                return Ok(Outcome::Copy(rows, options));
+            }
             command => self.change(command, is_last)?,
         };
         Ok(Outcome::Done(Some(tag)))
@@ -74,6 +87,10 @@ impl Session<'_> {
             Command::Declare { query, .. } => Description {
                 columns: None,
                 ..self.attend(port.peer.describe(permit, query, options)).await?
+            },
+            Command::Copy { query, .. } => Description {
+                columns: None,
+                ..self.attend(port.peer.describe(permit, &query, options)).await?
             },
             Command::Show(name) => only(self.shown(name)?.columns),
             Command::Fetch { cursor, .. } => only(self.kept.cursor(&cursor)?.columns.clone()),
@@ -184,7 +201,8 @@ impl Session<'_> {
         snapshot: Option<Snapshot>,
     ) -> Result<Answer> {
         let (port, permit, options) = (self.port, self.permit, self.options(parameters, snapshot));
-        self.attend(port.peer.sql(permit, text, options)).await.map_err(|failure| failure.located(text, text))
+        let answer = port.peer.sql(permit, text, options).map_err(|error| Failure::of_statement(error, text));
+        self.attend(answer).await.map_err(|failure| failure.located(text, text))
     }
 
     /// For rows that have waited here, and so need no statement that would check it.
@@ -195,7 +213,8 @@ impl Session<'_> {
 
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
-        let session = Arc::new(sql::Session { parameters, settings, now: self.state.began() });
+        let session =
+            Arc::new(sql::Session { parameters, settings, now: self.state.began(), pid: Some(self.pid) });
         Options {
             snapshot,
             timeout: self.state.settings.timeout(),

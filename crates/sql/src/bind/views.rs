@@ -89,6 +89,7 @@ impl Binder<'_> {
             parameters: Vec::new(),
             settings: self.session.settings.clone(),
             now: self.session.now,
+            pid: self.session.pid,
         };
         match parse(query, self.context.tables, &session)?.0 {
             Parsed::Query(query) => self.statement(*query),

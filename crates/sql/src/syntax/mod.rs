@@ -132,6 +132,16 @@ fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
     if let Some(order) = trash::order(parser)? {
         return Ok(Parsed::Ddl(Statement::Trash(order)));
     }
+    if parser.parse_keywords(&[Keyword::SHOW, Keyword::CREATE]) {
+        parser.expect_one_of_keywords(&[Keyword::TABLE, Keyword::VIEW])?;
+        let first = ddl::name(parser)?;
+        let name = if first == "public" && parser.consume_token(&Token::Period) {
+            ddl::name(parser)?
+        } else {
+            first
+        };
+        return Ok(Parsed::Ddl(Statement::ShowCreate(name)));
+    }
     if parser.parse_keyword(Keyword::EXPLAIN) {
         let analyze = parser.parse_keyword(Keyword::ANALYZE)
             || parser.consume_tokens(&[Token::LParen, Token::make_keyword("ANALYZE"), Token::RParen]);

@@ -29,7 +29,9 @@ pub(super) struct Filled {
 
 pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) -> Result<Filled, SqlError> {
     let mut filled = Filled { tokens: Vec::new(), arrays: BTreeSet::new(), bytes: 0 };
-    if parameters.is_empty() {
+    if parameters.is_empty()
+        && !written.iter().any(|next| is_keyword(&next.token, &[Keyword::ANY, Keyword::ALL]))
+    {
         return Ok(Filled { tokens: written, ..filled });
     }
     written.retain(|next| !matches!(next.token, Token::Whitespace(_)));
@@ -44,6 +46,14 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
                 filled.array(next, &parameters[place], cast)?;
             }
             Some(place) => filled.scalar(next, parameters[place].ty, &parameters[place].value)?,
+            // An array that is written as a string is read as one that is sent as a string.
+            None if let Token::SingleQuotedString(text) = &next.token
+                && text.starts_with('{')
+                && filled.awaits_array() =>
+            {
+                let cast = array_cast(&mut rest);
+                filled.array(next, &Parameter { ty: None, value: Value::Text(text.clone()) }, cast)?;
+            }
             None => filled.tokens.push(next.clone()),
         }
     }

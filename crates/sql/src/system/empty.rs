@@ -11,6 +11,36 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::functions::{name_of, null};
+use crate::syntax::folded;
+
+/// For each query that is being rewritten, innermost last: its CTEs, and whether those that are done are empty.
+#[derive(Default)]
+pub(super) struct Ctes(Vec<Vec<(String, Option<bool>)>>);
+
+impl Ctes {
+    pub fn enter(&mut self, query: &Query) {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.0.push(ctes.map(|cte| (folded(&cte.alias.name), None)).collect());
+    }
+
+    /// A query's CTEs are visited before anything else in it.
+    pub fn leave(&mut self, query: &Query) {
+        self.0.pop();
+        if let Some((_, next)) = self.0.last_mut().into_iter().flatten().find(|(_, done)| done.is_none()) {
+            // One that the client wrote without rows keeps the types of its columns, and so must what reads it.
+            let is_null =
+                |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if *expr == null());
+            *next = Some(
+                is_empty(query) && query.body.as_select().is_some_and(|it| it.projection.iter().all(is_null)),
+            );
+        }
+    }
+
+    fn is_empty(&self, name: &str) -> bool {
+        let named = self.0.iter().rev().flatten().filter(|(known, _)| known == name);
+        named.filter_map(|(_, is_empty)| *is_empty).next().unwrap_or(false)
+    }
+}
 
 fn never() -> Expr {
     Expr::value(Value::Boolean(false))
@@ -23,9 +53,9 @@ pub(super) fn is_empty(query: &Query) -> bool {
 }
 
 /// Its subqueries have been simplified.
-pub(super) fn simplify(select: &mut Select) {
+pub(super) fn simplify(select: &mut Select, ctes: &Ctes) {
     let is_named = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
-    if !select.from.iter().any(joins_nothing)
+    if !select.from.iter().any(|item| joins_nothing(item, ctes))
         || always_has_a_row(select)
         || !select.projection.iter().all(is_named)
     {
@@ -40,10 +70,13 @@ pub(super) fn simplify(select: &mut Select) {
     (select.group_by, select.having) = (GroupByExpr::Expressions(Vec::new(), Vec::new()), None);
 }
 
-fn joins_nothing(item: &TableWithJoins) -> bool {
+fn joins_nothing(item: &TableWithJoins, ctes: &Ctes) -> bool {
     let is_nothing = |factor: &TableFactor| match factor {
         TableFactor::Derived { subquery, .. } => is_empty(subquery),
-        TableFactor::NestedJoin { table_with_joins, .. } => joins_nothing(table_with_joins),
+        TableFactor::NestedJoin { table_with_joins, .. } => joins_nothing(table_with_joins, ctes),
+        TableFactor::Table { name, args: None, .. } if let [name] = &name.0[..] => {
+            name.as_ident().is_some_and(|name| ctes.is_empty(&folded(name)))
+        }
         _ => false,
     };
     item.joins.iter().fold(is_nothing(&item.relation), |left, join| match join.join_operator {

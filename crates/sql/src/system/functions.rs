@@ -17,13 +17,14 @@ use crate::syntax::{folded, parameter_place};
 use crate::{POSTGRES_VERSION, SqlError};
 
 /// Names, and what a call of any of them means. `$1` is its first argument.
-const PLAIN: [(&str, &str); 7] = [
+const PLAIN: [(&str, &str); 8] = [
     ("current_database current_catalog", "'shardcount'"),
     ("current_schema", "'public'"),
     ("current_user session_user current_role", "'admin'"),
     ("pg_get_userbyid", "CASE $1 WHEN 10 THEN 'admin' ELSE 'unknown (OID=' || $1 || ')' END"),
     ("pg_encoding_to_char", "CASE $1 WHEN 6 THEN 'UTF8' END"),
     ("pg_is_in_recovery", "false"),
+    ("pg_my_temp_schema", "0"),
     // There are no comments, defaults, constraints or locks.
     (
         "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_advisory_unlock_all",
@@ -31,7 +32,7 @@ const PLAIN: [(&str, &str); 7] = [
     ),
 ];
 const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
-    pg_get_viewdef set_config pg_size_pretty pg_table_is_visible pg_type_is_visible";
+    pg_get_viewdef set_config pg_size_pretty pg_table_is_visible pg_type_is_visible pg_backend_pid current_schemas regproc";
 /// The catalog knows none of these sizes.
 const SIZES: [&str; 6] = [
     "pg_database_size",
@@ -43,7 +44,7 @@ const SIZES: [&str; 6] = [
 ];
 
 /// The words that cannot name a column without quotes.
-const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
+pub(super) const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
     boolean|both|case|cast|char|character|check|coalesce|collate|collation|column|concurrently|constraint|create|cross|\
     current_[a-z]+|dec|decimal|default|deferrable|desc|distinct|do|else|end|except|exists|extract|false|fetch|float|for|\
     foreign|freeze|from|full|grant|greatest|group|grouping|having|ilike|in|initially|inner|int|integer|intersect|\
@@ -133,13 +134,28 @@ fn parts(name: &str) -> Vec<String> {
     parts.map(read).collect()
 }
 
-/// The parts that a call of `parse_ident` gives.
-fn parsed_name(expr: &Expr) -> Option<Vec<String>> {
-    match expr {
-        Expr::Nested(inner) => parsed_name(inner),
-        call if name_of(call)? == "parse_ident" => Some(parts(&constant(arguments(call).first()?)?)),
+/// The elements of an array that is known now: the parts that `parse_ident` gives, or the schemas that are searched.
+fn known_array(expr: &Expr) -> Option<Vec<String>> {
+    if let Expr::Nested(inner) = expr {
+        return known_array(inner);
+    }
+    match (&*name_of(expr)?, *arguments(expr).first()?) {
+        ("parse_ident", name) => Some(parts(&constant(name)?)),
+        ("current_schemas", implicit @ Expr::Value(_)) => {
+            Some(["pg_catalog", "public"].map(String::from)[usize::from(is_false(implicit))..].to_vec())
+        }
         _ => None,
     }
+}
+
+/// Whether it is a column that names a function. PostgreSQL compares those as numbers, of which 0 means none.
+fn is_regproc(expr: &Expr) -> bool {
+    let name = match expr {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(path) => path.last(),
+        _ => None,
+    };
+    name.is_some_and(|name| ["typinput", "typoutput", "typreceive", "typsend"].contains(&&*folded(name)))
 }
 
 fn type_name() -> String {
@@ -234,8 +250,29 @@ impl Rewriter<'_> {
                 }
                 return Ok(());
             }
+            Expr::AnyOp { right, .. } if let Some(elements) = known_array(right) => {
+                **right = self.instantiate(
+                    &format!("ARRAY[{}]", elements.iter().map(|it| quoted(it)).format(",")),
+                    &[],
+                )?;
+                return Ok(());
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right }
+                if is_regproc(left) && right.to_string() == "0" =>
+            {
+                **right = Expr::value(Value::SingleQuotedString("-".into()));
+                return Ok(());
+            }
             Expr::CompoundFieldAccess { root, access_chain } => {
-                (part_of_name(root, access_chain), Vec::new())
+                match (known_array(root), &access_chain[..]) {
+                    (Some(elements), [AccessExpr::Subscript(Subscript::Index { index })]) => {
+                        let cases = (1..)
+                            .zip(elements)
+                            .map(|(place, it)| format!("WHEN {place} THEN {}", quoted(&it)));
+                        (Some(format!("CASE $1 {} END", cases.format(" "))), vec![index])
+                    }
+                    _ => return Ok(()),
+                }
             }
             Expr::Cast { expr, data_type, .. } => (self.cast(expr, data_type)?, vec![&**expr]),
             call => match name_of(call) {
@@ -311,13 +348,17 @@ impl Rewriter<'_> {
             }
             ("pg_size_pretty", _) => match arguments {
                 [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),
-                _ => return Err(SqlError::unsupported("the function pg_size_pretty")),
+                _ => return Ok(None),
             },
             ("pg_table_is_visible", _) => is_visible(self.relations().map(|(oid, ..)| oid)),
             ("pg_type_is_visible", _) => is_visible(std::iter::empty()),
             ("to_regtype", Some(ty)) => type_oid(&ty),
-            ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
-                parts.len().to_string()
+            ("pg_backend_pid", _) => self.session.pid.map_or("NULL::int".into(), |pid| format!("{pid}::int")),
+            ("array_length" | "array_upper", _)
+                if let [array, dimension] = arguments
+                    && let Some(elements) = known_array(array).filter(|_| dimension.to_string() == "1") =>
+            {
+                elements.len().to_string()
             }
             ("array_length" | "array_remove" | "array_to_string", _)
                 if arguments.first().is_some_and(|it| is_null_array(it)) =>
@@ -346,6 +387,7 @@ impl Rewriter<'_> {
         Ok(Some(match (&*ty.to_string().to_ascii_lowercase(), constant(value)) {
             ("oid", _) => "$1::bigint".into(),
             ("name" | "\"char\"", _) => "$1::text".into(),
+            ("regproc", Some(name)) => quoted(&parts(&name).pop().unwrap_or_default()),
             ("regtype", Some(name)) => type_oid(&name),
             ("regtype", None) => type_name(),
             ("regclass", Some(name)) => self.table_oid(&name).ok_or(SqlError::UnknownTable(name))?,
@@ -375,13 +417,6 @@ impl Rewriter<'_> {
             select.from.clear();
         }
     }
-}
-
-/// `(parse_ident('a.b'))[2]`.
-fn part_of_name(array: &Expr, access: &[AccessExpr]) -> Option<String> {
-    let [AccessExpr::Subscript(Subscript::Index { index })] = access else { return None };
-    let place = index.to_string().parse::<usize>().ok()?.checked_sub(1)?;
-    Some(parsed_name(array)?.get(place).map_or("NULL::text".into(), |part| quoted(part)))
 }
 
 /// The catalog's only arrays are lists of options and of privileges, and they are all NULL.

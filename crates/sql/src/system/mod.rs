@@ -32,7 +32,10 @@ pub(crate) fn is_named_in(tokens: &[TokenWithSpan]) -> bool {
     tokens.iter().any(|next| {
         let Token::Word(word) = &next.token else { return false };
         let name = word.value.to_ascii_lowercase();
-        name.starts_with("pg_") || name == "information_schema" || functions::exists(&name)
+        name.starts_with("pg_")
+            || name == "information_schema"
+            || word.keyword == Keyword::COLLATE
+            || functions::exists(&name)
     })
 }
 
@@ -64,8 +67,14 @@ pub(crate) fn unqualify(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 pub(crate) fn rewrite(query: &mut Query, tables: &dyn Tables, session: &Session) -> Result<(), SqlError> {
-    let mut rewriter =
-        Rewriter { tables, session, ctes: BTreeSet::new(), written: 0, were_one_group: Vec::new() };
+    let mut rewriter = Rewriter {
+        tables,
+        session,
+        ctes: BTreeSet::new(),
+        empty_ctes: empty::Ctes::default(),
+        written: 0,
+        were_one_group: Vec::new(),
+    };
     query.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
@@ -74,6 +83,7 @@ struct Rewriter<'a> {
     session: &'a Session,
     /// They hide system tables of the same name.
     ctes: BTreeSet<String>,
+    empty_ctes: empty::Ctes,
     written: usize,
     /// For each query and `SELECT` that is being rewritten, innermost last.
     were_one_group: Vec<bool>,
@@ -123,6 +133,7 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
         self.were_one_group.push(is_one_group(query));
+        self.empty_ctes.enter(query);
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
         self.ctes.extend(ctes.map(|cte| folded(&cte.alias.name)));
         ControlFlow::Continue(())
@@ -130,6 +141,7 @@ impl VisitorMut for Rewriter<'_> {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
         self.check_still_one_group(is_one_group(query))?;
+        self.empty_ctes.leave(query);
         if empty::is_empty(query) {
             query.order_by = None;
         }
@@ -152,7 +164,7 @@ impl VisitorMut for Rewriter<'_> {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         self.check_still_one_group(empty::is_one_group(select, None))?;
         self.search_path(select);
-        empty::simplify(select);
+        empty::simplify(select, &self.empty_ctes);
         ControlFlow::Continue(())
     }
 

@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
 use itertools::Itertools;
 use layout::{SqlView, Table, TableId, Type};
 
+use super::functions::RESERVED;
 use super::{Rewriter, quoted};
 use crate::SqlError;
 use crate::syntax::folded;
@@ -12,8 +13,9 @@ use crate::syntax::folded;
 const FIRST_OID: u64 = 16_384;
 
 /// The number of each type that a client can meet, its array's, and its short and long name.
-pub(super) const TYPES: [(u32, u32, &str, &str); 10] = [
+pub(super) const TYPES: [(u32, u32, &str, &str); 11] = [
     (16, 1000, "bool", "boolean"),
+    (19, 1003, "name", "name"),
     (20, 1016, "int8", "bigint"),
     (21, 1005, "int2", "smallint"),
     (23, 1007, "int4", "integer"),
@@ -24,6 +26,30 @@ pub(super) const TYPES: [(u32, u32, &str, &str); 10] = [
     (1114, 1115, "timestamp", "timestamp without time zone"),
     (1700, 1231, "numeric", "numeric"),
 ];
+
+/// The bytes of a type's values, or -1 if they vary.
+fn length(ty: u32) -> i32 {
+    match TYPES.iter().find(|(oid, ..)| *oid == ty).map_or("", |(_, _, name, _)| name) {
+        "bool" => 1,
+        "int2" => 2,
+        "int4" | "date" => 4,
+        "int8" | "float8" | "timestamp" => 8,
+        "name" => 64,
+        _ => -1,
+    }
+}
+
+/// With its category, and how the names of its functions of input and output begin. Drivers know a type by those.
+fn row_of_type(&(oid, array, name, _): &(u32, u32, &str, &str)) -> String {
+    let (category, joint) = match name {
+        "bool" => ('B', ""),
+        "date" | "timestamp" => ('D', "_"),
+        "name" | "text" | "varchar" => ('S', ""),
+        "numeric" => ('N', "_"),
+        _ => ('N', ""),
+    };
+    format!("{oid},{array},'{name}',{},'{category}','{name}{joint}'", length(oid))
+}
 
 pub(super) fn oid(id: TableId) -> u64 {
     FIRST_OID + id.0
@@ -56,7 +82,13 @@ fn list(columns: &str, example: &str, rows: impl Iterator<Item = String>) -> Str
 fn columns_of(table: &Table, width: usize) -> impl Iterator<Item = String> {
     (1..=width).zip(table.schema.columns()).map(|(place, column)| {
         let (ty, modifier) = postgres_type(column.ty);
-        format!("{},{place},{},{ty},{modifier},{}", oid(table.id), quoted(&column.name), column.nullable)
+        format!(
+            "{},{place},{},{ty},{modifier},{},{}",
+            oid(table.id),
+            quoted(&column.name),
+            column.nullable,
+            length(ty)
+        )
     })
 }
 
@@ -74,7 +106,7 @@ fn postgres_type_named(name: &str) -> (u32, i32) {
 fn columns_of_view(view: &SqlView) -> impl Iterator<Item = String> {
     (1..).zip(&view.columns).map(|(place, (name, ty))| {
         let (ty, modifier) = postgres_type_named(ty);
-        format!("{},{place},{},{ty},{modifier},true", oid(view.id), quoted(name))
+        format!("{},{place},{},{ty},{modifier},true,{}", oid(view.id), quoted(name), length(ty))
     })
 }
 
@@ -113,11 +145,27 @@ impl Rewriter<'_> {
                 let (tables, views) = (self.tables.all(), self.tables.all_views());
                 let rows = tables.iter().flat_map(|(table, width)| columns_of(table, *width));
                 let rows = rows.chain(views.iter().flat_map(|view| columns_of_view(view)));
-                list("oid, place, name, type, modifier, nullable", "0,0,'',0,0,true", rows)
+                list("oid, place, name, type, modifier, nullable, length", "0,0,'',0,0,true,0", rows)
             }
-            "pg_shardcount_types" => {
-                let rows = TYPES.iter().map(|(oid, array, name, _)| format!("{oid},{array},'{name}'"));
-                list("oid, array_oid, name", "0,0,''", rows)
+            "pg_shardcount_types" => list(
+                "oid, array_oid, name, length, category, stem",
+                "0,0,'',0,'',''",
+                TYPES.iter().map(row_of_type),
+            ),
+            "pg_shardcount_settings" => {
+                let row = |(name, value): (&String, &String)| {
+                    let mut capitalised = ["DateStyle", "IntervalStyle", "TimeZone"].into_iter();
+                    let name = capitalised.find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
+                    format!("1,{},{}", quoted(name), quoted(value))
+                };
+                list("oid, name, setting", "0,'',''", self.session.settings.iter().map(row))
+            }
+            "pg_get_keywords()" => {
+                let words = RESERVED
+                    .split('|')
+                    .filter(|word| !word.contains('['))
+                    .map(|word| format!("('{word}','R')"));
+                format!("SELECT * FROM (VALUES {}) AS list (word, catcode)", words.format(","))
             }
             _ => written(name)?.to_owned(),
         })
@@ -125,9 +173,11 @@ impl Rewriter<'_> {
 
     /// Writes a system table's definition in its place.
     pub(super) fn view(&mut self, factor: &mut TableFactor) -> Result<(), SqlError> {
-        let TableFactor::Table { name, alias, args: None, sample, .. } = factor else { return Ok(()) };
+        let TableFactor::Table { name, alias, args, sample, .. } = factor else { return Ok(()) };
         let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(folded)).collect();
-        let (whole, Some(last)) = (path.join("."), path.last()) else { return Ok(()) };
+        let call =
+            args.as_ref().map(|list| format!("({})", list.args.iter().format(","))).unwrap_or_default();
+        let (whole, Some(last)) = (path.join(".") + &call, path.last()) else { return Ok(()) };
         if self.ctes.contains(&whole) || self.id_of(&whole).is_some() {
             return Ok(());
         }

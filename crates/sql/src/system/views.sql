@@ -1,10 +1,10 @@
 -- The parts of PostgreSQL's catalog that clients read. There is one database, one schema, and one owner.
--- views.rs writes the three lists named pg_shardcount_*.
+-- views.rs writes the lists named pg_shardcount_*.
 
 CREATE VIEW pg_class AS
 SELECT oid, name AS relname, 2200 AS relnamespace, 10 AS relowner, kind AS relkind, 'p' AS relpersistence,
        'd' AS relreplident, 0 AS relam, 0 AS reltype, 0 AS reloftype, 0 AS reltablespace, 0 AS reltoastrelid,
-       0 AS relchecks, -1 AS reltuples, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
+       0 AS relchecks, -1 AS reltuples, 0 AS relpages, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
        false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
        NULL::text AS reloptions, NULL::text AS relacl, NULL::text AS relpartbound
 FROM pg_shardcount_tables;
@@ -12,13 +12,15 @@ FROM pg_shardcount_tables;
 CREATE VIEW pg_attribute AS
 SELECT oid AS attrelid, name AS attname, place AS attnum, type AS atttypid, modifier AS atttypmod,
        NOT nullable AS attnotnull, false AS atthasdef, false AS attisdropped, 0 AS attcollation, -1 AS attstattarget,
-       '' AS attidentity, '' AS attgenerated, '' AS attcompression, 'p' AS attstorage, NULL::text AS attacl
+       '' AS attidentity, '' AS attgenerated, '' AS attcompression, 'p' AS attstorage, NULL::text AS attacl,
+       length AS attlen, 0 AS attndims, true AS attislocal, 0 AS attinhcount
 FROM pg_shardcount_columns;
 
 CREATE VIEW pg_type AS
 SELECT oid, name AS typname, array_oid AS typarray, 11 AS typnamespace, 10 AS typowner, 'b' AS typtype, ',' AS typdelim,
        0 AS typelem, 0 AS typrelid, 0 AS typbasetype, 0 AS typcollation, -1 AS typtypmod, false AS typnotnull,
-       NULL::text AS typdefault
+       NULL::text AS typdefault, length AS typlen, category AS typcategory, stem || 'in' AS typinput,
+       stem || 'out' AS typoutput, stem || 'recv' AS typreceive, stem || 'send' AS typsend
 FROM pg_shardcount_types;
 
 CREATE VIEW pg_namespace AS
@@ -34,6 +36,8 @@ CREATE VIEW pg_roles AS
 SELECT 10 AS oid, 'admin' AS rolname, true AS rolcanlogin, true AS rolinherit, false AS rolsuper, false AS rolcreaterole,
        false AS rolcreatedb, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
        NULL::timestamp AS rolvaliduntil;
+
+CREATE VIEW pg_settings AS SELECT name, setting FROM pg_shardcount_settings;
 
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'admin' AS tableowner, NULL::text AS tablespace, false AS hasindexes,
@@ -80,13 +84,16 @@ CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, 
 CREATE VIEW pg_enum AS SELECT 0 AS oid, 0 AS enumtypid, '' AS enumlabel WHERE false;
 CREATE VIEW pg_extension AS SELECT 0 AS oid, '' AS extname, '' AS extversion, 0 AS extowner WHERE false;
 CREATE VIEW pg_index AS SELECT 0 AS indexrelid, 0 AS indrelid WHERE false;
+CREATE VIEW pg_indexes AS SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS indexdef WHERE false;
 CREATE VIEW pg_inherits AS SELECT 0 AS inhrelid, 0 AS inhparent WHERE false;
 CREATE VIEW pg_matviews AS SELECT '' AS schemaname, '' AS matviewname WHERE false;
 CREATE VIEW pg_opclass AS SELECT 0 AS oid, '' AS opcname, 0 AS opcowner WHERE false;
 CREATE VIEW pg_policy AS SELECT 0 AS oid, '' AS polname, 0 AS polrelid WHERE false;
+CREATE VIEW pg_proc AS SELECT 0 AS oid, '' AS proname, 0 AS pronamespace, 0 AS proowner WHERE false;
 CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname, 0 AS pubowner WHERE false;
 CREATE VIEW pg_publication_namespace AS SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
 CREATE VIEW pg_publication_rel AS SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid WHERE false;
+CREATE VIEW pg_range AS SELECT 0 AS rngtypid, 0 AS rngsubtype WHERE false;
 CREATE VIEW pg_rewrite AS SELECT 0 AS oid, '' AS rulename, 0 AS ev_class WHERE false;
 CREATE VIEW pg_sequence AS SELECT 0 AS seqrelid WHERE false;
 CREATE VIEW pg_statistic_ext AS SELECT 0 AS oid, '' AS stxname, 0 AS stxrelid, 0 AS stxowner WHERE false;
