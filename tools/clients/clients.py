@@ -89,8 +89,12 @@ def adbc(url: str) -> Steps:
     yield "query", lambda: cursor.execute(QUERY).fetch_arrow_table().to_pylist()
     yield "parameter", lambda: cursor.execute("SELECT count(*) FROM flows WHERE port > $1", [7]).fetchall()
     yield "schema", lambda: str(connection.adbc_get_table_schema("flows"))
-    yield "objects", lambda: connection.adbc_get_objects(catalog_filter="shardcount", db_schema_filter="public",
-                                                         table_name_filter="flows").read_all().to_pylist()
+
+    def columns() -> Any:
+        catalog, = connection.adbc_get_objects(catalog_filter="shardcount", db_schema_filter="public", table_name_filter="flows").read_all().to_pylist()
+        # The driver asks for them in no order.
+        return sorted(catalog["catalog_db_schemas"][0]["db_schema_tables"][0]["table_columns"], key=lambda column: column["ordinal_position"])
+    yield "objects", columns
     cursor.close()
     connection.close()
 

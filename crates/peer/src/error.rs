@@ -102,10 +102,7 @@ pub enum Error {
 impl Error {
     /// Its message for the client that sent this statement. A query has changed nothing, however it ended.
     pub fn message_for(&self, statement: &str) -> String {
-        let first = script::Tokens { rest: statement }.next().unwrap_or_default();
-        let is_query = ["select", "with", "values", "explain", "show", "("]
-            .iter()
-            .any(|it| it.eq_ignore_ascii_case(first));
+        let is_query = script::is_query(statement);
         match self {
             Self::Timeout if is_query => {
                 "the time ran out; ask about fewer rows, or raise statement_timeout (timeout_ms over HTTP)"

@@ -152,17 +152,13 @@ impl Routing<'_> {
                 )]
             }
             None => match self.advice() {
-                Ok((statement, keys)) => {
-                    let keys = keys.map_or(", which could not be counted".into(), |keys| {
-                        format!(", about {keys} so far")
-                    });
-                    vec![
-                        format!(
-                            "  This would make it coded. It pays only if many rows share its keys{keys}:"
-                        ),
-                        format!("  {statement}"),
-                    ]
-                }
+                Ok((statement, keys)) => vec![
+                    "  This would make it coded. It pays only if many rows share its keys:".into(),
+                    format!("  {statement}"),
+                    keys.map_or("  Its keys could not be counted.".into(), |keys| {
+                        format!("  Its keys are about {keys} so far.")
+                    }),
+                ],
                 Err(obstacle) => vec![format!("  No rollup is advised: {obstacle}.")],
             },
         }

@@ -108,7 +108,9 @@ pub fn is_open(script: &str) -> bool {
 /// Whether it surely changes nothing, and so may be sent twice.
 pub fn is_query(statement: &str) -> bool {
     let first = Tokens { rest: statement }.next().unwrap_or_default();
-    ["select", "with", "values", "table", "explain", "("].iter().any(|word| word.eq_ignore_ascii_case(first))
+    ["select", "with", "values", "table", "explain", "show", "("]
+        .iter()
+        .any(|word| word.eq_ignore_ascii_case(first))
 }
 
 /// The place, from 0, of each `$n` as it is written.

@@ -120,7 +120,10 @@ impl<'a> Words<'a> {
                 }
                 "encoding" => Settings::default().set("client_encoding", Some(&self.string()?), true)?,
                 _ => {
-                    return refuse(state::SYNTAX_ERROR, format!("COPY TO has no option or format \"{name}\""));
+                    return refuse(
+                        state::SYNTAX_ERROR,
+                        format!("COPY TO has no option or format \"{name}\""),
+                    );
                 }
             }
         }

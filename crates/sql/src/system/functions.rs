@@ -17,7 +17,7 @@ use crate::syntax::{folded, parameter_place};
 use crate::{POSTGRES_VERSION, SqlError};
 
 /// Names, and what a call of any of them means. `$1` is its first argument.
-const PLAIN: [(&str, &str); 8] = [
+const PLAIN: [(&str, &str); 9] = [
     ("current_database current_catalog", "'shardcount'"),
     ("current_schema", "'public'"),
     ("current_user session_user current_role", "'admin'"),
@@ -25,6 +25,7 @@ const PLAIN: [(&str, &str); 8] = [
     ("pg_encoding_to_char", "CASE $1 WHEN 6 THEN 'UTF8' END"),
     ("pg_is_in_recovery", "false"),
     ("pg_my_temp_schema", "0"),
+    ("quote_literal", r"CASE WHEN strpos($1::text, '\') > 0 THEN 'E''' ELSE '''' END || replace(replace($1::text, '\', '\\'), '''', '''''') || ''''"),
     // There are no comments, defaults, constraints or locks.
     (
         "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_advisory_unlock_all",
