@@ -11,13 +11,13 @@ def calls(cluster):
     return cluster
 
 
-@pytest.mark.parametrize("sql", [
-    "SELECT pg_size_pretty(sum(version)) FROM calls",
-    "SELECT count(DISTINCT pg_size_pretty(version)) FROM calls",
-    "SELECT pg_catalog.pg_size_pretty(20000000::BIGINT)",
+@pytest.mark.parametrize("sql, value", [
+    ("SELECT pg_size_pretty(sum(version)) FROM calls", "9 bytes"),
+    ("SELECT count(DISTINCT pg_size_pretty(version)) FROM calls", 2),
+    ("SELECT pg_catalog.pg_size_pretty(20000000::BIGINT)", "19 MB"),
 ])
-def test_a_size_is_not_printed_as_null(calls, sql):
-    assert refused(calls.ask, sql).code == "unsupported"
+def test_a_size_is_not_printed_as_null(calls, sql, value):
+    assert calls.rows(sql) == [[value]]
 
 
 @pytest.mark.parametrize("sql, value", [("SELECT count(DISTINCT ('1000000000000000000' || version)::NUMERIC) FROM calls", 2),

@@ -28,8 +28,14 @@ const BY_ROW: &[Overload] = overloads! {
         exact([x, low, high].map(i128::from), buckets(count, low != high)?)?;
     "width_bucket"(x: Decimal, low: Decimal, high: Decimal, count: i64) -> i64 = {
         let scale = x.scale.max(low.scale).max(high.scale);
-        let (low, high) = (low.digits_at(scale)?, high.digits_at(scale)?);
-        exact([x.digits_at(scale)?, low, high], buckets(count, low != high)?)?
+        let in_128_bits = || {
+            let (low, high) = (low.digits_at(scale)?, high.digits_at(scale)?);
+            exact([x.digits_at(scale)?, low, high], buckets(count, low != high)?)
+        };
+        in_128_bits().or_else(|_| {
+            let [x, low, high] = [x, low, high].map(|it| Numeric::new(it.digits, it.scale as u32));
+            of_numerics(&x, &low, &high, count)
+        })?
     };
     "width_bucket"(x: f64, low: f64, high: f64, count: i64) -> i64 =
         of_double([x, low, high], buckets(count, low != high)?)?;

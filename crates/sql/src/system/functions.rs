@@ -25,7 +25,10 @@ const PLAIN: [(&str, &str); 9] = [
     ("pg_encoding_to_char", "CASE $1 WHEN 6 THEN 'UTF8' END"),
     ("pg_is_in_recovery", "false"),
     ("pg_my_temp_schema", "0"),
-    ("quote_literal", r"CASE WHEN strpos($1::text, '\') > 0 THEN 'E''' ELSE '''' END || replace(replace($1::text, '\', '\\'), '''', '''''') || ''''"),
+    (
+        "quote_literal",
+        r"CASE WHEN strpos($1::text, '\') > 0 THEN 'E''' ELSE '''' END || replace(replace($1::text, '\', '\\'), '''', '''''') || ''''",
+    ),
     // There are no comments, defaults, constraints or locks.
     (
         "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_advisory_unlock_all",
