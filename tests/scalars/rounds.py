@@ -108,6 +108,16 @@ class Round:
         value = result.get_value(0, 0)
         return TYPES[result.ftype(0)], value if value is None else value.decode()
 
+    def needs_constants(self, expr):
+        """Whether PostgreSQL cannot read a literal once the columns are columns: in a list after IN, only constants have a say in its type."""
+        columns = ", ".join(f"NULL::{self.type_of(column)} AS {column}" for column in set(re.findall(r"\$(\w+)\$", expr.oracle)))
+        sql = re.sub(r"\$(\w+)\$", r"\1", expr.oracle)
+        try:
+            self.oracle.execute(f"PREPARE typed AS SELECT {sql} FROM (SELECT {columns}) AS columns; DEALLOCATE typed".encode())
+        except psycopg.Error as error:
+            return error.sqlstate == "22P02"
+        return False
+
     def query(self, sql, place, ids):
         if place == "constant":
             return " UNION ALL ".join(f"SELECT {id}, {self.with_values(sql, id)}" for id in ids)
@@ -167,6 +177,8 @@ class Round:
                     self.refused[form.name] += 1
                 elif agrees(ours, truth):
                     self.agreed[form.name, place] += not isinstance(truth, Failure) and truth[1] is not None
+                elif place != "constant" and isinstance(ours, Failure) and ours.code == "bad_sql" and self.needs_constants(expr):
+                    pass
                 elif not is_documented(ours, truth):
                     self.wrong.append(f"seed {self.seed}, {place}: {self.with_values(sql, id)} is {tuple(ours)}, not {tuple(truth)}")
                     return False

@@ -296,7 +296,7 @@ impl Typer<'_> {
                 *operand = self.cast(take(operand), &ty)?;
             }
         } else if let Some(number) =
-            types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| (ty.is_floating(), ty.primitive_width()))
+            types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| ty.primitive_width())
         {
             operands.iter_mut().try_for_each(|operand| read_literal(operand, number))?;
         }
