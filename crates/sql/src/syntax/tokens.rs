@@ -7,7 +7,21 @@ use crate::SqlError;
 
 const BEFORE_A_DISTANCE: &[Keyword] =
     &[Keyword::ROWS, Keyword::GROUPS, Keyword::RANGE, Keyword::BETWEEN, Keyword::AND];
-const QUOTED_TYPES: [&str; 13] = ["bool", "date", "float8", "int2", "int4", "int8", "interval", "numeric", "text", "time", "timestamp", "timestamptz", "varchar"];
+const QUOTED_TYPES: [&str; 13] = [
+    "bool",
+    "date",
+    "float8",
+    "int2",
+    "int4",
+    "int8",
+    "interval",
+    "numeric",
+    "text",
+    "time",
+    "timestamp",
+    "timestamptz",
+    "varchar",
+];
 
 /// Gives all strings one form, and joins one that goes on in another line. It works in place, since no room is reserved for a copy.
 pub(super) fn plain_strings(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
@@ -70,7 +84,9 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // Drivers quote the names of types, as in `$1::"int4"`.
             Token::Word(word)
-                if before[2] == Token::DoubleColon && word.quote_style.is_some() && QUOTED_TYPES.contains(&&*word.value) =>
+                if before[2] == Token::DoubleColon
+                    && word.quote_style.is_some()
+                    && QUOTED_TYPES.contains(&&*word.value) =>
             {
                 push(Token::make_keyword(&word.value));
             }
