@@ -26,7 +26,7 @@ impl Load {
 
 /// Whether one more query may join those that are running.
 pub fn has_room_beside(queries: u32, lag: Duration) -> bool {
-    FULL.iter().all(|&(least, product)| queries < least || lag * queries < product)
+    FULL.iter().all(|&(least, product)| queries < least || lag.saturating_mul(queries) < product)
 }
 
 #[cfg(test)]

@@ -61,8 +61,6 @@ pub struct Load {
     pub disk: Duration,
     /// See [`Lag`](crate::Lag).
     pub lag: Duration,
-    /// For how many queries it is serving calls.
-    pub queries: u32,
 }
 
 impl Priority {

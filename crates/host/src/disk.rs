@@ -135,7 +135,10 @@ impl Disk for LocalDisk {
 
     #[allow(clippy::useless_conversion, reason = "the widths differ between systems")]
     fn free_bytes(&self) -> io::Result<u64> {
-        let stats = nix::sys::statvfs::statvfs(&self.made("")?)?;
+        let stats = match nix::sys::statvfs::statvfs(&self.root) {
+            Ok(stats) => stats,
+            Err(_) => nix::sys::statvfs::statvfs(&self.made("")?)?,
+        };
         Ok(u64::from(stats.blocks_available()) * u64::from(stats.fragment_size()))
     }
 

@@ -25,6 +25,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// Names the request on the wire. A change of its encoding needs a new name.
     const NAME: &'static str;
+    /// Whether it is a long poll, to which both ends set a limit. Its connection is not pinged for its sake.
+    const IS_HELD: bool = false;
 
     /// Large buffers in it that the caller keeps while it is sent. They are then not in memory twice.
     fn shared(&self) -> Vec<Bytes> {
@@ -88,6 +90,7 @@ pub(crate) type Observer = Arc<dyn Fn(Received<'_>) + Send + Sync>;
 
 pub(crate) trait Handler: Any + Send + Sync {
     fn name(&self) -> &'static str;
+    fn is_held(&self) -> bool;
     fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome>;
 }
 
@@ -96,6 +99,10 @@ struct Typed<R: Request>(Box<dyn Fn(PeerId, R) -> BoxFuture<'static, R::Reply> +
 impl<R: Request> Handler for Typed<R> {
     fn name(&self) -> &'static str {
         R::NAME
+    }
+
+    fn is_held(&self) -> bool {
+        R::IS_HELD
     }
 
     fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome> {
@@ -109,7 +116,8 @@ impl<R: Request> Handler for Typed<R> {
 fn encode(head: &[u8], message: &impl Serialize, shared: &[Bytes]) -> Outcome {
     let mut payload = Payload::with_capacity(USUAL_BYTES);
     payload.extend(head);
-    postcard::to_io(message, Writer { payload: &mut payload, shared }).map_err(|_| Refusal::Garbled)?;
+    postcard::serialize_with_flavor(message, Writer { payload: &mut payload, shared })
+        .map_err(|_| Refusal::Garbled)?;
     if payload.len() > MAX_MESSAGE_BYTES { Err(Refusal::TooLarge) } else { Ok(payload) }
 }
 
@@ -178,7 +186,7 @@ impl Net {
             count(bytes);
         };
         let sent = message.len();
-        let reply = self.link(peer).call(self, message)?;
+        let reply = self.link(peer).call(self, message, R::IS_HELD)?;
         count(sent);
         let payload = reply.await?;
         count(payload.len());
@@ -198,7 +206,6 @@ impl Net {
             });
         };
         let serve = async {
-            let _serving = self.0.gauges.serving(account);
             count(message.len());
             let handler = self.handler(method).ok_or(Refusal::NotServed)?;
             if !self.may_exchange(from, handler.name()).await {
@@ -209,7 +216,7 @@ impl Net {
         account.scope(serve).await
     }
 
-    fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {
+    pub(crate) fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {
         self.0.handlers.read().get(&method).cloned()
     }
 

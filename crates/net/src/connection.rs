@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-use crate::frame::{CallId, Kind, MAX_CALLS, Message, ProtocolError, Refusal, write_load};
+use crate::frame::{CallId, Head, Kind, MAX_CALLS, Message, ProtocolError, Refusal, write_load};
 use crate::outbox::Outbox;
 use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
@@ -31,14 +31,21 @@ struct State {
     outbox: Outbox,
     driver: Option<Waker>,
     last_call: CallId,
-    calling: BTreeMap<CallId, oneshot::Sender<Result<Payload, NetError>>>,
-    serving: BTreeMap<CallId, AbortHandle>,
+    calling: BTreeMap<CallId, Open<oneshot::Sender<Result<Payload, NetError>>>>,
+    serving: BTreeMap<CallId, Open<AbortHandle>>,
     unanswered_pings: u32,
     ticks: Ticks,
     leaving: bool,
     said_goodbye: bool,
     heard_goodbye: bool,
     closed: bool,
+}
+
+/// A call that has not ended, and what ends it.
+struct Open<T> {
+    end: T,
+    /// See [`crate::Request::IS_HELD`].
+    is_held: bool,
 }
 
 /// Where the connection stands with `ticks`.
@@ -55,7 +62,9 @@ pub(crate) enum Ticks {
 impl State {
     /// A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
     fn needs_ticks(&self) -> bool {
-        self.is_busy() || self.unanswered_pings > 0 || self.leaving
+        let are_held =
+            self.calling.values().all(|it| it.is_held) && self.serving.values().all(|it| it.is_held);
+        !are_held || !self.outbox.is_empty() || self.unanswered_pings > 0 || self.leaving
     }
 
     fn is_busy(&self) -> bool {
@@ -83,7 +92,7 @@ impl Connection {
         Arc::new(Self { peer, state: Mutex::default() })
     }
 
-    pub(crate) fn call(self: &Arc<Self>, request: Payload) -> Result<Call, NetError> {
+    pub(crate) fn call(self: &Arc<Self>, request: Payload, is_held: bool) -> Result<Call, NetError> {
         let mut state = self.state.lock();
         if state.closed {
             return Err(NetError::Unreachable(self.peer));
@@ -95,7 +104,7 @@ impl Connection {
         let id = numbers.find(|id| !state.calling.contains_key(id)).expect("few numbers are taken");
         state.outbox.message(Kind::Request, id, request).map_err(|why| NetError::refused(self.peer, why))?;
         let (done, reply) = oneshot::channel();
-        state.calling.insert(id, done);
+        state.calling.insert(id, Open { end: done, is_held });
         state.last_call = id;
         state.wake();
         Ok(Call { connection: self.clone(), id, reply })
@@ -134,6 +143,7 @@ impl Connection {
                 state.outbox.signal(Kind::Refuse(Refusal::Overloaded), call)
             }
             Kind::Request => {
+                let head = Head::read(body.start());
                 let work = AssertUnwindSafe(net.clone().dispatch(self.peer, body)).catch_unwind();
                 let mut work = Box::pin(work.map(|reply| reply.unwrap_or(Err(Refusal::Garbled))));
                 match MutexGuard::unlocked(&mut state, || {
@@ -147,7 +157,9 @@ impl Connection {
                     Some(reply) => state.reply(call, reply),
                     None => {
                         let task = tokio::spawn(self.clone().serve(call, work));
-                        state.serving.insert(call, task.abort_handle());
+                        let is_held =
+                            head.and_then(|head| net.handler(head.0)).is_some_and(|it| it.is_held());
+                        state.serving.insert(call, Open { end: task.abort_handle(), is_held });
                         has_spawned = true;
                     }
                 }
@@ -159,10 +171,10 @@ impl Connection {
                     Ok(body)
                 };
                 // A reply may cross its call's cancellation.
-                state.calling.remove(&call).map(|done| done.send(outcome));
+                state.calling.remove(&call).map(|call| call.end.send(outcome));
             }
             Kind::Cancel => {
-                state.serving.remove(&call).inspect(AbortHandle::abort);
+                state.serving.remove(&call).inspect(|call| call.end.abort());
                 if state.outbox.withdraw(Kind::Reply, call) {
                     state.outbox.signal(Kind::Refuse(Refusal::Garbled), call);
                 }
@@ -239,15 +251,15 @@ impl Connection {
         let calling = std::mem::take(&mut state.calling);
         state.outbox = Outbox::default();
         drop(state);
-        calling.into_values().for_each(|done| drop(done.send(Err(NetError::Unreachable(self.peer)))));
+        calling.into_values().for_each(|call| drop(call.end.send(Err(NetError::Unreachable(self.peer)))));
     }
 
     /// Fails every call with `error`, and stops every handler.
     pub(crate) fn close(&self, error: NetError) {
         let mut old = std::mem::replace(&mut *self.state.lock(), State { closed: true, ..State::default() });
         old.wake();
-        old.calling.into_values().for_each(|done| drop(done.send(Err(error))));
-        old.serving.values().for_each(AbortHandle::abort);
+        old.calling.into_values().for_each(|call| drop(call.end.send(Err(error))));
+        old.serving.values().for_each(|call| call.end.abort());
     }
 }
 

@@ -94,17 +94,16 @@ pub(crate) enum Kind {
     Alive,
 }
 
-/// Two bytes for each part. Times are in milliseconds.
-pub(crate) fn write_load(Load { short, long, disk, lag, queries }: Load) -> [[u8; 2]; 5] {
-    let [short, long, disk, lag] = [short, long, disk, lag].map(|time| time.as_millis());
-    [short, long, disk, lag, queries.into()].map(|part| u16::try_from(part).unwrap_or(u16::MAX).to_le_bytes())
+/// Two bytes for each part, in milliseconds.
+pub(crate) fn write_load(Load { short, long, disk, lag }: Load) -> [[u8; 2]; 4] {
+    [short, long, disk, lag].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX).to_le_bytes())
 }
 
 pub(crate) fn read_load(bytes: &[u8]) -> Load {
-    let Ok(parts) = <[[u8; 2]; 5]>::try_from(bytes.as_chunks().0) else { return Load::default() };
-    let [times @ .., queries] = parts.map(u16::from_le_bytes);
-    let [short, long, disk, lag] = times.map(|millis| Duration::from_millis(millis.into()));
-    Load { short, long, disk, lag, queries: queries.into() }
+    let Ok(parts) = <[[u8; 2]; 4]>::try_from(bytes.as_chunks().0) else { return Load::default() };
+    let [short, long, disk, lag] =
+        parts.map(|millis| Duration::from_millis(u16::from_le_bytes(millis).into()));
+    Load { short, long, disk, lag }
 }
 
 /// A kind's place here is its byte on the wire.

@@ -176,11 +176,21 @@ impl Link {
         self.state.lock().uses(connection)
     }
 
-    pub(crate) fn call(self: &Arc<Self>, net: &Net, request: Payload) -> Result<Call, NetError> {
+    pub(crate) fn call(
+        self: &Arc<Self>,
+        net: &Net,
+        request: Payload,
+        is_held: bool,
+    ) -> Result<Call, NetError> {
         let mut state = self.state.lock();
         self.want(net, &mut state);
         let hopeless = state.is_down && !state.dialled_within(HOPEFUL_DIAL);
-        state.current.as_ref().filter(|_| !hopeless).ok_or(NetError::Unreachable(self.peer))?.call(request)
+        state
+            .current
+            .as_ref()
+            .filter(|_| !hopeless)
+            .ok_or(NetError::Unreachable(self.peer))?
+            .call(request, is_held)
     }
 
     /// Notes an interest in the peer, and dials it if that is due.

@@ -1,9 +1,8 @@
-//! What this peer says of itself when it answers a ping: its host's queues, its I/O thread's lag, and its queries.
+//! What this peer says of itself when it answers a ping: its host's queues, and its I/O thread's lag.
 
 use std::time::Duration;
 
 use flow::{CellLag, Lag, Load};
-use host::Account;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -26,37 +25,9 @@ pub(crate) struct Gauges {
 struct State {
     lag: Lag,
     sampled: Option<Instant>,
-    /// Each query for which calls are being served, and how many.
-    queries: Vec<(u64, u32)>,
-}
-
-/// Its query counts until this is dropped.
-pub(crate) struct Serving<'a>(&'a Gauges, u64);
-
-impl Drop for Serving<'_> {
-    fn drop(&mut self) {
-        let queries = &mut self.0.state.lock().queries;
-        let place = queries.iter().position(|&(query, _)| query == self.1).expect("it was noted");
-        queries[place].1 -= 1;
-        if queries[place].1 == 0 {
-            queries.swap_remove(place);
-        }
-    }
 }
 
 impl Gauges {
-    pub fn serving(&self, Account { query, .. }: Account) -> Option<Serving<'_>> {
-        if query == Account::default().query {
-            return None;
-        }
-        let queries = &mut self.state.lock().queries;
-        match queries.iter_mut().find(|(known, _)| *known == query) {
-            Some((_, calls)) => *calls += 1,
-            None => queries.push((query, 1)),
-        }
-        Some(Serving(self, query))
-    }
-
     /// Pings come with each query, and when somebody has waited, so that is when the lag matters.
     pub fn sample_soon(&self) {
         let (now, sampled) = (Instant::now(), &mut self.state.lock().sampled);
@@ -70,7 +41,7 @@ impl Gauges {
 impl Net {
     pub fn load(&self) -> Load {
         let (load, state) = (self.0.host.load(), self.0.gauges.state.lock());
-        Load { lag: state.lag.lately(now()), queries: state.queries.len() as u32, ..load }
+        Load { lag: state.lag.lately(now()), ..load }
     }
 
     /// It counts for a few seconds.

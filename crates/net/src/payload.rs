@@ -4,7 +4,6 @@
 //! written once, and their memory comes round again while it is still in the cache.
 
 use std::collections::VecDeque;
-use std::io;
 
 use bytes::Bytes;
 
@@ -81,20 +80,40 @@ pub(crate) struct Writer<'a> {
     pub shared: &'a [Bytes],
 }
 
-impl io::Write for Writer<'_> {
+impl postcard::ser_flavors::Flavor for Writer<'_> {
+    type Output = ();
+
     #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let last = &mut self.payload.last;
+        match *bytes {
+            _ if last.len() + bytes.len() > CHUNK_BYTES => self.go_beyond_chunk(bytes),
+            // Most numbers are one byte, for which a copy of unknown length would be a call.
+            [byte] => last.push(byte),
+            _ => last.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+impl Writer<'_> {
+    #[cold]
+    fn go_beyond_chunk(&mut self, bytes: &[u8]) {
         // A serializer shows only a slice, so a buffer is known by its address.
         let known = || self.shared.iter().find(|buffer| std::ptr::eq(&buffer[..], bytes));
         match (bytes.len() > CHUNK_BYTES).then(known).flatten() {
             Some(buffer) => self.payload.extend_shared(buffer.clone()),
             None => self.payload.extend(bytes),
         }
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -122,7 +141,11 @@ mod tests {
             for len in [3 * CHUNK_BYTES - 1, 3 * CHUNK_BYTES, 3 * CHUNK_BYTES + 1] {
                 let buffer: Bytes = (0..len).map(|place| (place % 251) as u8).collect();
                 let (mut payload, shared) = (Payload::of(&vec![7; before]), [buffer.clone()]);
-                postcard::to_io(&(&buffer, 9u8), Writer { payload: &mut payload, shared: &shared }).unwrap();
+                postcard::serialize_with_flavor(
+                    &(&buffer, 9u8),
+                    Writer { payload: &mut payload, shared: &shared },
+                )
+                .unwrap();
                 assert_eq!(
                     payload,
                     Payload::of(&postcard::to_extend(&(&buffer, 9u8), vec![7; before]).unwrap())

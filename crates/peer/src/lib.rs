@@ -72,6 +72,7 @@ struct Parts {
     heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
+    usher: crowding::Usher,
     /// Held while a whole fragment is sent to another peer.
     handing_over: tokio::sync::Mutex<()>,
     /// The slots that this peer was given in the entries that `recover` gave up. It may have been sent them, whatever
@@ -122,6 +123,7 @@ impl Peer {
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
+            usher: Default::default(),
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
@@ -131,6 +133,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_as_usher();
         peer.serve_escrows();
         peer.start_upkeep();
         peer.start_salvage();

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Fingerprint, Peer, Permit, Role};
 
@@ -78,7 +79,7 @@ impl Request for Kill {
 }
 
 impl Peer {
-    /// Lists a statement for as long as `work` runs. A query is stopped in its first moments if there are too many.
+    /// Lists a statement for as long as `work` runs. A query waits or is refused if there are too many.
     pub(crate) async fn killable<T>(
         &self,
         permit: Permit,
@@ -86,18 +87,20 @@ impl Peer {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
-        let is_query = script::is_query(&text);
+        let (is_query, digest) = (script::is_query(&text), xxh3_64(text.as_bytes()));
         self.0
             .running
             .0
             .lock()
             .insert(number, Entry { token: permit.token, text, began: Instant::now(), _alive });
         let _listed = Listed(&self.0.running, number);
+        let work = std::pin::pin!(work);
+        let work =
+            async { if is_query { self.when_there_is_room(number, digest, work).await } else { work.await } };
         tokio::select! {
             biased;
             outcome = work => outcome,
             _ = killed => Err(Error::Killed),
-            true = self.is_too_crowded(), if is_query => Err(Error::Overloaded),
         }
     }
 

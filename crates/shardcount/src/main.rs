@@ -17,6 +17,7 @@ mod drag;
 mod drain;
 mod forget;
 mod found;
+mod huge_pages;
 mod init;
 mod invitation;
 mod load;

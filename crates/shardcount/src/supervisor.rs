@@ -90,6 +90,7 @@ impl Supervisor {
         let revoked = Vec::from_iter(earlier.into_iter().flat_map(|it| it.peers).filter(|peer| peer.revoked));
         let is_revoked = |file: &PeerFile| revoked.iter().any(|peer| peer.id == file.name());
         let (mut entries, any_listens) = (Vec::new(), files.iter().any(|file| !file.listeners.is_empty()));
+        crate::huge_pages::ask_for(files.len());
         for (index, file) in files.iter().enumerate() {
             let mut entry = self.start(index, file, drag, any_listens)?;
             if is_revoked(file) {

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::sync::{Arc, Weak};
+use std::io::Read;
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use nix::unistd::Pid;
@@ -13,8 +14,8 @@ use crate::progress::Progress;
 use crate::report::{Most, Usage};
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// Linux reports processor time in these to programs, whatever its own tick.
-const TICKS_A_SECOND: f64 = 100.0;
+static PAGE_BYTES: LazyLock<u64> =
+    LazyLock::new(|| bytes_in("/proc/self/smaps", "MMUPageSize:").unwrap_or(4096));
 
 pub struct Monitor(Arc<Mutex<Lap>>);
 
@@ -112,8 +113,14 @@ impl Lap {
     }
 }
 
+/// What `status` calls `RssAnon`. That file costs the kernel several times as much, on cores that the peers need.
 fn private_bytes(pid: Pid) -> Option<u64> {
-    bytes_in(&format!("/proc/{pid}/status"), "RssAnon:")
+    let mut text = [0; 128];
+    let len = fs::File::open(format!("/proc/{pid}/statm")).and_then(|mut file| file.read(&mut text)).ok()?;
+    let mut pages = str::from_utf8(&text[..len]).ok()?.split(' ').map(|pages| pages.parse::<u64>().ok());
+    // One that has ended and not been reaped has none.
+    let (resident, shared) = (pages.nth(1)?.filter(|&pages| pages > 0)?, pages.next()??);
+    Some(resident.saturating_sub(shared) * *PAGE_BYTES)
 }
 
 fn bytes_in(file: &str, field: &str) -> Option<u64> {
@@ -140,8 +147,8 @@ fn segments() -> (u64, u64) {
 }
 
 fn cpu_seconds(pid: Pid) -> Option<f64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // User and system time are the 12th and 13th fields after the command, which may itself hold spaces.
-    let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    Some(ticks.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_A_SECOND)
+    #[cfg(target_os = "linux")]
+    return Some(Duration::from(nix::time::clock_getcpuclockid(pid).ok()?.now().ok()?).as_secs_f64());
+    #[cfg(not(target_os = "linux"))]
+    None
 }

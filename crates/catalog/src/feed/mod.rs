@@ -28,7 +28,7 @@ use records::{CellId, Update};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::pull::Pull;
+use self::pull::{Follow, Pull};
 use crate::machine::Seat;
 use crate::routes::Routes;
 use crate::views::Views;
@@ -94,6 +94,7 @@ impl Feed {
 
     pub fn start(self: &Arc<Self>) {
         self.link.serve(self, Feed::answer_pull);
+        self.link.serve(self, |feed, asker, Follow(pull)| feed.answer_pull(asker, pull));
         self.link.serve(self, Feed::take_news);
         self.link.spawn(self.clone().follow());
     }
@@ -189,6 +190,13 @@ impl Feed {
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
         let pull = Pull::next(&self.views.view(), cell);
+        let is_fed = self.routes.feeders().contains(&upstream);
+        let update = async {
+            match is_fed {
+                true => self.link.call(upstream, Follow(pull)).await,
+                false => self.link.call(upstream, pull).await,
+            }
+        };
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
             if self.link.is_healthy(upstream) {
@@ -198,14 +206,16 @@ impl Feed {
         };
         // Counted in ticks, so that a peer that was frozen has not yet been patient.
         let overdue = async {
-            let polls = if self.routes.feeders().contains(&upstream) { FED_POLLS } else { 1 };
+            let polls = if is_fed { FED_POLLS } else { 1 };
             for _ in 0..(LONG_POLL * polls).as_secs() + 2 {
                 sleep_until(self.link.host.next_tick()).await;
             }
+            // A connection that has died unseen is found only so.
+            self.link.net.ping(upstream, Duration::ZERO);
         };
         tokio::select! {
             biased;
-            update = self.link.call(upstream, pull) => update,
+            update = update => update,
             () = overdue => None,
             () = stalled => None,
         }

@@ -54,6 +54,16 @@ impl Request for Pull {
     const NAME: &'static str = "catalog.pull";
 }
 
+/// The pull that a fed peer always has waiting at a feeder. Pings for its sake were a third of an idle peer's calls.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Follow(pub Pull);
+
+impl Request for Follow {
+    type Reply = Update;
+    const NAME: &'static str = "catalog.follow";
+    const IS_HELD: bool = true;
+}
+
 fn update_from_log(voter: &Voter, cell: CellId, since: Snapshot) -> Update {
     voter.replica.read_with_history(|applied, history| {
         let whole = || applied.state.view(cell).reached_by(applied.id(), applied.term_ends.clone());

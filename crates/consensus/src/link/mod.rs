@@ -48,6 +48,7 @@ impl<R: Request> Request for Envelope<R> {
     /// The roster if the caller's is older, and the reply if there is one to give.
     type Reply = (Option<Arc<Roster>>, Option<R::Reply>);
     const NAME: &'static str = R::NAME;
+    const IS_HELD: bool = R::IS_HELD;
 }
 
 impl Link {
