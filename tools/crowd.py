@@ -92,9 +92,11 @@ class Crowd:
     def appends(self) -> Json:
         # A single query, which is as good as never due.
         run = self.ask("--settle-limit", 0, "--no-check", asking=("--queries", 1, "--rate", 1))
-        time.sleep(3 * WARM_UP)
-        cores, calls = self.cost(self.arguments.seconds / 3)
-        run.send_signal(signal.SIGINT)
+        try:
+            time.sleep(3 * WARM_UP)
+            cores, calls = self.cost(self.arguments.seconds / 3)
+        finally:
+            run.send_signal(signal.SIGINT)
         appends = self.report(run)["appends"]
         rate, (idle_cores, idle_calls) = appends["waits"]["count"] / (appends["seconds"] + WARM_UP / 2), self.idle_cost
         self.figures.append(f"appends: {rate:.0f} a second on {cores:.1f} cores; each {(cores - idle_cores) / rate * 1e3:.1f} ms of CPU and "
