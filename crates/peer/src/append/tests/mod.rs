@@ -91,6 +91,37 @@ impl File for Moody<Arc<dyn File>> {
     }
 }
 
+/// Of peers on free loopback ports, who are all seeds.
+pub(crate) fn configs(count: u32, settings: Settings) -> Vec<Config> {
+    // The ports are free for a moment, so clusters that start together must not share an address.
+    static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+    let address = (Ipv4Addr::new(127, 0, 9, CLUSTERS.fetch_add(1, Relaxed)), 0);
+    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind(address).unwrap()).collect();
+    let seeds: Vec<_> =
+        (0..).map(PeerId).zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string())).collect();
+    let config = |(id, listen): (PeerId, String)| Config {
+        id,
+        listen,
+        advertise: None,
+        seeds: seeds.clone(),
+        founding: crate::Founding::AtOnce,
+        domain: id.to_string(),
+        credentials: None,
+        cluster: 1,
+        root_token: crate::fingerprint("root"),
+        root_verifier: crate::scram::verifier("root"),
+        settings,
+    };
+    seeds.iter().cloned().map(config).collect()
+}
+
+/// Has the catalog decide an administrator's command, and waits until the peer's view has it.
+pub(crate) async fn order_at(peer: &Peer, command: Command) {
+    let asked = peer.authorize("root").await.unwrap().asked_at(peer.0.catalog.view().snapshot());
+    let (snapshot, _) = peer.change(asked, command).await.unwrap();
+    peer.0.catalog.view_at(snapshot, None).await.unwrap();
+}
+
 pub(crate) struct Cluster {
     pub peers: Vec<Peer>,
     switches: Vec<Switch>,
@@ -105,39 +136,18 @@ impl Cluster {
 
     pub async fn with_settings(count: u32, settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        // The ports are free for a moment, so clusters that start together must not share an address.
-        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
-        let address = (Ipv4Addr::new(127, 0, 9, CLUSTERS.fetch_add(1, Relaxed)), 0);
-        let ports: Vec<_> = (0..count).map(|_| TcpListener::bind(address).unwrap()).collect();
-        let seeds: Vec<_> = (0..)
-            .map(PeerId)
-            .zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string()))
-            .collect();
         let (mut peers, mut switches) = (Vec::new(), Vec::new());
-        for (id, listen) in seeds.clone() {
+        for config in configs(count, settings) {
             let switch = Switch::default();
-            let disk = Moody(LocalDisk::new(dir.path().join(id.to_string())), switch.clone());
+            let disk = Moody(LocalDisk::new(dir.path().join(config.id.to_string())), switch.clone());
             let host = Host::new(Arc::new(disk), Arc::new(Tcp), Arc::new(LocalMachine::default()));
-            let config = Config {
-                id,
-                listen,
-                advertise: None,
-                seeds: seeds.clone(),
-                founding: crate::Founding::AtOnce,
-                domain: id.to_string(),
-                credentials: None,
-                cluster: 1,
-                root_token: crate::fingerprint("root"),
-                root_verifier: Default::default(),
-                settings,
-            };
             peers.push(Peer::start(config, host).await.unwrap());
             switches.push(switch);
         }
         join_all(peers.iter().map(|peer| peer.0.catalog.placed())).await;
         let columns = ["a", "b", "c", "d"].map(|name| (name.to_owned(), Type::BigInt, false));
         let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
-        peers[0].0.catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
+        order_at(&peers[0], Command::CreateTable { name: "t".into(), schema }).await;
         let table = peers[0].table("t").await.unwrap();
         Self { peers, switches, table, dir }
     }
