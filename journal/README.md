@@ -132,6 +132,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The control plane among thousands of peers](fleet-control.md)
 - [Staying out of collapse with 36 peers to a core](crowded-machines.md)
 - [Patience from the whole cell, and refusing at the root](lag.md)
+- [Code that runs once: a fixed address and huge pages](cold-code.md)
+- [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
 

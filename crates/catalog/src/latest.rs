@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use layout::log::EntryId;
-use net::Request;
+use net::{Request, timing};
 use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -76,8 +76,6 @@ impl Request for ReadInstead {
     const NAME: &'static str = "catalog.read_instead";
 }
 
-/// How long a read waits for the voters before it asks one of them to read instead, and then each time another.
-const GO_ROUND: Duration = Duration::from_millis(250);
 /// How long a read waits for one feeder before it asks another too.
 const HEDGE: Duration = Duration::from_millis(15);
 /// Long enough for a ping or a dial to be overdue.
@@ -139,7 +137,7 @@ impl Reader {
         };
         let by_a_feeder = async {
             if way == Way::Direct {
-                self.link.net.outlast(GO_ROUND).await;
+                self.link.net.outlast(timing::STALL).await;
             }
             self.link.hedged(|| self.routes.go_betweens(), self.link.hedge_after(HEDGE), request).await
         };
@@ -156,11 +154,11 @@ impl Reader {
         let others =
             || Vec::from_iter(self.link.voters_by_health().into_iter().filter(|&it| it != self.link.me()));
         let go_round = async {
-            self.link.net.outlast(GO_ROUND).await;
+            self.link.net.outlast(timing::STALL).await;
             FuturesUnordered::from_iter(others().into_iter().map(|it| self.link.stays_stalled(it)))
                 .next()
                 .await;
-            self.link.hedged(others, self.link.hedge_after(GO_ROUND), ReadInstead(among)).await
+            self.link.hedged(others, self.link.hedge_after(timing::STALL), ReadInstead(among)).await
         };
         tokio::select! {
             biased;

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
 //! | [`Lag`] | how long this peer's I/O thread waits for a core |
-//! | [`Usual`], [`Backoff`] | how long to wait for a peer, before asking another, and before asking again |
+//! | [`timing`] | how long to wait for a peer, before asking another, and before asking again |
 //! | [`Batcher`] | when the items that wait for one destination leave together, by a [`Timetable`] |
 //! | [`Hedge`] | which peers a query does without |
 //! | [`Queue`] | what a peer works on next |
@@ -20,7 +20,7 @@ mod hedge;
 mod lag;
 mod queue;
 mod timetable;
-mod timing;
+pub mod timing;
 
 pub use admission::{CROWDED, has_room_beside};
 pub use batch::{Batcher, Batching};

@@ -8,6 +8,17 @@ use std::time::Duration;
 
 use crate::Usual;
 
+/// Longer than a busy machine keeps a peer waiting, as a rule. After it, a costly way round the peer is worth trying.
+pub const STALL: Duration = Duration::from_millis(250);
+/// For each peer's part of a status, so that a slow one does not hide what the others have said.
+pub const ANSWER_FOR_STATUS: Duration = Duration::from_secs(1);
+/// For a peer or a quorum to answer. Then the question is put again, or to others, even if they answer pings.
+pub const ANSWER: Duration = Duration::from_secs(2);
+/// The same, where one particular disk must sync first.
+pub const SYNCED_ANSWER: Duration = Duration::from_secs(3);
+/// For a change of the voters or the arbiters. It is long enough for two elections.
+pub const DECISION: Duration = Duration::from_secs(5);
+
 /// Limits grow in step with the timeout, from this one on.
 const STRETCHED_FROM: Duration = Duration::from_millis(250);
 /// A peer that is silent for so many timeouts is frozen, and not just unlucky.

@@ -39,7 +39,7 @@ use tokio::sync::{Semaphore, watch};
 
 pub use ask::first_of;
 pub use call::{Meter, NetError, Received, Request};
-pub use flow::Backoff;
+pub use flow::{Backoff, timing};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flow::timing;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -30,8 +31,6 @@ const SPREAD_MS: u64 = 6_000;
 const HOLD: Duration = Duration::from_secs(1);
 /// For so long after this peer's link was full, answers may still be stuck in it.
 const DRAINING: Duration = Duration::from_secs(10);
-/// Another is asked after so long, even if the witness answers pings.
-const ASK_LIMIT: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const REFERRALS: usize = 16;
@@ -151,7 +150,7 @@ impl Net {
             async move {
                 tokio::select! {
                     biased;
-                    referrals = self.within(ASK_LIMIT.max(grace), referrals) => referrals?.ok()?,
+                    referrals = self.within(timing::ANSWER.max(grace), referrals) => referrals?.ok()?,
                     () = self.stays_silent(peer, self.usual().sure_after(grace)) => None,
                 }
             }

@@ -27,7 +27,7 @@ use crate::{Error, Peer};
 const USHERS: usize = 3;
 /// They are chosen from so many peers, so that the choice costs the same in any cluster.
 const CANDIDATES: usize = 48;
-const LONGEST_IN_LINE: Duration = Duration::from_millis(400);
+const LONGEST_IN_LINE: Duration = Duration::from_millis(300);
 /// The line also moves when the lag falls, of which nobody tells it.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 const JUST_BEGUN: Duration = Duration::from_secs(2);

@@ -11,11 +11,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use layout::Snapshot;
 use layout::log::LOSSES;
+use net::timing;
 use records::panel::{Ayes, Panel, Panels, Quorum};
 use records::{Command, Proposal};
 use tokio::time::{Instant, sleep};
 
-use super::{ASK_LIMIT, Arbiters, Motion};
+use super::{Arbiters, Motion};
 use crate::machine::Voter;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -77,7 +78,7 @@ impl Arbiters {
         if let Some(changed) = panels.changed() {
             let agreed = self
                 .link
-                .within(ASK_LIMIT, self.carry(&store, Quorum::Change, panels.clone(), &[]))
+                .within(timing::ANSWER, self.carry(&store, Quorum::Change, panels.clone(), &[]))
                 .await
                 .ok()??;
             return self.set_panels(voter, if agreed == panels { Arc::new(changed) } else { agreed }).await;
@@ -91,7 +92,7 @@ impl Arbiters {
         let poll = async |peer| {
             tokio::select! {
                 biased;
-                ruling = self.link.within(ASK_LIMIT, ask(peer)) => Some((peer, ruling.ok()??)),
+                ruling = self.link.within(timing::ANSWER, ask(peer)) => Some((peer, ruling.ok()??)),
                 () = self.link.stays_stalled(peer) => None,
             }
         };

@@ -19,13 +19,13 @@ use futures::FutureExt;
 use futures::future::join_all;
 use layout::Snapshot;
 use layout::log::EntryId;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use records::panel::Quorum;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::{ASK_LIMIT, Arbiters, Motion};
+use super::{Arbiters, Motion};
 use crate::machine::Voter;
 
 pub(crate) const MOST_WAITING: usize = 16_384;
@@ -107,7 +107,10 @@ impl Arbiters {
     /// nothing, since the peers on their side would act on it.
     pub(crate) async fn may_decide(&self, voter: &Voter) -> bool {
         let own = voter.replica.read(|state| state.panels.edition.recovery);
-        self.link.within(ASK_LIMIT, self.confirm(Quorum::Confirm)).await.is_ok_and(|began| began.0 <= own)
+        self.link
+            .within(timing::ANSWER, self.confirm(Quorum::Confirm))
+            .await
+            .is_ok_and(|began| began.0 <= own)
     }
 
     pub(crate) async fn keep_confirming(
@@ -130,7 +133,7 @@ impl Arbiters {
         let agreed = tokio::select! {
             biased;
             _ = join_all(waiters.iter_mut().map(Waiter::closed)) => return,
-            agreed = self.link.within(ASK_LIMIT, self.carry(&vouch, by, own.clone(), &[])) => agreed,
+            agreed = self.link.within(timing::ANSWER, self.carry(&vouch, by, own.clone(), &[])) => agreed,
         };
         // The panels of a later recovery never took its claim.
         if agreed.ok().flatten().is_some_and(|agreed| agreed.edition.recovery == own.edition.recovery) {

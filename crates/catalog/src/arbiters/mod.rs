@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use layout::log::Process;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use parking_lot::Mutex;
 use records::State;
 use records::panel::{Ayes, Edition, Panel, Panels, Quorum};
@@ -29,9 +29,6 @@ use crate::machine::{Seat, Voter};
 use crate::routes::Routes;
 
 const FILE: Kind<Panels> = Kind { name: "panels", version: 23, upgrade: v22::carried::<v22::Panels, _> };
-pub(crate) const ASK_LIMIT: Duration = Duration::from_secs(2);
-/// As long as status waits for any other peer.
-const RESERVE_LIMIT: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(5);
 
 /// A recovery's offer of its new roster (see `recovery::claim`).
@@ -213,7 +210,7 @@ impl Arbiters {
         IsLeaving(peer, since): IsLeaving,
     ) -> Option<bool> {
         let voter = self.seat.voter()?;
-        self.link.within(ASK_LIMIT, voter.replica.reaches(since)).await.ok()?;
+        self.link.within(timing::ANSWER, voter.replica.reaches(since)).await.ok()?;
         let has_left = async {
             loop {
                 let (panels, common) =
@@ -226,11 +223,11 @@ impl Arbiters {
                 sleep(RETRY).await;
             }
         };
-        Some(self.link.within(ASK_LIMIT, has_left).await.is_err())
+        Some(self.link.within(timing::ANSWER, has_left).await.is_err())
     }
 
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> bool {
-        self.link.hedged(|| self.link.voters_by_health(), ASK_LIMIT, IsLeaving(peer, drained)).await
+        self.link.hedged(|| self.link.voters_by_health(), timing::ANSWER, IsLeaving(peer, drained)).await
     }
 
     pub(crate) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, asked: HasReserve) -> Option<bool> {
@@ -248,8 +245,10 @@ impl Arbiters {
             has_reserve(panels, ayes) && (common.peers.is_empty() || has_reserve(&wanted, ayes))
         };
         let others = Vec::from_iter(wanted.ids());
-        let agreed =
-            self.link.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &others)).await;
+        let agreed = self
+            .link
+            .within(timing::ANSWER_FOR_STATUS, self.carry_until(&vouch, suffice, panels, &others))
+            .await;
         Some(matches!(agreed, Ok(Some(_))))
     }
 
@@ -260,7 +259,7 @@ impl Arbiters {
             voters.sort_by_key(|&voter| Some(voter) != leader || !self.link.is_healthy(voter));
             voters
         };
-        self.link.hedged(voters, RESERVE_LIMIT, HasReserve { of_domains }).await
+        self.link.hedged(voters, timing::ANSWER_FOR_STATUS, HasReserve { of_domains }).await
     }
 
     /// Also learns where the arbiters are.

@@ -17,14 +17,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use layout::log::{EntryId, LOSSES};
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use records::panel::{Ayes, Count, Counts, Quorum};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::confirm::MOST_WAITING;
-use super::{ASK_LIMIT, Arbiters, Motion, Ruling};
+use super::{Arbiters, Motion, Ruling};
 use crate::machine::Voter;
 
 /// One round at a time, unless it takes long. The period bounds what a flood of reads costs the arbiters.
@@ -104,7 +104,7 @@ impl Arbiters {
         // A round goes on when nobody waits for it any more, since that is how a silent arbiter comes to be passed over.
         let round = async |waiters: Vec<Waiter>| {
             let shares = waiters.iter().map(|it| it.shares).min().unwrap_or_default();
-            if let Ok(Some(count)) = self.link.within(ASK_LIMIT, self.ask_share(&voter, shares)).await {
+            if let Ok(Some(count)) = self.link.within(timing::ANSWER, self.ask_share(&voter, shares)).await {
                 waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(count));
             }
         };

@@ -5,18 +5,16 @@
 //! arbiter is asked alone, so that two recoveries do not split the rest and both fail.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use consensus::{Heard, RETRY, Standing};
 use futures::future::join_all;
-use net::PeerId;
+use net::{PeerId, timing};
 use records::panel::{Panels, Quorum};
 use tokio::time::sleep;
 
 use super::{RecoverError, Recovery};
-use crate::arbiters::{ASK_LIMIT, Claim, Motion};
+use crate::arbiters::{Claim, Motion};
 
-const CLAIM_LIMIT: Duration = Duration::from_secs(5);
 /// A peer that cannot be told of the claim must not hold up the recovery for ever.
 const MOST_SURVEYS: usize = 3;
 
@@ -40,7 +38,7 @@ impl Recovery {
     ) -> Result<Arc<Panels>, RecoverError> {
         let offer = Motion::Claim(claim.clone());
         for first in panels.ids().filter(|peer| heard.contains_key(peer)) {
-            match self.link.within(CLAIM_LIMIT, self.arbiters.put(&offer, first, panels.edition)).await {
+            match self.link.within(timing::DECISION, self.arbiters.put(&offer, first, panels.edition)).await {
                 Ok(Some(ruling)) if ruling.agrees => break,
                 Ok(Some(_)) => return Err(RecoverError::Overtaken),
                 _ => {}
@@ -64,7 +62,7 @@ impl Recovery {
         for _ in 0..MOST_SURVEYS {
             let unaware = heard.iter().filter(|(_, standing)| is_unaware(standing));
             join_all(unaware.map(|(&peer, _)| {
-                self.link.within(ASK_LIMIT, self.arbiters.put(&offer, peer, panels.edition))
+                self.link.within(timing::ANSWER, self.arbiters.put(&offer, peer, panels.edition))
             }))
             .await;
             heard = self.seat.survey_members(before.keys().copied().chain(panels.ids())).await;
@@ -80,7 +78,7 @@ impl Recovery {
         for _ in 0..2 {
             match self
                 .link
-                .within(CLAIM_LIMIT, self.arbiters.carry(motion, Quorum::Claim, panels.clone(), others))
+                .within(timing::DECISION, self.arbiters.carry(motion, Quorum::Claim, panels.clone(), others))
                 .await
             {
                 Ok(None) | Err(_) => sleep(10 * RETRY).await,

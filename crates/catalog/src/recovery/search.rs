@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 
 use consensus::{Heard, best};
 use futures::{StreamExt, stream};
-use net::PeerId;
+use net::{PeerId, timing};
 use records::panel::Edition;
 use records::{Common, State};
 
 use super::{RecoverError, Recovery};
-use crate::arbiters::{ASK_LIMIT, Motion};
+use crate::arbiters::Motion;
 
 /// If thousands were dialled at once, some that are up would not answer in time.
 pub(super) const MOST_AT_ONCE: usize = 256;
@@ -61,7 +61,7 @@ impl Recovery {
                 let standing = self.seat.survey([peer]).await.remove(&peer)?;
                 let ruling = self
                     .link
-                    .within(ASK_LIMIT, self.arbiters.put(anything, peer, known))
+                    .within(timing::ANSWER, self.arbiters.put(anything, peer, known))
                     .await
                     .ok()
                     .flatten();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Checkpoint, MemberChange, Owner, Progress, Seating};
-use net::PeerId;
+use net::{PeerId, timing};
 use records::WIDTH;
 use records::panel::Panel;
 use tokio::time::{Instant, sleep};
@@ -22,7 +22,6 @@ const JOINS_LONGEST: Duration = Duration::from_secs(20);
 const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
 /// A full or slow peer may get a vote for the sake of its domain. If it could not take it, others are tried for this long.
 const PASSED_OVER: Duration = Duration::from_secs(600);
-const CHANGE_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a leader remembers between ticks.
 #[derive(Default)]
@@ -60,7 +59,7 @@ impl Steward {
                 tracing::info!("leading the catalog");
             }
             self.place_newcomers(&voter, &mut term).await;
-            let _ = self.link.within(CHANGE_LIMIT, self.mend_voters(&voter, &mut term)).await;
+            let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term)).await;
         }
     }
 

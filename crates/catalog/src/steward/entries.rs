@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
+use net::timing;
 use parking_lot::Mutex;
 use records::{Command, Proposal};
 use tokio::sync::mpsc;
@@ -19,7 +20,6 @@ use super::Steward;
 use crate::machine::Voter;
 use crate::propose::Pending;
 
-const SPREAD_LIMIT: Duration = Duration::from_secs(2);
 /// Appends are written unconfirmed for this long after a confirmed entry, so that voters that were given up soon write nothing.
 /// No answer rests on it.
 const FOLLOWING: Duration = Duration::from_secs(1);
@@ -103,7 +103,7 @@ impl Steward {
             return None;
         }
         let committed = Instant::now();
-        self.link.within(SPREAD_LIMIT, self.arbiters.spread_mark(mark)).await.ok()??;
+        self.link.within(timing::ANSWER, self.arbiters.spread_mark(mark)).await.ok()??;
         *last_confirmed.lock() = Some(committed);
         for (reply, receipt) in replies.into_iter().zip(receipts) {
             let _ = reply.send(receipt);

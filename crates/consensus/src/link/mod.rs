@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use host::Host;
 use layout::log::{ClusterId, Process};
-use net::{Health, Net, PeerId, Request};
+use net::{Health, Net, PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -115,7 +115,7 @@ impl Link {
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
     pub async fn stays_stalled(&self, peer: PeerId) {
-        self.net.stays_silent(peer, self.net.usual().sure_after(STALL_GRACE)).await;
+        self.net.stays_silent(peer, self.net.usual().sure_after(timing::STALL)).await;
     }
 
     /// How long to wait for one peer before asking another too. When all are slow, asking more only makes it worse.
@@ -153,5 +153,3 @@ impl Link {
 
 /// The pause before asking again when everyone has refused.
 pub const RETRY: Duration = Duration::from_millis(50);
-/// Longer than a busy machine keeps a peer waiting, as a rule.
-const STALL_GRACE: Duration = Duration::from_millis(250);

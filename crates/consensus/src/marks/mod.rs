@@ -21,12 +21,12 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use layout::log::EntryId;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::raft::quorum::quorum;
-use crate::{Link, RETRY, Roster, VOTERS};
+use crate::{Backoff, Link, RETRY, Roster, VOTERS};
 
 /// How many voters a read takes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -125,22 +125,20 @@ async fn settle_among(link: &Link, roster: &Roster, among: Among, at_least: Opti
 }
 
 async fn mark_of(link: &Link, voter: PeerId, roster: u64, at_least: Option<EntryId>) -> (PeerId, EntryId) {
-    let mut pause = Duration::from_millis(2);
+    let mut pause = Backoff::doubling(Duration::from_millis(2), RETRY);
     // Calls would pile up in front of a frozen voter, and most reads end without it.
     if !link.is_healthy(voter) {
-        sleep(pause).await;
+        sleep(pause.next_pause()).await;
     }
     loop {
         if let Some(mark) = link.call(voter, Exchange { roster, at_least }).await {
             return (voter, mark);
         }
-        sleep(pause).await;
-        pause = (pause * 2).min(RETRY);
+        sleep(pause.next_pause()).await;
     }
 }
 
 pub async fn all_voters_ready(link: &Link) -> bool {
-    const LIMIT: Duration = Duration::from_secs(1);
     let Some(roster) = link.roster().filter(|roster| roster.voters.len() == VOTERS) else { return false };
     let index = roster.index;
     let ask = |&voter| async move {
@@ -150,5 +148,5 @@ pub async fn all_voters_ready(link: &Link) -> bool {
             () = link.stays_stalled(voter) => Err(()),
         }
     };
-    matches!(timeout(LIMIT, try_join_all(roster.voters.iter().map(ask))).await, Ok(Ok(_)))
+    matches!(timeout(timing::ANSWER_FOR_STATUS, try_join_all(roster.voters.iter().map(ask))).await, Ok(Ok(_)))
 }

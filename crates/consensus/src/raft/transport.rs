@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -19,7 +19,6 @@ use super::image::Checkpoint;
 use super::{LogId, Types, Vote};
 use crate::{Link, StateMachine};
 
-const MESSAGE_LIMIT: Duration = Duration::from_secs(3);
 const CHECKPOINT_LIMIT: Duration = Duration::from_secs(60);
 
 macro_rules! messages {
@@ -89,18 +88,18 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Line<S> {
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
         let own = it.vote;
-        Ok(self.send(MESSAGE_LIMIT, Append(it)).await?.map_err(|refusal| match refusal {
+        Ok(self.send(timing::SYNCED_ANSWER, Append(it)).await?.map_err(|refusal| match refusal {
             StreamAppendError::HigherVote(it) => StreamAppendError::HigherVote(self.disown(it, own)).into(),
             conflict => conflict.into(),
         }))
     }
 
     async fn pre_vote(&mut self, it: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(MESSAGE_LIMIT, Canvass(it)).await?)
+        Ok(self.send(timing::SYNCED_ANSWER, Canvass(it)).await?)
     }
 
     async fn vote(&mut self, it: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(MESSAGE_LIMIT, Elect(it)).await?)
+        Ok(self.send(timing::SYNCED_ANSWER, Elect(it)).await?)
     }
 
     async fn transfer_leader(
@@ -108,7 +107,7 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Line<S> {
         it: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        Ok(self.send(MESSAGE_LIMIT, HandOver(it)).await?)
+        Ok(self.send(timing::SYNCED_ANSWER, HandOver(it)).await?)
     }
 
     async fn full_snapshot(

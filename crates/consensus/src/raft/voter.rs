@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use layout::Snapshot;
 use layout::log::EntryId;
-use net::PeerId;
+use net::{PeerId, timing};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::{Instant, SnapshotPolicy};
@@ -29,7 +29,6 @@ type Raft<S> = openraft::Raft<Types, Machine<S>>;
 const HEARTBEAT_MS: u64 = 200;
 /// A voter is out of touch after this much silence.
 const TOUCH: Duration = Duration::from_millis(1700);
-const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// A running member of the Raft group: a voter, or a learner about to become one.
 pub struct Voter<S: StateMachine> {
@@ -184,7 +183,7 @@ impl<S: StateMachine> Voter<S> {
         let process = self.link.process;
         let written = self
             .link
-            .within(WRITE_LIMIT, self.raft.client_write(Batch::of(process, proposals)))
+            .within(timing::ANSWER, self.raft.client_write(Batch::of(process, proposals)))
             .await
             .ok()?
             .ok()?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use layout::Snapshot;
 use layout::log::{EntryId, TermEnds};
-use net::Request;
+use net::{Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -21,9 +21,6 @@ use super::{Owner, Seat};
 use crate::raft::ids::log_id;
 use crate::{Backoff, Checkpoint, Image, LogId, StateMachine, Voter};
 
-const ASK_LIMIT: Duration = Duration::from_secs(2);
-/// For each voter's alarm, so that a slow one does not hide what the others have said.
-const STATUS_LIMIT: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,7 +74,7 @@ impl<S: StateMachine> Seat<S> {
 
     /// Each voter that lacks the entry raises the alarm. `None` if none can tell.
     async fn ask_if_lost(&self, check: &CheckCommit) -> Option<bool> {
-        let ask = |&voter| self.link.within(ASK_LIMIT, self.link.call(voter, check.clone()));
+        let ask = |&voter| self.link.within(timing::ANSWER, self.link.call(voter, check.clone()));
         join_all(self.link.known_roster().await.voters.iter().map(ask))
             .await
             .into_iter()
@@ -138,8 +135,9 @@ impl<S: StateMachine> Seat<S> {
 
     /// The highest lost snapshot that this peer or a voter knows of.
     pub async fn survey_alarms(&self) -> Option<Snapshot> {
-        let ask =
-            |voter| async move { timeout(STATUS_LIMIT, self.survey([voter])).await.ok()?.get(&voter)?.alarm };
+        let ask = |voter| async move {
+            timeout(timing::ANSWER_FOR_STATUS, self.survey([voter])).await.ok()?.get(&voter)?.alarm
+        };
         let heard = join_all(self.link.voters_by_health().into_iter().map(ask)).await;
         heard.into_iter().flatten().chain(*self.alarm.lock()).max()
     }

@@ -11,12 +11,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use format::{Kind, files};
 use futures::future::join_all;
 use host::Disk;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 
 use super::Seat;
@@ -24,7 +23,6 @@ use super::survey::{Heard, Standing};
 use crate::StateMachine;
 
 const FILE: Kind<u64> = Kind::first("term", 22);
-const FENCE_LIMIT: Duration = Duration::from_secs(3);
 /// How far above the highest term heard a fence goes.
 pub(super) const MARGIN: u64 = 2;
 
@@ -48,7 +46,13 @@ impl<S: StateMachine> Seat<S> {
     /// What `peers` have after they promised `term`. Those who did not promise are left out.
     pub(super) async fn fence(&self, term: u64, peers: impl IntoIterator<Item = PeerId>) -> Heard {
         let ask = |peer| async move {
-            Some((peer, self.link.within(FENCE_LIMIT, self.link.call(peer, Fence { term })).await.ok()??))
+            Some((
+                peer,
+                self.link
+                    .within(timing::SYNCED_ANSWER, self.link.call(peer, Fence { term }))
+                    .await
+                    .ok()??,
+            ))
         };
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }

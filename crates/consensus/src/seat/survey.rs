@@ -2,22 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use layout::log::LOSSES;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 
 use super::Seat;
 use crate::raft::Vote;
 use crate::raft::quorum::{FEWEST_VOTERS, quorum};
 use crate::{Ledger, LogId, Roster, StateMachine};
-
-const SURVEY_LIMIT: Duration = Duration::from_secs(2);
 
 /// It is answered outside any cluster.
 #[derive(Serialize, Deserialize)]
@@ -155,7 +152,7 @@ impl<S: StateMachine> Seat<S> {
                 }
             };
             let standing = tokio::select! {
-                reply = self.link.within(SURVEY_LIMIT, call) => reply.ok()?.ok()?,
+                reply = self.link.within(timing::ANSWER, call) => reply.ok()?.ok()?,
                 () = self.link.stays_stalled(peer) => return None,
             };
             standing.roster.iter().for_each(|roster| self.link.hear(roster.clone()));
@@ -188,6 +185,6 @@ impl<S: StateMachine> Seat<S> {
         let needed = quorum(voters.len());
         let calls: FuturesUnordered<_> = voters.iter().map(|&voter| self.link.call(voter, Seated)).collect();
         let seated = calls.filter_map(std::future::ready).take(needed).count();
-        voters.len() >= FEWEST_VOTERS && self.link.within(SURVEY_LIMIT, seated).await == Ok(needed)
+        voters.len() >= FEWEST_VOTERS && self.link.within(timing::ANSWER, seated).await == Ok(needed)
     }
 }
