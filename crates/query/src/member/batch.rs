@@ -8,6 +8,7 @@ use net::{PeerId, Request};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::timed::Timed;
 use crate::Node;
 use crate::error::Failure;
 use crate::merge::Gathered;
@@ -32,7 +33,9 @@ impl Batch {
             let holds_much = size != Size::Small
                 && !origin.options.background
                 && !task.is_kept(node, &self.job, &self.ask);
+            let waiting = Timed::begin(&task.portion, "permit", node.net.me());
             let _memory = if holds_much { Some(node.host.scan_permit(origin.claim).await) } else { None };
+            drop(waiting);
             if place > 0 && began.elapsed() > HAND_IN_AFTER {
                 return (place, Err(Failure::NotBegun));
             }

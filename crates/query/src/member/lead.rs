@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::screen::{Screen, Screened};
 use super::steps as step;
+use super::timed::Timed;
 use crate::error::{Failure, unable};
 use crate::failover::first_of;
 use crate::plan::{self, Reach, Steps, Tally, Test};
@@ -264,6 +265,7 @@ impl<'a> Lead<'a> {
         if !here {
             return self.call(keys, request).await;
         }
+        let _timed = Timed::begin(&self.task.portion, R::NAME, self.node.net.me());
         let done = run(request(self.task.portion.clone()), self.node, self.node.net.me()).await?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
@@ -370,7 +372,10 @@ impl<'a> Lead<'a> {
         let (portion, net) = (&self.task.portion, &self.node.net);
         let ask = |peer, out: &[PeerId]| {
             let call = net.call(peer, request(portion.without(out)));
-            async { call.await? }
+            async move {
+                let _timed = Timed::begin(portion, R::NAME, peer);
+                call.await?
+            }
         };
         let given_up = async |peer| loop {
             tokio::time::sleep(net.stretched(GIVE_UP_AFTER)).await;

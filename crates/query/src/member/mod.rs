@@ -12,6 +12,7 @@ mod sift;
 mod source;
 mod steps;
 mod sum;
+mod timed;
 
 pub(crate) use self::apart::Inboxes;
 pub(crate) use self::census::Found;

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::pace::Pace;
 use super::source::Source;
 use super::steps::count;
+use super::timed::Timed;
 use crate::error::{Failure, unable};
 use crate::plan::{Needs, Reach, SMALL_STEP, STRIPE_ROWS, fits};
 use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
@@ -208,7 +209,10 @@ impl Portion {
             crate::memory::to_fetch(&rows)?;
         }
         let avoid = self.avoid_for(&table, families);
+        let fetching = Timed::begin(self, "fetch", node.net.me());
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
+        drop(fetching);
+        let _timed = Timed::begin(self, "scan", node.net.me());
         let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
         let (found, (pace, _waiting)) = (count(&rows), self.pace(node));
