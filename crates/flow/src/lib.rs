@@ -32,7 +32,7 @@ pub use timetable::Timetable;
 pub use timing::Backoff;
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
-const STRAGGLERS: usize = 4;
+pub const STRAGGLERS: usize = 4;
 
 #[cfg(test)]
 fn epoch() -> std::time::Instant {

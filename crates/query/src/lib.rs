@@ -160,7 +160,7 @@ impl Engine {
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
         serve!(Round, Census, Sum, Batch, Spent, member::Screen);
-        serve!(Arrange, Classify, Forward, Piece);
+        serve!(Arrange, Classify, Forward, Piece, relay::Doubts);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));

@@ -86,8 +86,16 @@ pub(crate) enum Aim {
     SecondOpinion,
 }
 
-/// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.
-pub(crate) type Avoided = BTreeMap<(GroupId, Slice, u8), SlotSet>;
+/// The tasks that were not done as planned, by [`Portion::key`]. That says which leads have their partial results.
+pub(crate) type Avoided = BTreeMap<(StripeId, Slice, u8), Dealt>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Dealt {
+    /// The members that it was done without.
+    pub avoid: SlotSet,
+    /// It is one stand-in's stripes of a planned task.
+    pub is_cut: bool,
+}
 
 // From a relay to the members of a group.
 
@@ -246,12 +254,12 @@ pub(crate) struct Numbered {
 /// By stripe, one for each selected row. `None` if there are no keys.
 pub(crate) type Numbers = Option<Arc<Vec<Packed>>>;
 
-/// Has a stand-in rebuild the columns of a [`Fold`] while the lead is still numbering its rows.
+/// Has a stand-in rebuild the columns of a later step, while the lead is still at the earlier ones.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub portion: Portion,
     pub rows: Rows,
-    pub measures: Vec<Measure>,
+    pub expressions: Vec<Expr>,
 }
 
 /// Aggregates `rows` under their group numbers.

@@ -24,6 +24,12 @@ const PATIENCE_PARTS: u32 = 8;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic(BTreeMap<PeerId, u64>);
 
+impl FromIterator<(PeerId, u64)> for Traffic {
+    fn from_iter<I: IntoIterator<Item = (PeerId, u64)>>(readings: I) -> Self {
+        Traffic(readings.into_iter().collect())
+    }
+}
+
 impl Traffic {
     pub fn add(&mut self, other: Traffic) {
         for (peer, bytes) in other.0 {

@@ -12,6 +12,7 @@ use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Pick, Strings, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
+use crate::slice::BATCH_SYMBOLS;
 use crate::{Context, ReadError, Reader, Result};
 
 /// Symbols decoded at a time: ten inputs of this many fit a core's cache.
@@ -39,7 +40,9 @@ impl Order {
             let lines = want.rows.as_ref().map_or(shape.lines(), |rows| rows.count());
             lines * Width::guess(&self.context.table.schema, &want.columns).bytes
         };
-        DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
+        let stripes = || self.wants.iter().zip(&self.shapes).map(of_stripe);
+        // The batch was cut by what its strings really take, and only its last stripe can have overfilled it.
+        DATA * stripes().sum::<usize>().min(stripes().max().unwrap_or(0) + BATCH_SYMBOLS * size_of::<i64>())
     }
 
     /// How many symbols the ten replies have, besides heaps.
@@ -101,7 +104,10 @@ impl Reader {
         let is_small = order.symbols() * size_of::<u32>() + order.bytes_of_long_strings() < ASK_ALL_BYTES;
         let errand = &Errand { asks_all: is_small && errand.purpose == Purpose::Query, ..errand.clone() };
         let slots = order.sources(order.context.scan.slot_of(self.net.me()));
-        let Order { context: Context { scan, table, view }, family, target, shapes, wants } = order;
+        let may_stash = errand.purpose == Purpose::Query && !errand.is_relief && self.stash.is_on();
+        let lasts = |(stripe, want)| may_stash && order.context.lasts(stripe, want);
+        let lasts: Vec<_> = order.wants.iter().enumerate().map(lasts).collect();
+        let Order { context: Context { scan, table, .. }, family, target, shapes, wants } = order;
         let request = Lanes { scan, wants: Encoded::new(wants), purpose: errand.purpose };
         let (scan, asked) = (&request.scan, digest_of(&request));
 
@@ -126,11 +132,7 @@ impl Reader {
             return Err(if met_full_member { ReadError::NoRoom } else { too_few });
         }
 
-        let (wants, names, may_stash) = (
-            request.wants.clone(),
-            scan.stripes.clone(),
-            errand.purpose != Purpose::Repair && self.stash.is_on(),
-        );
+        let (wants, names) = (request.wants.clone(), scan.stripes.clone());
         let decode = move || {
             let (mut rebuilt, mut lack_bytes, mut lasting) = (Vec::new(), Vec::new(), Vec::new());
             let workspace = &mut Workspace::default();
@@ -138,8 +140,7 @@ impl Reader {
                 let (name, shape, want) = (names[stripe], &shapes[stripe], &wants[stripe]);
                 let decoded = decode_stripe(inputs, target, shape, want, workspace)?;
                 lack_bytes.push(lacks_bytes(&decoded, shape, want)?);
-                let is_final = view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name);
-                if may_stash && is_final && want.rows.is_none() {
+                if lasts[stripe] {
                     for position in Slice::all().map(Slice::position) {
                         let symbols = match inputs.iter().find(|input| input.0 == position) {
                             _ if position == target => decoded.clone(),

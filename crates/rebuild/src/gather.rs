@@ -2,12 +2,15 @@
 //!
 //! A call that has been hedged goes on, as a peer that only seemed frozen may yet be the tenth.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use layout::{Family, Slice, Slot, SlotSet};
 use net::{Health, Net, PeerId, Request};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -26,6 +29,22 @@ pub(crate) struct Errand {
     pub purpose: Purpose,
     /// Replies are so small that all members who are not thought to be out are asked at once, and the first ones used.
     pub asks_all: bool,
+    /// How many more batches its step has. See [`crate::turns::due`].
+    pub behind: u8,
+    /// It is another stand-in's batch. See [`crate::relief`].
+    pub is_relief: bool,
+    pub help: Arc<Mutex<Help>>,
+}
+
+/// For each helper, what its calls for this round of the query are known to have moved.
+pub(crate) type Help = BTreeMap<PeerId, u64>;
+
+impl Errand {
+    pub fn note_help(&self, help: impl IntoIterator<Item = (PeerId, u64)>) {
+        for (helper, bytes) in help {
+            self.help.lock().entry(helper).and_modify(|known| *known = bytes.max(*known)).or_insert(bytes);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

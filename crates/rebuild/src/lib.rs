@@ -15,6 +15,7 @@ mod encoded;
 mod gather;
 mod hop;
 mod lanes;
+mod relief;
 mod repair;
 mod ring;
 mod room;
@@ -26,25 +27,24 @@ mod slice;
 mod stand_in;
 mod stash;
 mod summaries;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, View};
 use host::Host;
-use layout::{Slot, StripeId, StripeName, Table};
+use layout::{ColumnId, Slice, Slot, StripeId, StripeName, Table};
 use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
-use tokio::sync::Semaphore;
 
 pub use scan::Scan;
 pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
 
-/// How many batches a peer rebuilds at once. More would queue on its link, ahead of pings and of other queries' calls:
-/// it would then look like a straggler itself, and be rebuilt in turn.
+/// How many batches a peer rebuilds at once: see [`turns`].
 const BATCHES_AT_ONCE: usize = 2;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 
@@ -116,7 +116,8 @@ pub struct Reader {
     stash: Arc<stash::Stash>,
     summaries: Arc<summaries::Summaries>,
     masks: Arc<ring::Masks>,
-    batches: Arc<Semaphore>,
+    turns: Arc<turns::Turns>,
+    helpers: Arc<relief::Helpers>,
 }
 
 /// A scan that this peer has caught up with, and checked against the catalog.
@@ -132,20 +133,27 @@ impl Context {
         let stripes = stripes.into_iter().map(|stripe| self.scan.stripes[stripe]).collect();
         Context { scan: Scan { stripes, ..self.scan }, view: self.view.clone(), table: self.table.clone() }
     }
+
+    /// Whether what is rebuilt of a stripe is all that its columns will ever have, and so is worth stashing.
+    fn lasts(&self, stripe: usize, want: &lanes::Want) -> bool {
+        let name = self.scan.stripes[stripe];
+        want.rows.is_none() && self.view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name)
+    }
 }
 
 impl Reader {
     /// Also serves other peers' readers. As a stand-in it keeps up to `stash_bytes` on its disk.
     pub fn start(host: Host, net: Net, catalog: Catalog, store: Store, stash_bytes: u64) -> Reader {
-        let (batches, stash) =
-            (Arc::new(Semaphore::new(BATCHES_AT_ONCE)), stash::Stash::start(host.clone(), stash_bytes));
+        let (stash, (turns, helpers)) = (stash::Stash::start(host.clone(), stash_bytes), Default::default());
         let cache = host.memory().enrol(cache::Cache::default());
         let (summaries, masks) = (host.memory().enrol(summaries::Summaries::default()), Arc::default());
-        let reader = Reader { host, net, catalog, store, cache, stash, summaries, masks, batches };
+        let reader = Reader { host, net, catalog, store, cache, stash, summaries, masks, turns, helpers };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
+        reader.serve(Reader::serve_spare);
+        reader.serve(Reader::serve_relieve);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
         reader.serve(Reader::serve_residues);
@@ -162,6 +170,13 @@ impl Reader {
     /// What this peer keeps on its disk as a stand-in.
     pub fn stash_bytes(&self) -> u64 {
         self.stash.bytes()
+    }
+
+    /// Whether this peer has kept a slice of a column for most of the scan's stripes, and need not rebuild those.
+    pub fn has_kept(&self, scan: &Scan, slice: Slice, column: ColumnId) -> bool {
+        let keys = scan.stripes.iter().map(|&name| (name, slice.position(), column));
+        let kept = keys.filter(|key| self.stash.find(key).is_some() || self.cache.get(key, None).is_some());
+        2 * kept.count() > scan.stripes.len()
     }
 
     /// Forgets what holders have told of their values.

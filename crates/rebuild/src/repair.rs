@@ -121,6 +121,7 @@ impl Reader {
             excepted: false,
             avoid,
             purpose: errand.purpose,
+            behind: 0,
         };
         match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
             Some(Shown::Lanes(symbols)) => Ok(symbols),

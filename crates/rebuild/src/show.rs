@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::describe::Shape;
 use crate::encoded::Encoded;
-use crate::gather::{Errand, Purpose};
+use crate::gather::{Errand, Help, Purpose};
 use crate::lanes::{Strings, picked};
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
@@ -49,6 +49,8 @@ pub(crate) struct Show {
     pub excepted: bool,
     pub avoid: layout::SlotSet,
     pub purpose: Purpose,
+    /// See [`Errand::behind`].
+    pub behind: u8,
 }
 
 impl Show {
@@ -73,6 +75,7 @@ pub(crate) enum Shown {
 pub(crate) struct Showing {
     /// By stripe, then by column.
     stripes: Vec<Option<Stamped<Vec<Shown>>>>,
+    help: Help,
 }
 
 impl Request for Show {
@@ -110,8 +113,9 @@ impl Reader {
                 if failure != ReadError::NoRoom {
                     failure = error;
                 }
-                Showing { stripes: Vec::new() }
+                Showing { stripes: Vec::new(), help: Help::new() }
             });
+            errand.note_help(showing.help);
             for (stripe, part) in showing.stripes.into_iter().take(shapes.len()).enumerate() {
                 let expected =
                     Stamp::new(scan.group, slot, asked, &scan.stripes[stripe], shapes[stripe].lines());
@@ -158,7 +162,8 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let errand = Errand { avoid: request.avoid, purpose: request.purpose, ..Errand::default() };
+        let Show { avoid, purpose, behind, .. } = request;
+        let errand = Errand { avoid, purpose, behind, ..Errand::default() };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
@@ -184,7 +189,7 @@ impl Reader {
         } else {
             return Err(ReadError::Blind);
         };
-        Ok(Showing { stripes })
+        Ok(Showing { stripes, help: std::mem::take(&mut errand.help.lock()) })
     }
 }
 

@@ -252,8 +252,8 @@ impl Search<'_> {
         batch: &Batch,
         rows: &Encoded<Vec<Option<Selection>>>,
     ) -> Result<Vec<(Term, Vec<Packed>)>, SlotSet> {
-        let Reader { net, batches, .. } = self.reader;
-        let (_turn, started) = (batches.acquire().await, Instant::now());
+        let Reader { net, turns, .. } = self.reader;
+        let (_turn, started) = (turns.take(1, crate::turns::due(0)).await, Instant::now());
         let scan = &self.context.of_stripes(batch.iter().map(|(stripe, _)| *stripe)).scan;
         let ask = |&term: &Term| {
             let (slot, modulus) = (self.slot(term.position), term.modulus.get());

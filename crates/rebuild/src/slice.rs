@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use host::Priority;
 use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
+use net::PeerId;
 use pack::Selection;
 
 use crate::describe::Shape;
 use crate::encoded::Encoded;
-use crate::gather::Errand;
+use crate::gather::{Errand, Help};
 use crate::lanes::Width;
 use crate::show::{Show, Shown, is_dense, is_rebuilt_whole};
 use crate::summaries::Summaries;
@@ -23,7 +23,9 @@ const BYTES_TO_READ_A_WORD: usize = 32;
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
-const BATCH_SYMBOLS: usize = 1 << 16;
+pub(crate) const BATCH_SYMBOLS: usize = 1 << 16;
+/// A stand-in has so many batches under way: those that it rebuilds, and one for each helper.
+const BATCHES_WITH_HELP: usize = BATCHES_AT_ONCE + layout::PARITY - 1;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
@@ -41,6 +43,7 @@ pub struct SliceData {
     /// The rows that were asked for, of the stripes of which only those travelled.
     sparse: BTreeMap<usize, Selection>,
     rebuilt: bool,
+    help: Help,
     summaries: Arc<Summaries>,
 }
 
@@ -66,24 +69,31 @@ impl Reader {
         let errand = Errand { avoid, ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
-        let summaries = self.summaries.clone();
-        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, summaries };
+        let (summaries, help) = (self.summaries.clone(), Help::new());
+        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, help, summaries };
 
-        let mut batches = Vec::new();
+        let (mut batches, mut at_once) = (Vec::new(), BATCHES_AT_ONCE);
         for family in families.iter() {
             let is_of_family = |&id: &ColumnId| context.table.schema.column(id).family == family;
             let columns: Vec<_> = columns.iter().copied().filter(is_of_family).collect();
             let whole = match self.standing_in(&context, &errand, family, slice) {
                 // The exception to invariant 1 covers the rows that were asked for, and no others.
-                _ if excepted => vec![false; rows.len()],
-                Some(_) => self.rebuilt_whole(&data, &columns, rows).await,
-                None => rows.iter().map(|rows| is_dense(rows, data.has_strings(&columns))).collect(),
+                _ if excepted => vec![None; rows.len()],
+                Some(_) => {
+                    // Each batch under way has room set aside, which for long strings is much.
+                    if (0..rows.len()).all(|stripe| context.long_strings(stripe, &columns, None) == 0) {
+                        at_once = BATCHES_WITH_HELP;
+                    }
+                    self.rebuilt_whole(&data, &columns, rows).await
+                }
+                None => data.whole_if(&columns, rows, is_dense),
             };
             batches.extend(data.plan(&context, family, &columns, rows, &whole));
         }
-        let fetches: Vec<_> =
-            batches.iter().map(|batch| data.fetch(self, &context, &errand, batch, excepted)).collect();
-        let mut fetches = stream::iter(fetches).buffer_unordered(BATCHES_AT_ONCE);
+        let behind = (0..batches.len()).rev().map(|behind| u8::try_from(behind).unwrap_or(u8::MAX));
+        let fetch = |(batch, behind)| data.fetch(self, &context, &errand, batch, behind, excepted);
+        let fetches: Vec<_> = batches.iter().zip(behind).map(fetch).collect();
+        let mut fetches = stream::iter(fetches).buffer_unordered(at_once);
         let (mut fetched, mut rebuilt, mut bytes) = (BTreeMap::new(), false, 0);
         while let Some(outcome) = fetches.next().await {
             let (batch, stripes, was_rebuilt) = outcome?;
@@ -98,26 +108,39 @@ impl Reader {
             self.host.memory().room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM).await?;
         }
         drop(fetches);
-        Ok(SliceData { fetched, rebuilt, ..data })
+        Ok(SliceData { fetched, rebuilt, help: std::mem::take(&mut errand.help.lock()), ..data })
     }
 
-    /// For each stripe, whether to rebuild whole lanes here. Only its directory says whether strings have a heap.
-    async fn rebuilt_whole(&self, data: &SliceData, columns: &[ColumnId], rows: &[Selection]) -> Vec<bool> {
-        let mut whole: Vec<_> = rows.iter().map(|rows| is_rebuilt_whole(rows, false)).collect();
-        let is_in_doubt =
-            |&stripe: &usize| !whole[stripe] && is_rebuilt_whole(&rows[stripe], data.has_strings(columns));
-        let doubtful =
-            (0..rows.len()).filter(is_in_doubt).filter_map(|at| Some((at, data.shapes[at].clone()?)));
-        let (doubtful, columns) = (Vec::from_iter(doubtful), columns.to_vec());
+    /// Which stripes to rebuild whole here. Only its directory says whether strings have a heap, and how large.
+    async fn rebuilt_whole(&self, data: &SliceData, columns: &[ColumnId], rows: &[Selection]) -> Vec<Whole> {
+        let mut whole = data.whole_if(columns, rows, is_rebuilt_whole);
+        let doubtful = (0..rows.len()).filter(|&at| whole[at].is_some() && data.has_strings(columns));
+        let doubtful = doubtful
+            .filter_map(|at| Some((at, data.shapes[at].clone()?, is_rebuilt_whole(&rows[at], false))));
+        let (doubtful, columns, table) = (Vec::from_iter(doubtful), columns.to_vec(), data.table.clone());
         if !doubtful.is_empty() {
-            let has_heap = move |(stripe, shape): (usize, Shape)| {
-                (stripe, shape.directory().is_ok_and(|it| columns.iter().any(|&column| it.has_heap(column))))
+            let judge = move |(stripe, shape, anyway): &(usize, Shape, bool)| {
+                let pays = |it: &Arc<Directory>| *anyway || columns.iter().any(|&column| it.has_heap(column));
+                (*stripe, shape.directory().ok().filter(pays).map(|it| weight_of(&table, &it, &columns)))
             };
-            let judge = move || Vec::from_iter(doubtful.into_iter().map(has_heap));
-            self.host.compute(Priority::Urgent, judge).await.into_iter().for_each(|(at, it)| whole[at] = it);
+            let judged = self.host.compute_small(move || Vec::from_iter(doubtful.iter().map(&judge)));
+            judged.await.into_iter().for_each(|(at, it)| whole[at] = it);
         }
         whole
     }
+}
+
+/// If a stripe's lanes travel whole, how many symbols they count for.
+type Whole = Option<usize>;
+
+/// A label packs into far less than a usual symbol, and a word of a heap into more.
+fn weight_of(table: &Table, directory: &Directory, columns: &[ColumnId]) -> usize {
+    let weight = |&column: &ColumnId| match directory.has_heap(column) {
+        true => directory.lines() + 2 * directory.lane_len(Lane { column, part: Part::High }),
+        false if table.labels.of(column).is_empty() => directory.lines(),
+        false => directory.lines() / 2,
+    };
+    columns.iter().map(weight).sum()
 }
 
 impl Local {
@@ -132,6 +155,7 @@ impl Local {
             fetched: BTreeMap::new(),
             sparse: BTreeMap::new(),
             rebuilt: false,
+            help: Help::new(),
             summaries: self.summaries.clone(),
         })
     }
@@ -151,6 +175,24 @@ struct Batch {
 }
 
 impl SliceData {
+    /// `pays` is told a stripe's rows, and whether the columns have strings.
+    fn whole_if(
+        &self,
+        columns: &[ColumnId],
+        rows: &[Selection],
+        pays: fn(&Selection, bool) -> bool,
+    ) -> Vec<Whole> {
+        let (width, has_strings) =
+            (Width::guess(&self.table.schema, columns).symbols, self.has_strings(columns));
+        let whole = |(rows, shape): (&Selection, &Option<Shape>)| {
+            shape
+                .as_ref()
+                .filter(|_| !rows.is_empty() && pays(rows, has_strings))
+                .map(|shape| shape.lines() * width)
+        };
+        rows.iter().zip(&self.shapes).map(whole).collect()
+    }
+
     /// Cuts what this peer does not hold of a family into batches, and notes which stripes are sparse.
     fn plan(
         &mut self,
@@ -158,7 +200,7 @@ impl SliceData {
         family: Family,
         columns: &[ColumnId],
         rows: &[Selection],
-        whole: &[bool],
+        whole: &[Whole],
     ) -> Vec<Batch> {
         let width = Width::guess(&self.table.schema, columns).symbols;
         let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
@@ -167,10 +209,8 @@ impl SliceData {
             if self.own(stripe, family).is_some() || rows.is_empty() {
                 continue;
             }
-            let mut lines = shape.lines();
-            if !whole[stripe] {
-                self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), lines));
-                lines = rows.count();
+            if whole[stripe].is_none() {
+                self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), shape.lines()));
             }
             match batches.last_mut() {
                 Some(last) if last.stripes.len() < BATCH_STRIPES && symbols < BATCH_SYMBOLS => {
@@ -181,7 +221,8 @@ impl SliceData {
                     symbols = 0;
                 }
             }
-            symbols += lines * width + context.long_strings(stripe, columns, self.sparse.get(&stripe));
+            symbols += whole[stripe].unwrap_or(rows.count() * width)
+                + context.long_strings(stripe, columns, self.sparse.get(&stripe));
         }
         batches
     }
@@ -192,6 +233,7 @@ impl SliceData {
         context: &Context,
         errand: &Errand,
         batch: &'b Batch,
+        behind: u8,
         excepted: bool,
     ) -> Result<(&'b Batch, Vec<Vec<Shown>>, bool)> {
         let context = context.of_stripes(batch.stripes.iter().copied());
@@ -204,6 +246,7 @@ impl SliceData {
             excepted,
             avoid: errand.avoid,
             purpose: errand.purpose,
+            behind,
         };
         let bytes = request.reply_bytes(&context, shapes.iter().map(Shape::lines));
         let _room = reader.room_for_reply(bytes, errand.purpose).await?;
@@ -224,6 +267,11 @@ impl SliceData {
     /// Whether any of it was rebuilt, now or earlier.
     pub fn rebuilt(&self) -> bool {
         self.rebuilt
+    }
+
+    /// The peers that rebuilt some of it for a stand-in, each with what its calls for this round had moved by then.
+    pub fn helpers(&self) -> impl Iterator<Item = (PeerId, u64)> {
+        self.help.iter().map(|(&helper, &bytes)| (helper, bytes))
     }
 
     /// Of a stripe in which rows were asked for. It may have more zones than were named.

@@ -11,7 +11,7 @@ use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::{Strings, Want};
 use crate::show::{Show, Shown, is_kept};
-use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
+use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM, turns};
 
 /// A batch whose replies may take more than this counts as several.
 const TURN_BYTES: usize = 32 << 20;
@@ -135,7 +135,7 @@ impl Reader {
         self.host.compute(errand.purpose.priority(), read).await
     }
 
-    /// Rebuilds a position here, in the only way that the table's families allow.
+    /// Rebuilds a position, in the only way that the table's families allow: here, or at a helper that is free sooner.
     pub(crate) async fn rebuild(
         &self,
         order: Order,
@@ -145,12 +145,19 @@ impl Reader {
         // Background work is throttled by its caller, and must not hold a turn while it waits behind queries.
         let long_strings = if errand.purpose == Purpose::Repair { 0 } else { order.bytes_of_long_strings() };
         let bytes = order.bytes_in_flight() + long_strings;
-        let turns = bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE) as u32;
-        let _turns = if errand.purpose != Purpose::Query || bytes < SMALL_BYTES {
-            None
-        } else {
-            self.batches.acquire_many(turns).await.ok()
-        };
+        let (turns, due) = (bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE), turns::due(errand.behind));
+        let mut turn = None;
+        while turn.is_none() && errand.purpose == Purpose::Query && bytes >= SMALL_BYTES {
+            tokio::select! {
+                biased;
+                taken = self.turns.take(turns, due) => turn = Some(taken),
+                helper = self.helper_for(&order, errand), if !errand.is_relief => {
+                    if let Some(rebuilt) = self.relieved_by(helper, &order, errand).await {
+                        return Ok(rebuilt);
+                    }
+                }
+            }
+        }
         let room = self.host.memory().room(bytes.min(TURN_BYTES / 2) + long_strings, WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
         if room.is_err() && errand.purpose != Purpose::Repair {

@@ -1,5 +1,6 @@
 //! Readers among dead, frozen and stale members.
 
+mod relief;
 mod rig;
 mod searches;
 

@@ -101,12 +101,19 @@ impl<'a> Lead<'a> {
     }
 
     async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Scanned, Failure> {
-        let job = self.job;
         let rows = self.select(steps).await?;
         if step::count(&rows) == 0 {
             return Ok(Scanned::default());
         }
+        tokio::select! {
+            biased;
+            scanned = self.tally(steps, ask, &rows) => scanned,
+            never = self.prepare(steps, ask, &rows).then(|()| std::future::pending()) => never,
+        }
+    }
 
+    async fn tally(&self, steps: &Steps, ask: &Ask, rows: &Rows) -> Result<Scanned, Failure> {
+        let job = self.job;
         let numbers_here = self.is_best_for(steps.keys) || !self.sees(steps.keys);
         let is_near = |tally: &&Tally| match numbers_here {
             _ if tally.only.is_some() => false,
@@ -138,8 +145,8 @@ impl<'a> Lead<'a> {
             Ok(Partial::of_some(numbered.keys, states))
         };
 
-        if let Some(screening) = self.may_screen(steps, ask, &rows)
-            && let Some((aim, unit)) = Box::pin(self.aim(screening, steps, &rows, numbers_here)).await?
+        if let Some(screening) = self.may_screen(steps, ask, rows)
+            && let Some((aim, unit)) = Box::pin(self.aim(screening, steps, rows, numbers_here)).await?
         {
             let task = self.task.portion.name(job);
             let request = |portion| Screen { task, number: number(portion), aim: aim.clone() };
@@ -152,20 +159,13 @@ impl<'a> Lead<'a> {
             return Ok(Scanned::new(partial(numbered, folded)?, unread, unit));
         }
 
-        let tallied = async {
-            let number = self.at_keys(numbers_here, steps.keys, number, Number::run);
-            if job.keys.is_empty() {
-                return tokio::try_join!(number, fold(rows.clone(), None, 1));
-            }
+        let number = self.at_keys(numbers_here, steps.keys, number, Number::run);
+        let (numbered, folded) = if job.keys.is_empty() {
+            tokio::try_join!(number, fold(rows.clone(), None, 1))?
+        } else {
             let numbered = number.await?;
             let folded = fold(rows.clone(), numbered.numbers.clone(), numbered.keys.len()).await?;
-            Ok::<_, Failure>((numbered, folded))
-        };
-        let prepared = join_all(far.iter().map(|tally| self.prepare(tally, &rows)));
-        let (numbered, folded) = tokio::select! {
-            biased;
-            tallied = tallied => tallied?,
-            never = prepared.then(|_| std::future::pending()) => never,
+            (numbered, folded)
         };
         Ok(partial(numbered, folded)?.into())
     }
@@ -271,17 +271,30 @@ impl<'a> Lead<'a> {
         Ok(done.value)
     }
 
-    /// Only for rows that are dense enough for the stand-in to keep. If it fails, the fold finds that out for itself.
-    async fn prepare(&self, tally: &Tally, rows: &Rows) {
-        let (portion, families) = (&self.task.portion, tally.families);
-        let holder = |family| self.table.schema.diagonal().holder(family, portion.slice);
-        let lacks_holder = families.iter().any(|family| portion.avoid.contains(holder(family)));
-        if portion.size == Size::Large && lacks_holder && tally.only.is_none() && !self.job.keys.is_empty() {
+    /// Has stand-ins begin on what later steps will need. That is only for rows which are dense enough for them to keep.
+    /// If it fails, the step finds that out for itself.
+    async fn prepare(&self, steps: &Steps, ask: &Ask, rows: &Rows) {
+        let portion = &self.task.portion;
+        if portion.size != Size::Large || portion.avoid.is_empty() || self.job.keys.is_empty() {
+            return;
+        }
+        let far =
+            steps.tallies.iter().filter(|it| it.only.is_none() && !steps.keys.contains_all(it.families));
+        let measures = far.map(|tally| (tally.families, step::arguments(&tally.measures).cloned().collect()));
+        // Otherwise the keys are the next step anyway.
+        let keys = self.may_screen(steps, ask, rows).map(|_| (steps.keys, self.job.keys.clone()));
+        // What is fetched from a holder is not kept, and would travel twice.
+        let is_rebuilt = |(families, _): &(FamilySet, _)| {
+            families.len() == 1 && portion.lacks_holder(&self.table, *families)
+        };
+        let later: Vec<(_, Vec<_>)> = measures.chain(keys).filter(is_rebuilt).collect();
+        let prepare = async |(families, expressions): (FamilySet, Vec<_>)| {
             let dense = |lines| if rebuild::is_kept(lines) { lines.clone() } else { Selection::default() };
             let rows: Rows = Arc::new(rows.iter().map(dense).collect());
-            let request = |portion| Prepare { portion, rows: rows.clone(), measures: tally.measures.clone() };
+            let request = |portion| Prepare { portion, rows: rows.clone(), expressions: expressions.clone() };
             _ = self.call(families, request).await;
-        }
+        };
+        join_all(later.into_iter().map(prepare)).await;
     }
 
     /// The request for a tally of those `rows` that pass its `FILTER`.

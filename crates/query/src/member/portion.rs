@@ -7,7 +7,7 @@ use std::time::Duration;
 use aggregate::{Between, Job};
 use expr::Expr;
 use host::Priority;
-use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table, Zone};
+use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, StripeId, Table, Zone};
 use net::PeerId;
 use pack::Selection;
 use rebuild::{Local, ReadError};
@@ -51,9 +51,9 @@ impl Portion {
         digest_of(&(claim.query, job, share, slice, hourly, part))
     }
 
-    /// Shared by the tasks that are dealt to one lead, and hedged together.
-    pub fn key(&self) -> (GroupId, Slice, u8) {
-        (self.share.scan.group, self.slice, self.part)
+    /// Shared by a task and the first of the parts that it may be cut into.
+    pub fn key(&self) -> (StripeId, Slice, u8) {
+        (self.share.scan.stripes.first().map_or(StripeId(0), |name| name.id), self.slice, self.part)
     }
 
     /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.
@@ -214,7 +214,8 @@ impl Portion {
         drop(fetching);
         let _timed = Timed::begin(self, "scan", node.net.me());
         let data = data.map_err(|error| self.failure(node, error))?;
-        let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
+        let mut effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
+        effort.traffic.add(data.helpers().collect());
         let (found, (pace, _waiting)) = (count(&rows), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = match self.priority(found) {

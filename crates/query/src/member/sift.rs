@@ -1,4 +1,4 @@
-//! Has a stand-in rule out most rows of a test for equality, before it rebuilds the column for the rest.
+//! Has a stand-in rule out what rows it can, before it rebuilds a column for the rest.
 
 use std::sync::Arc;
 
@@ -9,7 +9,20 @@ use net::PeerId;
 use crate::Node;
 use crate::error::Failure;
 use crate::plan::Test;
-use crate::protocol::{Effort, Filter};
+use crate::protocol::{Effort, Filter, Portion};
+
+impl Portion {
+    /// A test's conjuncts, and first those whose columns this stand-in has kept. Only one that cannot fail has several.
+    pub(super) fn cheapest_first(&self, node: &Node, table: &Table, test: Test) -> Vec<Test> {
+        let mut conjuncts = Vec::from_iter(test.conjuncts());
+        conjuncts.sort_by_cached_key(|test| {
+            let mut columns = self.needs(table).columns(&test.filters);
+            columns.extend(test.ranges.iter().map(|range| range.column));
+            columns.iter().any(|&column| !node.reader.has_kept(&self.share.scan, self.slice, column))
+        });
+        conjuncts
+    }
+}
 
 impl Filter {
     /// The same step, of one conjunct, on fewer rows if it can be. All that would pass are among them.

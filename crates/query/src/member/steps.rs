@@ -87,7 +87,7 @@ impl Filter {
         }
         let Filter { portion, mut rows, test } = self;
         let mut effort = Effort::default();
-        for test in test.conjuncts() {
+        for test in portion.cheapest_first(node, &table, test) {
             let step = Filter { portion: portion.clone(), rows, test };
             let done = step.sifted(node, asker, &table, &mut effort).await?.apply(node, asker).await?;
             effort.add(done.effort);
@@ -199,10 +199,10 @@ impl Number {
 
 impl Prepare {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let Prepare { portion, rows, measures } = self;
+        let Prepare { portion, rows, expressions } = self;
         let table = node.table(&portion.share.scan, asker).await?;
-        portion.check(&table, arguments(&measures), &[])?;
-        let columns = portion.needs(&table).columns(arguments(&measures));
+        portion.check(&table, &expressions, &[])?;
+        let columns = portion.needs(&table).columns(&expressions);
         portion.with_columns(node, table, columns, rows, |_, _| Ok(())).await
     }
 }

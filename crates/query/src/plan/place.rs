@@ -3,6 +3,7 @@
 //! A step runs only at a peer that is blind to none of its families (invariant 1). The holder comes
 //! first, then the family's parity slots, which can stand in for it.
 
+use aggregate::Job;
 use layout::{Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
@@ -14,6 +15,21 @@ use crate::protocol::{Portion, Task};
 /// An expression over all families but one has too few places in its group to survive any four
 /// losses, so this many peers from outside the group may stand in.
 const OUTSIDERS: usize = 5;
+
+impl Portion {
+    /// Whether it is to be done without the holder of one of these `families`.
+    pub fn lacks_holder(&self, table: &Table, families: FamilySet) -> bool {
+        families.iter().any(|family| self.avoid.contains(table.schema.diagonal().holder(family, self.slice)))
+    }
+
+    /// Whether more of it is rebuilt than the times at the window's edges.
+    pub fn rebuilds_much(&self, table: &Table, job: &Job) -> bool {
+        let tested =
+            job.ranges.iter().map(|range| range.column).filter(|&id| Some(id) != table.schema.time());
+        let needs = self.needs(table);
+        self.lacks_holder(table, needs.families(job.expressions()).union(needs.families_of(tested)))
+    }
+}
 
 /// `spread` varies the choice among equals, so that rebuilding falls on all the survivors. Of a family's parity slots
 /// it names the first to ask, whoever else is out: see [`rebuild::stand_in_of`].

@@ -25,7 +25,7 @@ use super::{Relay, back_off};
 use crate::error::{Failure, unable};
 use crate::merge::Gathered;
 use crate::plan;
-use crate::protocol::{Batch, Finished, Portion, Size};
+use crate::protocol::{Batch, Dealt, Finished, Portion, Size};
 
 /// How many times a task is asked again, after every peer that could lead it has failed.
 const RETRIES: u32 = 3;
@@ -56,7 +56,7 @@ impl<'a> Dispatch<'a> {
         let dispatch = Dispatch { relay, watch };
         tokio::select! {
             biased;
-            gathered = dispatch.deal(tasks) => gathered,
+            gathered = dispatch.deal(tasks) => gathered.inspect(|_| watch.share_doubts(relay.node)),
             refusal = watch.run() => Err(refusal),
         }
     }
@@ -107,7 +107,9 @@ impl<'a> Dispatch<'a> {
         };
         // The lead that did it for an earlier round has its result, and needs nobody else.
         let mut assigned = Vec::new();
-        for mut part in self.without(earlier.get(&portion.key()).copied().unwrap_or_default(), pending) {
+        let dealt = |it: &Pending| earlier.get(&it.task.portion.key()).copied().unwrap_or_default();
+        for mut part in if dealt(&pending).is_cut { pending.by_stand_in() } else { vec![pending] } {
+            part.task.portion.avoid = dealt(&part).avoid;
             let Relay { node, table, .. } = self.relay;
             let lead = plan::leads(node, table, &part.task, self.relay.steps(&part.task.portion))[0];
             if self.watch.is_out(lead) || node.net.is_down(lead) {
@@ -123,10 +125,14 @@ impl<'a> Dispatch<'a> {
     /// A large task that needs stand-ins is shared among them.
     fn without(&self, avoid: SlotSet, mut pending: Pending) -> Vec<Pending> {
         pending.task.portion.avoid = avoid;
-        let holders = || self.relay.holders(&pending.task.portion);
-        let lacks_holder = !avoid.is_empty() && holders().iter().any(|slot| avoid.contains(slot));
-        let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
-        if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
+        let (Relay { round, table, .. }, portion) = (self.relay, &pending.task.portion);
+        let lacks_holder =
+            !avoid.is_empty() && self.relay.holders(portion).iter().any(|it| avoid.contains(it));
+        let is_worth_sharing = || match portion.size {
+            Size::Small => pending.stripes() > FEW_STRIPES,
+            Size::Large | Size::Costly => portion.rebuilds_much(table, &round.job),
+        };
+        if lacks_holder && is_worth_sharing() { pending.by_stand_in() } else { vec![pending] }
     }
 
     /// A blind relay is sent all of a task's groups, so it comes after a lead that is merely slow.
@@ -250,6 +256,15 @@ impl<'a> Dispatch<'a> {
             |it: &&Portion| !finished.gathered.avoided.contains_key(&it.key()) || !self.passes_calls_on(it);
         for portion in portions().filter(|_| finished.undone.is_empty()).filter(is_told) {
             self.relay.uncounted.lock().entry(portion.share.scan.group).and_modify(|tasks| *tasks -= 1);
+        }
+        // A holder that came back has its results under the names of the parts, though it rebuilt nothing.
+        let is_done = |place| finished.undone.iter().all(|(undone, _)| *undone != place);
+        for (_, Pending { task, .. }) in tasks.iter().enumerate().filter(|(at, it)| it.is_cut && is_done(*at))
+        {
+            finished
+                .gathered
+                .avoided
+                .insert(task.portion.key(), Dealt { avoid: task.portion.avoid, is_cut: true });
         }
         Ok(finished)
     }

@@ -6,6 +6,7 @@
 mod census;
 mod coded;
 mod dispatch;
+mod doubts;
 mod news;
 mod retained;
 mod rolled;
@@ -30,6 +31,7 @@ use tokio::time::Instant;
 
 use self::census::Asked;
 pub use self::coded::is_linear;
+pub(crate) use self::doubts::Doubts;
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::Sought;
 use crate::Node;

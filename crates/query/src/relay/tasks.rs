@@ -32,6 +32,8 @@ const NARROWED: u64 = 16;
 #[derive(Clone)]
 pub(super) struct Pending {
     pub task: Task,
+    /// See [`Dealt::is_cut`](crate::protocol::Dealt::is_cut).
+    pub is_cut: bool,
     /// The leads that have failed since the last retry.
     pub failed: Vec<PeerId>,
     pub retries: u32,
@@ -80,6 +82,7 @@ impl Tasks {
                     let task = Task { portion, spread };
                     self.pending.push(Pending {
                         task,
+                        is_cut: false,
                         failed: Vec::new(),
                         retries: 0,
                         shortages: <_>::default(),
@@ -178,7 +181,9 @@ impl Pending {
 
     pub fn by_stand_in(&self) -> Vec<Pending> {
         let parts = self.split(|_, name| rebuild::stand_in_of(name.id));
-        parts.map(|(spread, part)| Pending { task: Task { spread, ..part.task }, ..part }).collect()
+        parts
+            .map(|(spread, part)| Pending { task: Task { spread, ..part.task }, is_cut: true, ..part })
+            .collect()
     }
 
     /// The same rows, in the groups where `view` has them.

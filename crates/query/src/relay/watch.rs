@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::doubts;
 use super::tasks::Tasks;
+use crate::Node;
 use crate::error::Failure;
 use crate::protocol::{Round, Size};
 
@@ -33,6 +35,8 @@ pub(super) struct Watch<'a> {
     /// Every call of the round so far, with the peers that it relies on while it is open.
     calls: Mutex<Vec<Option<Arc<[PeerId]>>>>,
     out: watch::Sender<BTreeSet<PeerId>>,
+    /// Those that were out before the round had waited for anybody.
+    known: BTreeSet<PeerId>,
 }
 
 /// A call counts as open until this is dropped.
@@ -65,6 +69,7 @@ impl<'a> Watch<'a> {
             hedge,
             calls: Mutex::default(),
             out: <_>::default(),
+            known: BTreeSet::new(),
         };
         watch.admit()?;
         // These share their writes with the requests. A later round has just heard from everyone.
@@ -74,7 +79,13 @@ impl<'a> Watch<'a> {
             .map_or(Duration::ZERO, |_| flow::ping_gap(Duration::ZERO, watch.members(), &net.usual()));
         watch.members.iter().for_each(|&peer| net.ping(peer, gap));
         watch.judge();
-        Ok(watch)
+        let known = watch.out.borrow().clone();
+        Ok(Watch { known, ..watch })
+    }
+
+    /// Spares other relays the wait for those that this round has found to be out.
+    pub fn share_doubts(&self, node: &Node) {
+        doubts::share(node, self.out.borrow().difference(&self.known).copied().collect(), &self.members);
     }
 
     pub fn members(&self) -> usize {
