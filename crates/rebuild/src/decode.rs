@@ -155,7 +155,10 @@ impl Reader {
             }
             Ok::<_, ReadError>(((rebuilt, lack_bytes), lasting))
         };
-        let (rebuilt, lasting) = self.work(errand.purpose, is_small, decode).await?;
+        let (rebuilt, lasting) = match errand.place_among_scans().filter(|_| !is_small) {
+            Some(priority) => self.host.compute(priority, decode).await,
+            None => self.work(errand.purpose, is_small, decode).await,
+        }?;
         self.stash.offer(lasting);
         Ok(rebuilt)
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flow::{Claim, Priority};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use layout::{Family, Slice, Slot, SlotSet};
@@ -31,6 +32,8 @@ pub(crate) struct Errand {
     pub asks_all: bool,
     /// How many more batches its step has. See [`crate::turns::due`].
     pub behind: u8,
+    /// That of its step, if that is large enough to queue with the scans.
+    pub claim: Option<Claim>,
     /// It is another stand-in's batch. See [`crate::relief`].
     pub is_relief: bool,
     pub help: Arc<Mutex<Help>>,
@@ -40,6 +43,14 @@ pub(crate) struct Errand {
 pub(crate) type Help = BTreeMap<PeerId, u64>;
 
 impl Errand {
+    /// Where the decoding of a large batch queues, if not with urgent work. Its turn waits too, and so does the traffic
+    /// of the next, which is most of the cost. Otherwise a long rebuild would leave other queries' scans no time at all.
+    pub fn place_among_scans(&self) -> Option<Priority> {
+        // An id of its own, since the queue goes by the first claim that it sees of a query.
+        let apart = |it: Claim| Claim { query: !it.query, cost: it.cost.saturating_mul(2), ..it };
+        self.claim.map(apart).map(Priority::Scan)
+    }
+
     pub fn note_help(&self, help: impl IntoIterator<Item = (PeerId, u64)>) {
         for (helper, bytes) in help {
             self.help.lock().entry(helper).and_modify(|known| *known = bytes.max(*known)).or_insert(bytes);
@@ -57,8 +68,8 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     /// A query waits longest for what is rebuilt, and only a few short batches are under way at once.
-    pub fn priority(self) -> host::Priority {
-        if self == Purpose::Query { host::Priority::Urgent } else { host::Priority::Repair }
+    pub fn priority(self) -> Priority {
+        if self == Purpose::Query { Priority::Urgent } else { Priority::Repair }
     }
 }
 

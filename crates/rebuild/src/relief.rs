@@ -47,6 +47,7 @@ pub(crate) struct Relieve {
     /// One for each stripe, all of one family.
     wants: Encoded<Vec<Want>>,
     avoid: SlotSet,
+    claim: Option<flow::Claim>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,8 +153,13 @@ impl Reader {
 
     async fn ask_for_relief(&self, slot: Slot, order: &Order, errand: &Errand) -> Option<Vec<Vec<Symbols>>> {
         let (scan, wants) = (&order.context.scan, Encoded::new(order.wants.clone()));
-        let request =
-            Relieve { scan: scan.clone(), slice: order.target.slice()?, wants, avoid: errand.avoid };
+        let request = Relieve {
+            scan: scan.clone(),
+            slice: order.target.slice()?,
+            wants,
+            avoid: errand.avoid,
+            claim: errand.claim,
+        };
         let asked = digest_of(&request);
         let Relieved { stripes, called } = self.net.call(scan.member(slot), request).await.ok()?.ok()?;
         errand.note_help([(scan.member(slot), called)]);
@@ -178,7 +184,7 @@ impl Reader {
     }
 
     pub(crate) async fn serve_spare(self, _from: PeerId, _: Spare) -> bool {
-        self.turns.has_spare()
+        self.turns.has_spare() && self.host.load().long.is_zero()
     }
 
     pub(crate) async fn serve_relieve(self, from: PeerId, request: Relieve) -> Result<Relieved> {
@@ -199,7 +205,8 @@ impl Reader {
 
         let (shapes, wants) = (fragments.iter().cloned().map(Shape::Own).collect(), request.wants.to_vec());
         let order = Order { context, family, target: request.slice.position(), shapes, wants };
-        let errand = Errand { avoid: request.avoid, is_relief: true, ..Errand::default() };
+        let errand =
+            Errand { avoid: request.avoid, claim: request.claim, is_relief: true, ..Errand::default() };
         let (rebuilt, asked) = (self.rebuild(order, &errand, false).await?, digest_of(&request));
         let stamped = |(own, columns)| Stamped::new(Stamp::of(request.scan.group, asked, own), columns);
         let stripes = fragments.iter().zip(rebuilt).map(stamped).collect();

@@ -122,6 +122,7 @@ impl Reader {
             avoid,
             purpose: errand.purpose,
             behind: 0,
+            claim: None,
         };
         match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
             Some(Shown::Lanes(symbols)) => Ok(symbols),

@@ -25,7 +25,8 @@ impl Context {
         rows: Option<&Selection>,
     ) -> usize {
         let has_text = columns.iter().any(|&id| self.table.schema.column(id).ty == Type::Varchar);
-        let summary = has_text.then(|| Some(self.view.stripe(self.scan.stripes[stripe].id)?.summary)).flatten();
+        let summary =
+            has_text.then(|| Some(self.view.stripe(self.scan.stripes[stripe].id)?.summary)).flatten();
         // Otherwise its weight may be that of its lines.
         let Some(summary) = summary.filter(|it| it.weight > it.rows / 4) else { return 0 };
         let words = summary.weight as usize * WORDS_TO_A_LINE;

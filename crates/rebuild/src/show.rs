@@ -49,8 +49,9 @@ pub(crate) struct Show {
     pub excepted: bool,
     pub avoid: layout::SlotSet,
     pub purpose: Purpose,
-    /// See [`Errand::behind`].
+    /// As in [`Errand`], and so is the claim.
     pub behind: u8,
+    pub claim: Option<flow::Claim>,
 }
 
 impl Show {
@@ -162,8 +163,8 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let Show { avoid, purpose, behind, .. } = request;
-        let errand = Errand { avoid, purpose, behind, ..Errand::default() };
+        let Show { avoid, purpose, behind, claim, .. } = request;
+        let errand = Errand { avoid, purpose, behind, claim, ..Errand::default() };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();

@@ -49,6 +49,7 @@ pub struct SliceData {
 
 impl Reader {
     /// Gets `rows` of `columns`, with one selection for each stripe. Members in `avoid` are asked last.
+    /// With a `claim`, rebuilding takes its turn among the scans.
     pub async fn slice(
         &self,
         scan: &Scan,
@@ -56,6 +57,7 @@ impl Reader {
         columns: &[ColumnId],
         rows: &[Selection],
         avoid: SlotSet,
+        claim: Option<flow::Claim>,
     ) -> Result<SliceData> {
         let context = self.context(scan, None).await?;
         let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(columns)?);
@@ -66,7 +68,7 @@ impl Reader {
         if rows.len() != scan.stripes.len() {
             return Err(ReadError::Inconsistent);
         }
-        let errand = Errand { avoid, ..Errand::default() };
+        let errand = Errand { avoid, claim, ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
         let (summaries, help) = (self.summaries.clone(), Help::new());
@@ -247,6 +249,7 @@ impl SliceData {
             avoid: errand.avoid,
             purpose: errand.purpose,
             behind,
+            claim: errand.claim,
         };
         let bytes = request.reply_bytes(&context, shapes.iter().map(Shape::lines));
         let _room = reader.room_for_reply(bytes, errand.purpose).await?;

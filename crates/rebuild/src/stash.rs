@@ -18,14 +18,16 @@ use layout::{Part, Symbols};
 use pack::Packed;
 use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use tokio::sync::{Mutex as AsyncMutex, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Mutex as AsyncMutex, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cache::Key;
 
 const DIR: &str = "stash";
 /// What comes while this much waits to be written is not kept.
 const QUEUE_BYTES: usize = 32 << 20;
+/// Writing is a sixth of what a rebuild costs its stand-in. So it waits for a pause this long, or until most of the queue is full.
+const LULL: Duration = Duration::from_millis(150);
 /// As in the cache, a full stash gives up only what is idle, or a scan larger than it would never hit.
 const IDLE: Duration = Duration::from_secs(120);
 /// So a cluster without stragglers pays nothing.
@@ -41,6 +43,8 @@ pub(crate) struct Stash {
     cipher: LessSafeKey,
     index: Mutex<Index>,
     queue: Arc<Semaphore>,
+    /// When something was last queued.
+    offered: watch::Sender<Instant>,
     /// The last file's number. A write holds it, so the stash takes one disk thread at most.
     writer: Arc<AsyncMutex<u64>>,
 }
@@ -91,7 +95,8 @@ impl Stash {
             drop(turn);
         }));
         let (cipher, queue) = (LessSafeKey::new(key), Arc::new(Semaphore::new(QUEUE_BYTES)));
-        Arc::new(Stash { host, budget, cipher, index: Mutex::default(), queue, writer })
+        let offered = watch::Sender::new(Instant::now());
+        Arc::new(Stash { host, budget, cipher, index: Mutex::default(), queue, offered, writer })
     }
 
     pub fn is_on(&self) -> bool {
@@ -139,8 +144,10 @@ impl Stash {
         let bytes: usize = items.iter().flat_map(|(_, lanes)| lanes).map(Bytes::len).sum();
         let room = u32::try_from(bytes).ok().and_then(|n| self.queue.clone().try_acquire_many_owned(n).ok());
         let (Some(room), false, stash) = (room, items.is_empty(), self.clone()) else { return };
+        self.offered.send_replace(Instant::now());
         tokio::spawn(async move {
             let (mut last, host) = (stash.writer.clone().lock_owned().await, stash.host.clone());
+            stash.lull().await;
             let write = move || {
                 *last += 1;
                 if stash.make_way(bytes as u64) {
@@ -151,6 +158,16 @@ impl Stash {
             };
             host.blocking(write).await.sweep().await;
         });
+    }
+
+    async fn lull(&self) {
+        let mut offered = self.offered.subscribe();
+        while self.queue.available_permits() > QUEUE_BYTES / 4 {
+            let until = *offered.borrow_and_update() + LULL;
+            if timeout_at(until, offered.changed()).await.is_err() {
+                return;
+            }
+        }
     }
 
     fn make_way(&self, bytes: u64) -> bool {

@@ -147,7 +147,8 @@ async fn a_blind_family_is_refused_unless_every_family_is_named() {
 
     let columns: Vec<_> = rig.table.schema.ids().collect();
     let reader = &rig.member(blind).reader;
-    let data = reader.slice(&rig.scan, Slice(0), &columns, &question.rows, SlotSet::EMPTY).await.unwrap();
+    let data =
+        reader.slice(&rig.scan, Slice(0), &columns, &question.rows, SlotSet::EMPTY, None).await.unwrap();
     assert_eq!(data.values(0, question.column, &question.rows[0]).unwrap().len(), question.rows[0].count());
 }
 

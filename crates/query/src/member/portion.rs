@@ -209,14 +209,16 @@ impl Portion {
             crate::memory::to_fetch(&rows)?;
         }
         let avoid = self.avoid_for(&table, families);
+        let found = count(&rows);
+        let claim = matches!(self.priority(found), Priority::Scan(_)).then_some(self.origin.claim);
         let fetching = Timed::begin(self, "fetch", node.net.me());
-        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, claim).await;
         drop(fetching);
         let _timed = Timed::begin(self, "scan", node.net.me());
         let data = data.map_err(|error| self.failure(node, error))?;
         let mut effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
         effort.traffic.add(data.helpers().collect());
-        let (found, (pace, _waiting)) = (count(&rows), self.pace(node));
+        let (pace, _waiting) = self.pace(node);
         let source = Source { table, columns, data, pace };
         let value = match self.priority(found) {
             Priority::Urgent if found < FEW_ROWS => {

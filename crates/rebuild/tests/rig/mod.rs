@@ -230,8 +230,10 @@ impl Question {
     pub async fn ask(&self, node: &Node) -> Result<(SliceData, u64), ReadError> {
         static QUERIES: AtomicU64 = AtomicU64::new(1);
         let ask = async {
-            let data =
-                node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, self.avoid).await?;
+            let data = node
+                .reader
+                .slice(&self.scan, self.slice, &[self.column], &self.rows, self.avoid, None)
+                .await?;
             Ok((data, node.net.with_ledger(|ledger| ledger.called)))
         };
         host::Account::of_root(QUERIES.fetch_add(1, Relaxed)).scope(ask).await
