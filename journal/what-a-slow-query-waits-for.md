@@ -8,3 +8,5 @@ So over half of its wait is neither its rows nor its stragglers. Loopback shows 
 
 Is it TCP (these machines use BBR, and 60,000-byte packets in a tunnel), fresh pages, or one slow machine? Only machines with a core and a link each can say.
 42 of them, at the cell's density, ran it with every long step logged, and each machine's counters sampled.
+
+The second question was whether the changes below pay, and what is slowest then. A peer is in four groups only from 112 peers on, so that took 112 machines.
