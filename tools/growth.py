@@ -5,12 +5,15 @@
     tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # an hour of CPU, 17 GB
 
 Each append is one stripe of 20 rows, and a day has the same number at every size. So whatever an append, idling, a query of
-the last day or a status costs more at a later size is the price of older stripes. Every answer is checked. At the end a peer
-is killed for good, to time the repair. A stripe takes 14 blocks and 14 inodes.
+the last day or a status costs more at a later size is the price of older stripes. Each query is also asked over all the stripes, from
+within the first hour to within the last. Every answer is checked. At the end it prints the last size's costs as multiples of the
+first's, and a peer is killed for good, to time the repair. A stripe takes 14 blocks and 14 inodes.
 """
 import argparse
 import itertools
 import json
+import math
+import multiprocessing
 import os
 import random
 import shutil
@@ -26,7 +29,9 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 from cluster import Cluster, eventually
 
-ROWS, START, DAY, STRIPES_A_DAY, WRITERS = 20, 1_600_041_600, 86_400, 600, 64
+ROWS, START, DAY, STRIPES_A_DAY = 20, 1_600_041_600, 86_400, 600
+# An append waits for the catalog's next entry, so it takes many at once to keep the cores busy.
+PROCESSES, WRITERS_EACH = len(os.sched_getaffinity(0)) // 4 + 1, 48
 GRACE_SECONDS = 10
 TABLE = ("CREATE TABLE {} (ts TIMESTAMP NOT NULL, app INT NOT NULL, dst INT NOT NULL, bytes BIGINT NOT NULL, port INT NOT NULL,"
          " FAMILY a (app, bytes), FAMILY b (dst), FAMILY c (ts, port))")
@@ -51,10 +56,29 @@ def rows_of(stripe: int) -> list[list[int]]:
     return [[bits(3), bits(1 + bits(3)), bits(10), bits(3)] for _ in range(ROWS)]
 
 
+def sums_of(stripes: range) -> dict[str, Counter[int]]:
+    """Each query's answer."""
+    sums: dict[str, Counter[int]] = {name: Counter() for name in QUERIES}
+    for row in itertools.chain.from_iterable(map(rows_of, stripes)):
+        for name, (_, key, passes) in QUERIES.items():
+            if passes(row):
+                sums[name][row[key]] += row[BYTES]
+    return sums
+
+
+def sql_of(name: str, stripes: range) -> str:
+    return QUERIES[name][0].format(f"ts >= '{time_of(stripes.start)}' AND ts < '{time_of(stripes.stop)}'")
+
+
+def multiples(first: Figures, last: Figures) -> Figures:
+    plain = {key: last[key] / first[key] for key in ("idle_percent_a_peer", "stripe_cpu_ms", "append_cpu_ms", "status_cpu_ms")}
+    queries = {name: last[name]["cpu_ms"] / first[name]["cpu_ms"] for name in QUERIES}
+    return {"multiples": {key: round(multiple, 2) for key, multiple in (plain | queries).items()}}
+
+
 class Growth:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.stripes, self.idle_cores = cluster, 0, 0.0
-        self.sequences = itertools.count(1)
         # Those with the last numbers have no vote.
         *_, self.restarted, self.root = range(len(cluster.peers))
         cluster.ask(TABLE.format("t"))
@@ -64,7 +88,7 @@ class Growth:
     def cpu_seconds(self, peers: Iterable[int] | None = None) -> float:
         return sum(time.clock_gettime(~self.cluster.peers[peer]["pid"] << 3 | 2) for peer in peers or self.cluster.healthy())
 
-    def cost(self, work: Callable[[], object], times: int) -> float:
+    def cost(self, work: Callable[[], object], times: float) -> float:
         """The whole cluster's milliseconds of CPU for each of so many `times`, besides those of idling."""
         before, began = self.cpu_seconds(), time.monotonic()
         work()
@@ -76,27 +100,49 @@ class Growth:
 
     def send(self, table: str, producer: str, stripe: int, rows: int) -> None:
         body = "ts,app,dst,bytes,port\n" + "".join(f"{time_of(stripe)},{','.join(map(str, row))}\n" for row in rows_of(stripe)[:rows])
-        sequence, peer = next(self.sequences), self.root - stripe % 2
+        sequence, peer = stripe + 1, self.root - stripe % (len(self.cluster.peers) // 14)
         eventually(lambda: self.cluster.append(table, body, producer=producer, sequence=sequence, peer=peer), "an acknowledgement")
 
     def grow(self, stripes: int) -> None:
-        numbers = iter(range(self.stripes, stripes))
+        context = multiprocessing.get_context("fork")
+        taken = context.Value("q", self.stripes)
+
+        def take() -> int:
+            with taken.get_lock():
+                taken.value += 1
+                return int(taken.value) - 1
 
         def write(writer: int) -> None:
-            for number in numbers:
+            while (number := take()) < stripes:
                 self.send("t", f"w{writer}", number, ROWS)
 
-        with ThreadPoolExecutor(WRITERS) as pool:
-            list(pool.map(write, range(WRITERS)))
+        def write_many(process: int) -> None:
+            with ThreadPoolExecutor(WRITERS_EACH) as pool:
+                list(pool.map(write, range(process * WRITERS_EACH, (process + 1) * WRITERS_EACH)))
+
+        processes = [context.Process(target=write_many, args=[process]) for process in range(PROCESSES)]
+        for process in processes:
+            process.start()
+        for process in processes:
+            while process.is_alive():
+                process.join(30)
+                if process.is_alive():
+                    print(f"{taken.value} of {stripes} stripes", file=sys.stderr)
+        assert not any(process.exitcode for process in processes), "a writer gave up"
         self.stripes = stripes
         self.settle()
 
     def settle(self) -> None:
-        def is_settled() -> bool:
-            status = self.cluster.status(peer=self.root)
-            return not status["stripes"]["unsealed"] + status["stripes"]["moving"] + status["rollups"]["pending"]
+        left = [math.inf]
 
-        eventually(is_settled, "all stripes to be sealed and rolled up", every=2)
+        def has_less_left() -> bool:
+            status = self.cluster.status(peer=self.root)
+            left.append(status["stripes"]["unsealed"] + status["stripes"]["moving"] + status["rollups"]["pending"])
+            return left[-1] < min(left[:-1])
+
+        while left[-1]:
+            eventually(has_less_left, "more stripes to be sealed and rolled up", every=2)
+            time.sleep(min(left[-1], 1))
 
     def trickle(self, appends: int) -> None:
         """Appends of one row, one after another, to a table of their own."""
@@ -105,23 +151,32 @@ class Growth:
 
     def ask(self, name: str, times: int) -> Figures:
         """The window moves by a stripe each time."""
-        (text, key, passes), waits = QUERIES[name], []
+        windows, waits = [range(end - STRIPES_A_DAY, end) for end in range(self.stripes - times, self.stripes)], []
 
         def ask_all() -> None:
-            for end in range(self.stripes - times, self.stripes):
-                window = f"ts >= '{time_of(end - STRIPES_A_DAY)}' AND ts < '{time_of(end)}'"
+            for window in windows:
                 began = time.monotonic()
-                answers.append(dict(self.cluster.rows(text.format(window), peer=self.root)))
+                answers.append(dict(self.cluster.rows(sql_of(name, window), peer=self.root)))
                 waits.append(time.monotonic() - began)
 
         answers: list[dict[int, int]] = []
         cost = self.cost(ask_all, times)
-        for end, answer in enumerate(answers, self.stripes - times):
-            sums: Counter[int] = Counter()
-            for row in filter(passes, itertools.chain.from_iterable(map(rows_of, range(end - STRIPES_A_DAY, end)))):
-                sums[row[key]] += row[BYTES]
-            assert answer == dict(sums), f"{name} is wrong"
+        assert answers == [dict(sums_of(window)[name]) for window in windows], f"{name} is wrong"
         return {"cpu_ms": cost, "ms": round(statistics.median(waits) * 1000)}
+
+    def ask_over_all(self) -> Figures:
+        """The first query of each kind finds the peers' caches cold."""
+        window = range(7, self.stripes - 7)
+        expected = sums_of(window)
+
+        def timed(name: str) -> tuple[float, int]:
+            began, answer = time.monotonic(), dict[int, int]()
+            cost = self.cost(lambda: answer.update(self.cluster.rows(sql_of(name, window), peer=self.root)), len(window) / 1000)
+            assert answer == dict(expected[name]), f"{name} is wrong"
+            return cost, round((time.monotonic() - began) * 1000)
+
+        runs = {name: [timed(name) for _ in range(4)] for name in QUERIES}
+        return {name: {"cpu_us_a_stripe": [cost for cost, _ in each], "ms": [wait for _, wait in each]} for name, each in runs.items()}
 
     def restart(self) -> Figures:
         """Its files' contents leave the kernel's cache first. Their inodes cannot be made to."""
@@ -155,6 +210,8 @@ class Growth:
         for name in QUERIES:
             self.ask(name, 3)
             figures[name] = self.ask(name, 20)
+        figures["over_all"] = self.ask_over_all()
+        figures["largest_peer_mib"] = round(max(self.cluster.memory_mib(peer, "RssAnon") for peer in self.cluster.healthy()))
         self.cluster.status(peer=self.root)
         figures["status_cpu_ms"] = self.cost(lambda: [self.cluster.status(peer=self.root) for _ in range(10)], 10)
         assert self.cluster.rows("SELECT count(*) FROM t") == [[stripes * ROWS]]
@@ -191,8 +248,11 @@ def main() -> None:
     try:
         with Cluster(arguments.binary, arguments.directory, arguments.peers, flags) as cluster:
             growth = Growth(cluster)
+            sizes = []
             for stripes in arguments.stripes.split(","):
-                print(json.dumps(growth.measure(int(stripes))), flush=True)
+                sizes.append(growth.measure(int(stripes)))
+                print(json.dumps(sizes[-1]), flush=True)
+            print(json.dumps(multiples(sizes[0], sizes[-1])), flush=True)
             if arguments.repair_seconds:
                 print(json.dumps(growth.repair(arguments.repair_seconds)), flush=True)
     finally:

@@ -23,6 +23,8 @@ use crate::{Failure, PING};
 const LARGEST_REPLY: usize = 1 << 30;
 /// To all peers together.
 const IDLE_CONNECTIONS: usize = 2_048;
+/// A peer closes a connection after two minutes without a request.
+const PINGS_IDLE: Duration = Duration::from_secs(100);
 const PING_LIMIT: Duration = Duration::from_secs(15);
 /// A peer that lost power closed no connection. Once it is back it answers pings, so a request that it had taken would
 /// be waited for in vain, unless TCP probes that request's own connection.
@@ -84,7 +86,7 @@ impl Transport {
             |address| Peer { address, heard: watch::Sender::new(Instant::now()), pinging: false.into() };
         Transport {
             pool: pools.build(connector.clone()),
-            ping_pool: pools.build(connector),
+            ping_pool: pools.pool_idle_timeout(PINGS_IDLE).build(connector),
             scheme,
             authorization: format!("Bearer {token}"),
             peers: addresses.into_iter().map(peer).collect(),

@@ -24,6 +24,8 @@ const OVERDUE: u32 = 2;
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
 const SMALL: Duration = Duration::from_millis(20);
+/// How many peers a rebuild asks.
+const GROUP: u32 = 14;
 /// Work of no more than this is done twice rather than waited for at all.
 const TRIFLE: Duration = Duration::from_millis(1);
 /// Silence is borne for so many times the work, which is what a first rebuild of it costs.
@@ -120,9 +122,10 @@ impl<P: Ord + Copy> Hedge<P> {
         let peers: BTreeMap<P, Estimate> = everyone.map(|&peer| (peer, estimate(peer))).collect();
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
-        // Rebuilding small work costs about one more round trip, so it is no use waiting longer than that.
-        let most_grace =
-            if self.is_small() { self.most.max(round_trip.unwrap_or_default()) } else { MOST_GRACE };
+        // Rebuilding small work costs about one more round trip, so it is no use waiting longer than that. It is
+        // one within a group, whereas most of the relay's is its own time for so many more peers.
+        let in_a_group = round_trip.unwrap_or_default() * GROUP / GROUP.max(peers.len() as u32);
+        let most_grace = if self.is_small() { self.most.max(in_a_group) } else { MOST_GRACE };
         let grace =
             (self.most.saturating_sub(TRIFLE) * GRACE).min(most_grace).min(MOST_GRACE) + usual.lag * LAGS;
         let is_absent = |peer: &Estimate| {

@@ -174,6 +174,10 @@ impl Connection {
         self.update(|entry| entry.has_token = true);
     }
 
+    pub fn has_token(&self) -> bool {
+        self.update(|entry| entry.has_token).unwrap_or_default()
+    }
+
     /// The same stream, with what is read from it counted. This goes below TLS, which has buffers of its own.
     pub fn count_reads<S: Stream>(&self, stream: S) -> impl Stream + use<S> {
         let connection = self.clone();

@@ -1,7 +1,7 @@
 //! How clients reach a peer: HTTP, and PostgreSQL's protocol.
 //!
-//! Everything that arrives here is hostile until it has been checked. Each connection is a task of its
-//! own, so whatever it sends can end only that connection; their number and their buffers are bounded.
+//! Everything that arrives here is hostile until it has been checked. Each connection is served
+//! apart, so whatever it sends can end only that connection; their number and their buffers are bounded.
 //! This crate knows formats and tokens, and nothing of groups, stripes or routes.
 
 pub mod body;
@@ -10,6 +10,7 @@ mod connections;
 mod door;
 mod http;
 mod listen;
+mod lobby;
 mod pace;
 mod postgres;
 

@@ -8,6 +8,7 @@ use host::Memory;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::connections::{Connection, Connections, make_way};
+use crate::lobby::Lobby;
 
 #[cfg(target_os = "linux")]
 const UNREAD: Duration = Duration::from_secs(60);
@@ -44,23 +45,25 @@ impl Listener {
         ]
     }
 
-    /// Serves each connection in a task of its own. Never returns.
+    /// Never returns.
     pub async fn accept<F>(self, serve: impl Fn(TcpStream, Connection) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        let mut lobby = Lobby::default();
         loop {
-            match self.socket.accept().await {
+            match lobby.serve_until(self.socket.accept()).await {
                 Ok((stream, _)) => {
                     let connection = self.connections.open();
-                    tokio::spawn(connection.clone().serve(serve(stream, connection)));
+                    let work = connection.clone().serve(serve(stream, connection.clone()));
+                    lobby.enter(work, move || connection.has_token());
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     if host::is_shortage(&error) {
                         make_way([&self.connections, &self.others]);
                     }
-                    tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                    lobby.serve_until(tokio::time::sleep(PAUSE_AFTER_ERROR)).await;
                 }
             }
         }

@@ -12,6 +12,7 @@ use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::{Ledger, PeerId, Request};
 use pack::{Packed, Selection};
+use rebuild::Encoded;
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
@@ -95,7 +96,7 @@ pub(crate) type Avoided = BTreeMap<(GroupId, Slice, u8), SlotSet>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Census {
     pub table: TableId,
-    pub lists: Vec<Arc<StripeList>>,
+    pub lists: Vec<Encoded<StripeList>>,
 }
 
 /// Some stripes of one group, in a byte or two each. Nothing is decoded from them, so they need not be named in full.
@@ -126,7 +127,7 @@ impl StripeList {
 /// member has the stripes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sum {
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub lanes: Vec<Lane>,
 }
 
@@ -169,7 +170,7 @@ pub(crate) struct Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Portion {
     pub origin: Origin,
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub slice: Slice,
     /// See [`crate::plan::Needs::hourly`].
     pub hourly: bool,

@@ -16,7 +16,9 @@ use crate::Node;
 use crate::protocol::Spent;
 
 /// One more round trip would be much of a shorter round, whose lost hedges have had no time to move much.
-pub(crate) const SHORT_ROUND: Duration = Duration::from_millis(50);
+const SHORT_ROUND: Duration = Duration::from_millis(50);
+/// The same for a round of only small tasks, in timeouts. A relay of a whole cell takes far longer over a round trip.
+const SHORT_SMALL_ROUND: f64 = 2.5;
 /// A round waits for a slow member's ledger for one part in so many of its own time.
 const PATIENCE_PARTS: u32 = 8;
 
@@ -56,6 +58,11 @@ impl Node {
     pub(crate) fn traffic(&self) -> Traffic {
         let bytes = self.net.with_ledger(|ledger| ledger.called);
         Traffic((bytes > 0).then_some((self.net.me(), bytes)).into_iter().collect())
+    }
+
+    /// Whether a round that `took` so long does without the ledgers.
+    pub(crate) fn is_short_round(&self, took: Duration, has_scans: bool) -> bool {
+        took < SHORT_ROUND || !has_scans && took < self.net.timeout().mul_f64(SHORT_SMALL_ROUND)
     }
 
     /// Of a round that `took` so long, by the ledgers of the `peers` that answer soon.

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub(crate) struct Encoded<T>(Arc<(T, OnceLock<Bytes>)>);
+#[derive(Debug)]
+pub struct Encoded<T>(Arc<(T, OnceLock<Bytes>)>);
 
 impl<T> Encoded<T> {
     pub fn new(value: T) -> Self {

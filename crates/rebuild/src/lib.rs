@@ -38,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
+pub use encoded::Encoded;
 pub use scan::Scan;
 pub use show::{is_kept, stand_in_of};
 pub use sight::sees;

@@ -104,6 +104,8 @@ fn live(args: Args) -> anyhow::Result<()> {
     let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
+        // So often it looks for new bytes, and lets `front` answer pings.
+        runtime.event_interval(16);
         runtime.build()?.block_on(host::vital(serve(file, drag)))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -41,7 +41,7 @@ const MOST_CANDIDATES: usize = 1 << 15;
 const LIKELY_IF_SCREENED: usize = 2048;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
-const WHOLE_TASK_BYTES: usize = 32 << 10;
+const WHOLE_TASK_BYTES: usize = 64 << 10;
 const WHOLE_LOCAL_BYTES: usize = 1 << 20;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 const POOLS: usize = 1 << 15;
@@ -139,6 +139,8 @@ pub(super) struct Standings {
     ask: Leaders,
     /// The reply also holds every group's states.
     pub is_whole: bool,
+    /// It is whole, and no group has been named or bounded yet. That is done only if it meets a reply that is not so.
+    is_blank: bool,
 }
 
 /// How much of each excess, and of the slack, is only a bound on unread rows. It guides the root, and proves nothing.
@@ -164,30 +166,56 @@ impl Leaders {
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
         let is_whole =
             light_bytes(partial, job) <= if self.is_local { WHOLE_LOCAL_BYTES } else { WHOLE_TASK_BYTES };
+        // A measure that another task takes is sent as that of no rows, which would score as NULL.
+        let is_blank = is_whole && !partial.lacks(self.ranking.measure);
+        let standings = if is_blank { self.blank() } else { self.standings(partial, 1)? };
+        let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
+        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
+        Ok(Reply { standings: Some(Standings { is_whole, ..standings }), ..partial.into() })
+    }
+
+    fn blank(self) -> Standings {
+        let (hashes, excesses, reach, doubts) = Default::default();
+        let slack = f64::INFINITY;
+        Standings {
+            hashes,
+            excesses,
+            slack,
+            reach,
+            doubts,
+            tasks: 1,
+            ask: self,
+            is_whole: true,
+            is_blank: true,
+        }
+    }
+
+    /// Of all the groups of so many `tasks`.
+    fn standings(self, partial: &Partial, tasks: u64) -> Result<Standings> {
+        let depth = self.depth.saturating_mul((tasks as usize).min(MERGED_DEPTHS));
         let (sifted, rest) = match partial.keys.repeats {
             true => self.sift(partial).map(|(likely, rest)| (Some(likely), rest))?,
             false => (None, self.ranking.absent()),
         };
-        let (contenders, mut podium) = (sifted.as_ref().unwrap_or(partial), Podium::new(self, rest));
+        let (contenders, mut podium) =
+            (sifted.as_ref().unwrap_or(partial), Podium::new(Self { depth, ..self }, rest));
         if !contenders.is_empty() {
             self.ranking.score_each(contenders, |group, score| podium.offer(group, score))?;
         }
         let (named, slack) = podium.finish();
         let hashes =
             contenders.keys.take(&named.iter().map(|&(group, _)| group).collect::<Vec<_>>()).hashes();
-        let standings = Standings {
+        Ok(Standings {
             hashes: hashes.into_iter().map(|hash| hash as i64).collect(),
             excesses: named.iter().map(|&(_, score)| round_up(self.ranking.excess(score, slack))).collect(),
             slack,
-            reach: self.ranking.adds.then(|| Reach::of(&partial.keys, slack)).flatten(),
+            reach: self.ranking.adds.then(|| Reach::of(&partial.keys, slack, tasks)).flatten(),
             doubts: None,
-            tasks: 1,
+            tasks,
             ask: self,
-            is_whole,
-        };
-        let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
-        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
-        Ok(Reply { standings: Some(standings), ..partial.into() })
+            is_whole: true,
+            is_blank: false,
+        })
     }
 
     /// The reply for the rows that a task has left unread.
@@ -205,6 +233,7 @@ impl Leaders {
             tasks: 0,
             ask: self,
             is_whole: false,
+            is_blank: false,
         };
         Ok(Reply { standings: Some(standings), ..Reply::default() })
     }
@@ -307,6 +336,7 @@ impl Standings {
             tasks: parts.iter().map(|part| part.tasks).sum(),
             ask: parts[0].ask,
             is_whole: parts.iter().all(|part| part.is_whole),
+            is_blank: parts.iter().all(|part| part.is_blank),
         })
     }
 
@@ -340,33 +370,64 @@ impl Standings {
     }
 }
 
+fn is_blank(reply: &Reply) -> bool {
+    reply.standings.as_ref().is_some_and(|standings| standings.is_blank)
+}
+
+/// If its groups cannot be scored, the slack stays infinite.
+fn fill_in(reply: &mut Reply) {
+    if let Some(blank) = reply.standings.take_if(|standings| standings.is_blank) {
+        let filled = blank.ask.standings(&reply.partial, blank.tasks);
+        reply.standings = Some(filled.unwrap_or(Standings { is_blank: false, ..blank }));
+    }
+}
+
+/// Replies for the same rows, of which all are blank or none.
+pub(super) fn alike(replies: Vec<Reply>) -> Result<Vec<Reply>> {
+    let (mut blank, mut others): (Vec<_>, Vec<_>) = replies.into_iter().partition(is_blank);
+    if !blank.is_empty() && others.iter().any(|reply| reply.standings.is_some()) {
+        blank = vec![Reply::merge(blank)?];
+        fill_in(&mut blank[0]);
+    }
+    others.extend(blank);
+    Ok(others)
+}
+
 /// Keeps a merged reply small.
 pub(super) fn trim(reply: &mut Reply) {
     let Some(Standings { ask, .. }) = reply.standings else { return };
-    cut_down(reply, WHOLE_MERGED_BYTES, ask.depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED));
+    keep_whole_within(reply, WHOLE_MERGED_BYTES);
+    cut_down(reply, ask.depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED));
 }
 
 /// What is forgotten adds to the slack. So little is, unless the slacks of the others may well apply to other groups.
 pub(super) fn thin(reply: &mut Reply, among: usize) {
-    let Some(Standings { ask, ref reach, .. }) = reply.standings else { return };
     let share = |all: usize| all / among.max(1);
-    let named = reach.as_ref().map(|_| share(ask.depth.saturating_mul(MERGED_DEPTHS)).max(ask.depth / 4));
     // Cells differ in size.
-    cut_down(reply, 2 * share(WHOLE_MERGED_BYTES), named.unwrap_or(MOST_MERGED));
+    keep_whole_within(reply, 2 * share(WHOLE_MERGED_BYTES));
+    let Some(Standings { ask, ref reach, .. }) = reply.standings else { return };
+    let named = reach.as_ref().map(|_| share(ask.depth.saturating_mul(MERGED_DEPTHS)).max(ask.depth / 4));
+    cut_down(reply, named.unwrap_or(MOST_MERGED));
 }
 
 /// A lead's tasks have few leaders in common, or all. Either way little is forgotten, next to their slacks.
 pub(super) fn share(reply: &mut Reply, among: usize) {
     let Some(Standings { ask, .. }) = reply.standings else { return };
     let named = (ask.depth.saturating_mul(MERGED_DEPTHS) / among.max(1)).max(ask.depth.saturating_mul(2));
-    cut_down(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(2 * WHOLE_TASK_BYTES), named.min(MOST_MERGED));
+    keep_whole_within(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(2 * WHOLE_TASK_BYTES));
+    cut_down(reply, named.min(MOST_MERGED));
 }
 
-fn cut_down(reply: &mut Reply, whole_bytes: usize, named: usize) {
-    let Some(standings) = &mut reply.standings else { return };
-    if reply.partial.bytes() > whole_bytes {
-        (standings.is_whole, reply.partial) = (false, Partial::default());
+fn keep_whole_within(reply: &mut Reply, bytes: usize) {
+    if reply.standings.is_some() && reply.partial.bytes() > bytes {
+        fill_in(reply);
+        reply.partial = Partial::default();
+        reply.standings.iter_mut().for_each(|standings| standings.is_whole = false);
     }
+}
+
+fn cut_down(reply: &mut Reply, named: usize) {
+    let Some(standings) = &mut reply.standings else { return };
     let (excesses, ranking) = (standings.excesses(), standings.ask.ranking);
     if let Some(forgotten) = nth_greatest(&excesses, named) {
         let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);

@@ -230,6 +230,7 @@ impl From<Partial> for Reply {
 impl Reply {
     /// Replies may be merged in any order and grouping.
     pub fn merge(replies: Vec<Self>) -> Result<Self> {
+        let replies = leaders::alike(replies)?;
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
         let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
         let (mut partials, standings): (Vec<_>, Vec<_>) =

@@ -4,8 +4,6 @@
 //! a port's errors are only where its switch's are. So slacks are also added up for each value of each key column,
 //! over the tasks that have that value. The greatest of one column's sums is as sound a slack as the sum of all.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::leaders::round_up;
@@ -21,8 +19,8 @@ const HASHED_AT_ONCE: usize = 2048;
 pub(super) struct Reach(Vec<Vec<(u16, f32)>>);
 
 impl Reach {
-    /// `None` also for keys of one column, whose values are the groups themselves.
-    pub fn of(keys: &Keys, slack: f64) -> Option<Reach> {
+    /// Of the keys of so many `tasks`. `None` also for keys of one column, whose values are the groups themselves.
+    pub fn of(keys: &Keys, slack: f64, tasks: u64) -> Option<Reach> {
         let values = |column: &Column| {
             let (mut seen, mut values) = ([0u64; 1 << 10], Vec::new());
             for first in (0..keys.len()).step_by(HASHED_AT_ONCE) {
@@ -35,7 +33,7 @@ impl Reach {
                         values.push((value, round_up(slack)));
                     }
                 }
-                if values.len() > MOST_VALUES {
+                if values.len() > MOST_VALUES.saturating_mul(tasks as usize) {
                     return None;
                 }
             }
@@ -47,10 +45,14 @@ impl Reach {
     pub fn merge<'a>(parts: impl Iterator<Item = Option<&'a Reach>>) -> Option<Reach> {
         let parts: Vec<&Reach> = parts.collect::<Option<_>>()?;
         let add_up = |column: usize| {
-            let mut sums: BTreeMap<u16, f64> = BTreeMap::new();
+            let (mut places, mut sums) = (hashbrown::HashMap::new(), Vec::new());
             for part in &parts {
                 for &(value, slack) in part.0.get(column)? {
-                    *sums.entry(value).or_default() += f64::from(slack);
+                    let place = *places.entry(value).or_insert_with(|| {
+                        sums.push((value, 0.0));
+                        sums.len() as u32 - 1
+                    });
+                    sums[place as usize].1 += f64::from(slack);
                 }
             }
             Some(sums.into_iter().map(|(value, sum)| (value, round_up(sum))).collect())

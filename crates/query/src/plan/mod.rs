@@ -4,7 +4,7 @@ mod place;
 mod share;
 mod steps;
 
-pub(crate) use place::{candidates, failure_of_all, is_blind_lead, leads};
+pub(crate) use place::{candidates, failure_of_all, first_place, is_blind_lead, leads, usual_lead};
 pub(crate) use share::{
     Bounds, Cut, Grain, Reach, Share, Span, contains, hour_of, is_whole_hours, overlaps, share_of,
 };

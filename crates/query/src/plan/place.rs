@@ -62,6 +62,26 @@ pub(crate) fn candidates(
     peers
 }
 
+/// The holder, if there is just one and it is not to be avoided. It is then the first of the [`candidates`].
+fn usual_place(table: &Table, portion: &Portion, families: FamilySet) -> Option<PeerId> {
+    let family = families.iter().next().filter(|_| families.len() == 1)?;
+    let holder = table.schema.diagonal().holder(family, portion.slice);
+    (!portion.avoid_for(table, families).contains(holder)).then(|| portion.share.scan.member(holder))
+}
+
+/// The first of the [`candidates`]. A relay asks this a thousand times for one dashboard.
+pub(crate) fn first_place(node: &Node, table: &Table, task: &Task, families: FamilySet) -> PeerId {
+    usual_place(table, &task.portion, families)
+        .unwrap_or_else(|| candidates(node, table, &task.portion, families, task.spread)[0])
+}
+
+/// The first of the [`leads`], if that is a holder which is not to be avoided.
+pub(crate) fn usual_lead(table: &Table, portion: &Portion, steps: &Steps) -> Option<PeerId> {
+    let tallied = steps.tallies.iter().map(|tally| tally.families).filter(|families| !families.is_empty());
+    let mut places = [steps.anchor].into_iter().chain(tallied).map(|it| usual_place(table, portion, it));
+    places.find(|place| place.is_none_or(|peer| !is_blind_lead(table, portion, steps, peer)))?
+}
+
 /// Who may lead a task, best first: one that does a step of it anyway, and may see all that it will be shown.
 ///
 /// As few as one member may see that much, and any four can be lost. So the last is the relay that asks this, which is the

@@ -5,7 +5,6 @@
 //! otherwise are they asked which ones they lack.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
@@ -15,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::GroupId;
 use net::PeerId;
+use rebuild::Encoded;
 use tokio::time::Instant;
 
 use super::{Relay, Sought, Wanted};
@@ -43,7 +43,7 @@ impl Count {
 }
 
 /// The calls to members, each of which gives what its member was asked, and the groups that it has.
-pub(super) type Asked<'a> = FuturesUnordered<BoxFuture<'a, (PeerId, Vec<Arc<StripeList>>, Vec<GroupId>)>>;
+pub(super) type Asked<'a> = FuturesUnordered<BoxFuture<'a, (PeerId, Vec<Encoded<StripeList>>, Vec<GroupId>)>>;
 
 impl<'a> Relay<'a> {
     /// The ranges of the stripes that have too few fragments.
@@ -74,10 +74,11 @@ impl<'a> Relay<'a> {
             by_group.entry(stripe.group).or_default().push(stripe);
         }
         let group = |id| view.group(id).expect("a stripe's group is in the same view");
-        let mut by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>> = BTreeMap::new();
+        let mut by_member: BTreeMap<PeerId, Vec<Encoded<StripeList>>> = BTreeMap::new();
         for (&id, stripes) in &by_group {
             let snapshot = stripes.iter().map(|stripe| stripe.since).max().unwrap_or_default();
-            let list = Arc::new(StripeList::new(id, snapshot, stripes.iter().map(|stripe| stripe.name.id)));
+            let list =
+                Encoded::new(StripeList::new(id, snapshot, stripes.iter().map(|stripe| stripe.name.id)));
             group(id).members.iter().for_each(|&peer| by_member.entry(peer).or_default().push(list.clone()));
         }
         let mut counts: BTreeMap<_, _> = by_group.keys().map(|&id| (id, Count::default())).collect();
@@ -104,12 +105,12 @@ impl<'a> Relay<'a> {
 
     async fn count(
         &self,
-        by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>>,
+        by_member: BTreeMap<PeerId, Vec<Encoded<StripeList>>>,
         counts: &mut BTreeMap<GroupId, Count>,
         replies: &mut Asked<'a>,
     ) {
         let (net, table) = (&self.node.net, self.table.id);
-        let ask = |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| async move {
+        let ask = |(peer, lists): (PeerId, Vec<Encoded<StripeList>>)| async move {
             let census = Census { table, lists: lists.clone() };
             let reply = net.call(peer, census).await;
             (peer, lists, reply.ok().and_then(Result::ok).unwrap_or_default())

@@ -17,6 +17,7 @@ use futures::future::{BoxFuture, join_all};
 use layout::{ColumnId, GroupId, Lane, Part, Schema, SlotSet, Table, Type, join_sums};
 use net::PeerId;
 use pack::Selection;
+use rebuild::Encoded;
 
 use super::{Relay, Wanted, back_off};
 use crate::error::{Failure, LostRange, unable};
@@ -196,7 +197,7 @@ impl Sum {
         let columns = linear.into_iter().flat_map(|linear| &linear.columns);
         let lanes = columns.flat_map(|&column| PARTS.map(|part| Lane { column, part }));
         let lanes = lanes.filter(|lane| lane.part == Part::Null || summed(lane.column)).collect();
-        Sum { share: Arc::new(share), lanes }
+        Sum { share: Encoded::new(share), lanes }
     }
 
     /// Decodes the members' sums into the job's groups. Also returns how many rows they cover.

@@ -101,7 +101,8 @@ impl<'a> Dispatch<'a> {
         let portion = &pending.task.portion;
         let out =
             out.union(pending.failed.iter().filter_map(|&peer| portion.share.scan.slot_of(peer)).collect());
-        let anew = |pending| self.without(out, pending).into_iter().map(|part| (self.leads(&part)[0], part));
+        let anew =
+            |pending| self.without(out, pending).into_iter().map(|part| (self.first_lead(&part), part));
         let Some(earlier) = self.relay.round.earlier.as_ref().filter(|_| pending.failed.is_empty()) else {
             return anew(pending).collect();
         };
@@ -109,7 +110,9 @@ impl<'a> Dispatch<'a> {
         let mut assigned = Vec::new();
         for mut part in self.without(earlier.get(&portion.key()).copied().unwrap_or_default(), pending) {
             let Relay { node, table, .. } = self.relay;
-            let lead = plan::leads(node, table, &part.task, self.relay.steps(&part.task.portion))[0];
+            let steps = self.relay.steps(&part.task.portion);
+            let lead = plan::usual_lead(table, &part.task.portion, steps)
+                .unwrap_or_else(|| plan::leads(node, table, &part.task, steps)[0]);
             if self.watch.is_out(lead) || node.net.is_down(lead) {
                 assigned.extend(anew(part));
             } else {
@@ -127,6 +130,13 @@ impl<'a> Dispatch<'a> {
         let lacks_holder = !avoid.is_empty() && holders().iter().any(|slot| avoid.contains(slot));
         let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
         if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
+    }
+
+    /// The task must already avoid the members that are out or have failed.
+    fn first_lead(&self, pending: &Pending) -> PeerId {
+        let portion = &pending.task.portion;
+        plan::usual_lead(self.relay.table, portion, self.relay.steps(portion))
+            .unwrap_or_else(|| self.leads(pending)[0])
     }
 
     /// A blind relay is sent all of a task's groups, so it comes after a lead that is merely slow.
@@ -150,7 +160,7 @@ impl<'a> Dispatch<'a> {
     /// The peers that a task's lead will ask.
     fn partners(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
-        let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
+        let first = |families| plan::first_place(node, table, task, families);
         self.relay.families(&task.portion).map(first).collect()
     }
 
@@ -265,10 +275,7 @@ impl<'a> Dispatch<'a> {
     }
 
     fn needs_a_deleted_stripe(&self, Pending { task, .. }: &Pending) -> bool {
-        let (view, round) = (self.relay.node.catalog.view(), self.relay.round);
-        view.cell() == round.cell
-            && view.snapshot() >= round.needed_view()
-            && task.portion.share.scan.stripes.iter().any(|name| view.stripe(name.id).is_none())
+        self.relay.deleted.lock().any_of(&self.relay.node.catalog.view(), &task.portion.share.scan.stripes)
     }
 
     /// Whether the group can be read, but all who may do one of the task's steps have long been silent. A frozen peer,

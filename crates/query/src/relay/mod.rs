@@ -5,6 +5,7 @@
 
 mod census;
 mod coded;
+mod deleted;
 mod dispatch;
 mod news;
 mod retained;
@@ -30,6 +31,7 @@ use tokio::time::Instant;
 
 use self::census::Asked;
 pub use self::coded::is_linear;
+use self::deleted::Deleted;
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::Sought;
 use crate::Node;
@@ -38,7 +40,7 @@ use crate::merge::Gathered;
 use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits};
 use crate::protocol::{Aim, Round};
 use crate::rollups::Candidate;
-use crate::traffic::{SHORT_ROUND, Traffic};
+use crate::traffic::Traffic;
 
 const BACKOFF: Duration = Duration::from_millis(25);
 
@@ -129,12 +131,13 @@ impl Round {
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
-        let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
+        let (began, mut uncounted, mut has_scans) = (Instant::now(), BTreeSet::new(), false);
         for part in self.retained(view, table)? {
             let relay = Relay::new(node, &part.round, view, table);
             let sought = Sought::new(view, self, relay.bounds.time, part.untimed);
             groups.extend(sought.groups.keys());
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
+            has_scans |= relay.has_scans.into_inner();
             traffic.add(relay.traffic.into_inner());
             uncounted.extend(relay.uncounted.into_inner().into_iter().filter(|it| it.1 > 0).map(|it| it.0));
         }
@@ -148,7 +151,8 @@ impl Round {
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
-        let is_worth_asking = self.is_repeated || !uncounted.is_empty() && began.elapsed() >= SHORT_ROUND;
+        let is_worth_asking =
+            self.is_repeated || !uncounted.is_empty() && !node.is_short_round(began.elapsed(), has_scans);
         if is_worth_asking && gathered.lost.is_empty() && !self.origin.options.background {
             let mut members = members_of(if self.is_repeated { &groups } else { &uncounted });
             members.insert(node.net.me());
@@ -180,8 +184,11 @@ pub(crate) struct Relay<'a> {
     /// Without and with [`Needs::hourly`].
     steps: [Vec<Steps>; 2],
     began: Instant,
+    deleted: Mutex<Deleted>,
     /// A wave of its stripes has been read, so it is not to be refused as new work.
     is_under_way: AtomicBool,
+    /// Some of its tasks are not small.
+    has_scans: AtomicBool,
     traffic: Mutex<Traffic>,
     /// How many tasks of each group have been sent whose replies have not told of all their traffic.
     uncounted: Mutex<BTreeMap<GroupId, usize>>,
@@ -198,7 +205,9 @@ impl<'a> Relay<'a> {
             steps: [false, true]
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
+            deleted: Mutex::new(Deleted::since(view)),
             is_under_way: AtomicBool::new(false),
+            has_scans: AtomicBool::new(false),
             traffic: Mutex::default(),
             uncounted: Mutex::default(),
         }

@@ -1,7 +1,6 @@
 //! Cuts what the coded route and the rollups leave of a group's stripes into tasks, and guesses what each costs.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::Kind;
@@ -9,7 +8,7 @@ use catalog::{Group, View};
 use expr::{Expr, ValueType};
 use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName};
 use net::PeerId;
-use rebuild::Scan;
+use rebuild::{Encoded, Scan};
 
 use super::coded::Linear;
 use super::{Relay, Wanted};
@@ -63,7 +62,8 @@ impl Tasks {
         }
         for (&(hourly, class), stripes) in &alike {
             for run in even_parts(stripes, task_lines, lines) {
-                let (share, lines) = (Arc::new(relay.share(group, run, linear)), run.iter().map(lines).sum());
+                let (share, lines) =
+                    (Encoded::new(relay.share(group, run, linear)), run.iter().map(lines).sum());
                 let cost = relay.cost(lines, run.len());
                 let size = if lines < SMALL_STEP { Size::Small } else { Size::Large };
                 group.members.iter().for_each(|&peer| _ = self.work.entry(peer).or_default());
@@ -186,8 +186,9 @@ impl Pending {
         let moved = |(group, mut part): (Option<_>, Pending)| {
             let group = group.and_then(|group| view.group(group)).ok_or(Failure::Dropped)?;
             if group.id != part.task.portion.share.scan.group {
-                let scan = &mut Arc::make_mut(&mut part.task.portion.share).scan;
-                (scan.group, scan.members) = (group.id, group.members);
+                let mut share = Share::clone(&part.task.portion.share);
+                (share.scan.group, share.scan.members) = (group.id, group.members);
+                part.task.portion.share = Encoded::new(share);
             }
             Ok(part)
         };
@@ -208,7 +209,7 @@ impl Pending {
                     places.iter().map(|&at| (whole.scan.stripes[at], whole.cuts[at])).unzip();
                 let scan = Scan { stripes, ..whole.scan };
                 let share = Share { scan, cuts, bounds: whole.bounds.clone(), coded: whole.coded };
-                part.task.portion.share = Arc::new(share);
+                part.task.portion.share = Encoded::new(share);
             }
             (key, part)
         })
