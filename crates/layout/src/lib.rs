@@ -41,7 +41,7 @@ pub use piece::{Piece, content_digest};
 pub use read::{Symbols, retain_between, with_tags};
 pub use schema::{Column, Schema, SchemaError, Table, Type};
 pub use sql_view::SqlView;
-pub use summary::Summary;
+pub use summary::{Summary, hull};
 pub use texts::{TextKey, Texts};
 pub use values::Values;
 

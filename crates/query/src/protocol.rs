@@ -104,21 +104,31 @@ pub(crate) struct Census {
 pub(crate) struct StripeList {
     pub group: GroupId,
     pub snapshot: Snapshot,
-    /// Each id less the one before it.
-    gaps: Vec<u64>,
+    /// Each id less the one before it, in postcard.
+    gaps: Vec<u8>,
+    #[serde(skip)]
+    last: u64,
 }
 
 impl StripeList {
-    pub fn new(group: GroupId, snapshot: Snapshot, ids: impl Iterator<Item = StripeId>) -> Self {
-        let mut last = 0;
-        let gaps = ids.map(|id| id.0.wrapping_sub(std::mem::replace(&mut last, id.0))).collect();
-        Self { group, snapshot, gaps }
+    pub fn of(group: GroupId) -> Self {
+        Self { group, snapshot: Snapshot::default(), gaps: Vec::new(), last: 0 }
+    }
+
+    /// Members need that `snapshot` to name the stripe.
+    pub fn push(&mut self, id: StripeId, snapshot: Snapshot) {
+        let gap = id.0.wrapping_sub(std::mem::replace(&mut self.last, id.0));
+        postcard::to_io(&gap, &mut self.gaps).expect("a vector takes any number");
+        self.snapshot = snapshot.max(self.snapshot);
     }
 
     pub fn ids(&self) -> impl Iterator<Item = StripeId> {
-        self.gaps.iter().scan(0u64, |last, &gap| {
-            *last = last.wrapping_add(gap);
-            Some(StripeId(*last))
+        let (mut rest, mut last) = (&self.gaps[..], 0u64);
+        std::iter::from_fn(move || {
+            let gap;
+            (gap, rest) = postcard::take_from_bytes(rest).ok()?;
+            last = last.wrapping_add(gap);
+            Some(StripeId(last))
         })
     }
 }

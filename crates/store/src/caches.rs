@@ -18,6 +18,8 @@ use crate::strays::Strays;
 
 /// Or half of the process's descriptors, if that is less: sockets need them too.
 const FILES: u64 = 2048;
+/// Enough for a year of a table that has next to no rows in each stripe.
+const COPY_BYTES: u64 = 40 << 20;
 /// A long query visits every directory, so once they do not all fit, most are read and unpacked anew each time.
 const DIRECTORY_BYTES: u64 = 128 << 20;
 const JOINED_BYTES: u64 = 32 << 20;
@@ -83,6 +85,8 @@ type Surveys = Vec<(Lane, Arc<Presence>)>;
 
 pub struct Caches {
     pub files: Bounded<SealedFile>,
+    /// Of tiny files that there is no descriptor for.
+    pub copies: Arc<Bounded<SealedFile>>,
     pub directories: Arc<Bounded<Directory>>,
     pub joined: Arc<Bounded<Mutex<Joined>>>,
     pub presences: Arc<Bounded<Surveys>>,
@@ -94,6 +98,7 @@ impl Caches {
         let memory = host.memory();
         Caches {
             files: Bounded::new(FILES.min(host.most_files() / 2)),
+            copies: Bounded::within(memory, COPY_BYTES),
             directories: Bounded::within(memory, DIRECTORY_BYTES),
             joined: Bounded::within(memory, JOINED_BYTES),
             presences: Bounded::within(memory, PRESENCE_BYTES),
@@ -102,6 +107,7 @@ impl Caches {
     }
 
     pub fn clear(&self) {
+        self.copies.0.clear();
         self.directories.0.clear();
         self.joined.0.clear();
         self.presences.0.clear();
@@ -110,6 +116,7 @@ impl Caches {
 
     pub fn forget(&self, generation: Generation) {
         self.files.0.remove(&generation);
+        self.copies.0.remove(&generation);
         self.directories.0.remove(&generation);
         self.joined.0.remove(&generation);
         self.presences.0.remove(&generation);

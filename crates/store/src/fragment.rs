@@ -9,6 +9,7 @@ use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName
 use pack::{Packed, Presence, Selection};
 use parking_lot::Mutex;
 
+use crate::caches::Caches;
 use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
 use crate::publish::FileName;
@@ -275,13 +276,23 @@ impl Shared {
         Some(SealedFile::read(file)?).filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
     }
 
+    /// Once descriptors run short, a scan would open each file again for every step. That is most of what a tiny one costs.
+    fn file(&self, sealed: &Sealed) -> Result<Arc<SealedFile>> {
+        let Caches { files, copies, .. } = &self.caches;
+        if let Some(file) = files.get(sealed.generation).or_else(|| copies.get(sealed.generation)) {
+            return Ok(file);
+        }
+        let (cache, (file, weight)) = match self.open_file(sealed, false)? {
+            file if file.is_tiny() && files.is_crowded() => (&**copies, file.into_memory()?),
+            file => (files, (file, 1)),
+        };
+        let file = Arc::new(file);
+        cache.keep(sealed.generation, &file, weight);
+        Ok(file)
+    }
+
     pub(crate) fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
-        let file = self.caches.files.get(sealed.generation).map(Ok).unwrap_or_else(|| {
-            let file = Arc::new(self.open_file(sealed, false)?);
-            self.caches.files.keep(sealed.generation, &file, 1);
-            Ok(file)
-        });
-        let outcome = file.and_then(|file| read(&file));
+        let outcome = self.file(sealed).and_then(|file| read(&file));
         outcome.inspect_err(|&why| self.condemn(sealed.name.id, sealed.generation, why))
     }
 

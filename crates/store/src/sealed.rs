@@ -27,6 +27,8 @@ use crate::{FragmentError, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
 const READ_BYTES: usize = 3 << 10;
+/// What the allocator and a cache add to a copy.
+const ALLOCATIONS: usize = 256;
 
 /// The sections are as they were in version 2.
 const HEADER: Kind<Header> = Kind {
@@ -101,9 +103,14 @@ pub struct Sealed {
     pub wanted: AtomicBool,
 }
 
-/// An open descriptor, with its header.
+enum Sections {
+    OnDisk(Arc<dyn File>),
+    InMemory(Bytes),
+}
+
+/// An open descriptor or a copy, with its header.
 pub struct SealedFile {
-    file: Arc<dyn File>,
+    sections: Sections,
     header: Header,
     body: u64,
     len: u64,
@@ -146,7 +153,7 @@ impl SealedFile {
         let body = envelope::measure(&*file, 0, len)?;
         let header = envelope::open(HEADER, &*file, 0, body)?;
         let guides = header.lanes.iter().map(|_| OnceLock::new()).collect();
-        let sealed = SealedFile { header, file, body: body as u64, len, guides };
+        let sealed = SealedFile { header, sections: Sections::OnDisk(file), body: body as u64, len, guides };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
         let sound = usize::from(sealed.header.slot.0) < WIDTH
@@ -154,6 +161,25 @@ impl SealedFile {
             && sealed.header.zones <= sealed.header.lines
             && sealed.sections().all(within);
         if sound { Ok(sealed) } else { Err(Unreadable::Damaged) }
+    }
+
+    /// Whether a copy takes about as much memory as the kernel does for a descriptor.
+    pub fn is_tiny(&self) -> bool {
+        self.len - self.body <= READ_BYTES as u64
+    }
+
+    /// A copy, with about the memory that it takes. Each section is still checked when it is used.
+    pub fn into_memory(self) -> Result<(SealedFile, usize), FragmentError> {
+        let bytes = self.bytes(0, (self.len - self.body) as usize)?;
+        let size = size_of::<Self>() + size_of_val(&self.header.lanes[..]) + bytes.len() + ALLOCATIONS;
+        Ok((SealedFile { sections: Sections::InMemory(bytes), guides: Box::default(), ..self }, size))
+    }
+
+    fn bytes(&self, offset: u64, len: usize) -> Result<Bytes, FragmentError> {
+        Ok(match &self.sections {
+            Sections::OnDisk(file) => file.read(len, self.body + offset)?.into(),
+            Sections::InMemory(bytes) => bytes.slice(offset as usize..offset as usize + len),
+        })
     }
 
     pub fn describe(&self, generation: Generation, file_name: FileName) -> Sealed {
@@ -179,8 +205,8 @@ impl SealedFile {
     }
 
     fn section(&self, section: Section) -> Result<Bytes, FragmentError> {
-        let bytes = self.file.read(section.len as usize, self.body + section.offset)?;
-        if xxh3_64(&bytes) == section.checksum { Ok(bytes.into()) } else { Err(FragmentError::Corrupt) }
+        let bytes = self.bytes(section.offset, section.len as usize)?;
+        if xxh3_64(&bytes) == section.checksum { Ok(bytes) } else { Err(FragmentError::Corrupt) }
     }
 
     pub fn digests(&self) -> [Digest; WIDTH] {
@@ -206,7 +232,9 @@ impl SealedFile {
         let Ok(place) = self.header.lanes.binary_search_by_key(&lane, |(lane, _)| *lane) else {
             return Ok(None);
         };
-        let (section, guide) = (self.header.lanes[place].1, &self.guides[place]);
+        let section = self.header.lanes[place].1;
+        let Sections::OnDisk(file) = &self.sections else { return self.packed(section).map(Some) };
+        let guide = &self.guides[place];
         let lines = lines.filter(|_| section.len as usize > READ_BYTES);
         if let Some((guide, lines)) = guide.get().and_then(Option::as_ref).zip(lines)
             && let Some(runs) = guide.runs(lines, section.len as usize)
@@ -214,7 +242,7 @@ impl SealedFile {
             let why = Cell::new(FragmentError::Corrupt);
             let read = |run: Range<usize>, bytes: &mut [u8]| {
                 let offset = self.body + section.offset + guide.outline.bytes(run.clone()).start as u64;
-                let read = self.file.read_at(bytes, offset).map_err(|error| why.set(error.into()));
+                let read = file.read_at(bytes, offset).map_err(|error| why.set(error.into()));
                 let sound = read.is_ok() && guide.vouches_for(run, bytes);
                 if sound { Ok(()) } else { Err(pack::Malformed) }
             };

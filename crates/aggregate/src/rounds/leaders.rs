@@ -414,7 +414,7 @@ pub(super) fn thin(reply: &mut Reply, among: usize) {
 pub(super) fn share(reply: &mut Reply, among: usize) {
     let Some(Standings { ask, .. }) = reply.standings else { return };
     let named = (ask.depth.saturating_mul(MERGED_DEPTHS) / among.max(1)).max(ask.depth.saturating_mul(2));
-    keep_whole_within(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(2 * WHOLE_TASK_BYTES));
+    keep_whole_within(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(3 * WHOLE_TASK_BYTES));
     cut_down(reply, named.min(MOST_MERGED));
 }
 

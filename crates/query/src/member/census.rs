@@ -16,6 +16,8 @@ use crate::protocol::{Census, StripeList};
 
 /// Two years of a peer's fragments. Stripes that have left their groups stay here until all is forgotten.
 const MOST_FOUND: usize = 1 << 17;
+/// So many are looked up before other work gets its turn.
+const AT_ONCE: usize = 1024;
 
 /// What must be the same as when a stripe was found: the store's losses, and the last `recover`, which may rename stripes.
 type Epoch = (u64, Option<Snapshot>);
@@ -63,18 +65,8 @@ impl Census {
         let mut held = Vec::new();
         for list in &self.lists {
             let view = node.catalog.view_at(list.snapshot, Some(relay)).await?;
-            // It is read first, so that a loss during the search voids what was found.
-            let epoch = (node.reader.sealed_losses(), view.recovered_at());
-            let unknown = node.found.others(epoch, list.group, list.ids());
-            if let Some(scan) = list.scan(&view, self.table, &unknown)
-                && let Ok(local) = node.reader.local(&scan, relay).await
-            {
+            if list.find(node, relay, &view, self.table).await.is_some() {
                 held.push(list.group);
-                // Such a stripe has one name at all snapshots, and one file.
-                let lasts = |id: &StripeId| view.stripe(*id).is_some_and(|stripe| stripe.is_sealed());
-                let files =
-                    unknown.into_iter().zip(&local.fragments).filter(|(_, fragment)| fragment.is_sealed());
-                node.found.add(epoch, list.group, files.map(|(id, _)| id).filter(lasts).collect());
             }
         }
         Ok(held)
@@ -82,18 +74,28 @@ impl Census {
 }
 
 impl StripeList {
-    /// Some of the stripes by their full names, if `view` knows them all.
-    fn scan(&self, view: &View, table: TableId, ids: &[StripeId]) -> Option<Scan> {
-        let (group, snapshot) = (self.group, self.snapshot);
-        let stripes = ids.iter().map(|&id| view.stripe(id)?.name_at(snapshot)).collect::<Option<_>>()?;
-        Some(Scan {
-            table,
-            group,
-            members: view.group(group)?.members,
-            stripes,
-            snapshot,
-            altered: Snapshot::default(),
-        })
+    /// `None` unless `view` knows them all, and this member has them.
+    async fn find(&self, node: &Node, relay: PeerId, view: &View, table: TableId) -> Option<()> {
+        let (group, snapshot, members) = (self.group, self.snapshot, view.group(self.group)?.members);
+        // It is read first, so that a loss during the search voids what was found.
+        let epoch = (node.reader.sealed_losses(), view.recovered_at());
+        let unknown = node.found.others(epoch, group, self.ids());
+        let mut rest = &unknown[..];
+        loop {
+            let ids = rest.split_off(..rest.len().min(AT_ONCE))?;
+            // A stripe that all have sealed has one name at all snapshots, and one file.
+            let named = |&id| view.stripe(id).and_then(|it| Some((it.name_at(snapshot)?, it.is_sealed())));
+            let (stripes, lasting): (Vec<_>, Vec<_>) = ids.iter().map(named).collect::<Option<_>>()?;
+            let scan = Scan { table, group, members, stripes, snapshot, altered: Snapshot::default() };
+            let fragments = node.reader.local(&scan, relay).await.ok()?.fragments;
+            let files =
+                fragments.iter().zip(lasting).filter(|(fragment, lasts)| *lasts && fragment.is_sealed());
+            node.found.add(epoch, group, files.map(|(fragment, _)| fragment.name().id).collect());
+            if rest.is_empty() {
+                return Some(());
+            }
+            tokio::task::yield_now().await;
+        }
     }
 }
 

@@ -4,10 +4,10 @@
 //! whether it has its fragments, in one short message for all its groups. Ten of a group saying yes settles it. Only
 //! otherwise are they asked which ones they lack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::View;
+use catalog::{Group, View};
 use code::{DATA, PARITY};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -17,6 +17,7 @@ use net::PeerId;
 use rebuild::Encoded;
 use tokio::time::Instant;
 
+use super::sought::Lists;
 use super::{Relay, Sought, Wanted};
 use crate::error::{Failure, LostRange};
 use crate::merge::Gathered;
@@ -53,12 +54,12 @@ impl<'a> Relay<'a> {
         sought: &Sought<'_>,
         asked: &mut Asked<'a>,
     ) -> Result<Vec<LostRange>, Failure> {
-        let mut lost = Vec::new();
-        for wave in sought.waves() {
-            // Late answers to the last wave say nothing of this one.
-            asked.clear();
-            lost.extend(self.census_of_wave(view, &wave, asked).await?);
-            lost = LostRange::coalesce(lost);
+        let (doubtful, mut lost) = (self.doubtful(view, &sought.lists, asked).await, Vec::new());
+        if !doubtful.is_empty() {
+            for wave in sought.waves() {
+                lost.extend(self.ask_in_full(view, &wave, &doubtful).await?);
+                lost = LostRange::coalesce(lost);
+            }
         }
         Ok(lost)
     }
@@ -66,33 +67,50 @@ impl<'a> Relay<'a> {
     pub(super) async fn census_of_wave(
         &self,
         view: &View,
-        wanted: &[Wanted],
-        asked: &mut Asked<'a>,
+        wave: &[Wanted],
     ) -> Result<Vec<LostRange>, Failure> {
-        let mut by_group: BTreeMap<GroupId, Vec<&Wanted>> = BTreeMap::new();
-        for stripe in wanted {
-            by_group.entry(stripe.group).or_default().push(stripe);
-        }
-        let group = |id| view.group(id).expect("a stripe's group is in the same view");
+        let mut lists = Lists::default();
+        wave.iter().for_each(|stripe| lists.add(stripe));
+        let doubtful = self.doubtful(view, &lists.finish(), &mut Asked::new()).await;
+        self.ask_in_full(view, wave, &doubtful).await
+    }
+
+    /// The groups of which ten members have not said that they have all.
+    async fn doubtful(
+        &self,
+        view: &View,
+        lists: &[Encoded<StripeList>],
+        asked: &mut Asked<'a>,
+    ) -> BTreeSet<GroupId> {
         let mut by_member: BTreeMap<PeerId, Vec<Encoded<StripeList>>> = BTreeMap::new();
-        for (&id, stripes) in &by_group {
-            let snapshot = stripes.iter().map(|stripe| stripe.since).max().unwrap_or_default();
-            let list =
-                Encoded::new(StripeList::new(id, snapshot, stripes.iter().map(|stripe| stripe.name.id)));
-            group(id).members.iter().for_each(|&peer| by_member.entry(peer).or_default().push(list.clone()));
+        for list in lists {
+            for peer in group(view, list.group).members {
+                by_member.entry(peer).or_default().push(list.clone());
+            }
         }
-        let mut counts: BTreeMap<_, _> = by_group.keys().map(|&id| (id, Count::default())).collect();
+        let mut counts: BTreeMap<_, _> = lists.iter().map(|list| (list.group, Count::default())).collect();
         self.node.net.within(PATIENCE, self.count(by_member, &mut counts, asked)).await;
 
         let trusted = |id| {
-            let awaited = group(id).members.into_iter().filter(|peer| !counts[&id].answered.contains(peer));
+            let awaited =
+                group(view, id).members.into_iter().filter(|peer| !counts[&id].answered.contains(peer));
             awaited.filter(|&peer| self.round.aim == Aim::SecondOpinion && self.has_just_heard(peer)).count()
         };
-        let doubtful = by_group.into_iter().filter(|&(id, _)| counts[&id].yes + trusted(id) < DATA);
-        let ask_in_full = |(id, stripes): (_, Vec<&Wanted>)| {
-            self.sum(group(id), stripes.into_iter().cloned().collect(), None, 0)
-        };
-        Ok(Gathered::all(doubtful.map(ask_in_full).collect(), self.node).await?.lost)
+        counts.iter().filter(|&(&id, count)| count.yes + trusted(id) < DATA).map(|(&id, _)| id).collect()
+    }
+
+    async fn ask_in_full(
+        &self,
+        view: &View,
+        wave: &[Wanted],
+        groups: &BTreeSet<GroupId>,
+    ) -> Result<Vec<LostRange>, Failure> {
+        let mut by_group: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        for stripe in wave.iter().filter(|stripe| groups.contains(&stripe.group)) {
+            by_group.entry(stripe.group).or_default().push(stripe.clone());
+        }
+        let sums = by_group.into_iter().map(|(id, stripes)| self.sum(group(view, id), stripes, None, 0));
+        Ok(Gathered::all(sums.collect(), self.node).await?.lost)
     }
 
     fn has_just_heard(&self, peer: PeerId) -> bool {
@@ -126,4 +144,8 @@ impl<'a> Relay<'a> {
             }
         }
     }
+}
+
+fn group(view: &View, id: GroupId) -> &Group {
+    view.group(id).expect("a stripe's group is in the same view")
 }

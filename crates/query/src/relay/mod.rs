@@ -33,7 +33,7 @@ use self::census::Asked;
 pub use self::coded::is_linear;
 use self::deleted::Deleted;
 pub(crate) use self::retained::horizon;
-pub(crate) use self::sought::Sought;
+pub(crate) use self::sought::{Sought, Stretch};
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
@@ -134,8 +134,8 @@ impl Round {
         let (began, mut uncounted, mut has_scans) = (Instant::now(), BTreeSet::new(), false);
         for part in self.retained(view, table)? {
             let relay = Relay::new(node, &part.round, view, table);
-            let sought = Sought::new(view, self, relay.bounds.time, part.untimed);
-            groups.extend(sought.groups.keys());
+            let sought = Sought::new(view, self, relay.bounds.time, part.untimed).await;
+            groups.extend(sought.lists.iter().map(|list| list.group));
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             has_scans |= relay.has_scans.into_inner();
             traffic.add(relay.traffic.into_inner());

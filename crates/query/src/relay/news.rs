@@ -31,9 +31,9 @@ impl Relay<'_> {
     /// How new each member's view must be.
     fn needs(&self, view: &View, sought: &Sought<'_>) -> BTreeMap<PeerId, Snapshot> {
         let mut by_member = BTreeMap::new();
-        for (&group, &needed) in &sought.groups {
-            let needed = needed.max(self.table.schema.altered());
-            for peer in view.group(group).into_iter().flat_map(|group| group.members) {
+        for list in &sought.lists {
+            let needed = list.snapshot.max(self.table.schema.altered());
+            for peer in view.group(list.group).into_iter().flat_map(|group| group.members) {
                 let most = by_member.entry(peer).or_insert(needed);
                 *most = needed.max(*most);
             }

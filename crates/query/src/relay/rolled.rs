@@ -1,13 +1,11 @@
 //! Reads a rollup for what it covers, and the stripes for the rest.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use catalog::View;
 use layout::GroupId;
 
-use super::census::Asked;
 use super::sought::{Stripes, in_waves};
 use super::{Relay, Sought, Wanted};
 use crate::error::Failure;
@@ -27,7 +25,7 @@ impl Relay<'_> {
                 Err(_) => {}
             }
         }
-        self.scan_waves(view, Box::new(sought.waves().map(Cow::into_owned))).await
+        self.scan_waves(view, sought.waves()).await
     }
 
     /// Once rows are lost, the later waves are only searched for more of those.
@@ -38,7 +36,7 @@ impl Relay<'_> {
                 gathered.add(self.scan(view, wave).await?, self.node).await?;
                 self.is_under_way.store(true, Relaxed);
             } else {
-                gathered.lost.extend(self.census_of_wave(view, &wave, &mut Asked::new()).await?);
+                gathered.lost.extend(self.census_of_wave(view, &wave).await?);
             }
         }
         Ok(gathered)
@@ -53,5 +51,6 @@ fn rest<'a>(sought: &'a Sought, cover: &'a Cover) -> Stripes<'a, Vec<Wanted>> {
         by_group.values_mut().for_each(|stripes| Wanted::leave_few_to_tasks(stripes));
         by_group.into_values().flatten().collect()
     };
-    Box::new(in_waves(sought.iter().filter_map(|stripe| cover.rest_of(&stripe)), sought.wave).map(arrange))
+    let stripes = sought.iter(|stretch| cover.has_all_of(stretch));
+    Box::new(in_waves(stripes.filter_map(|stripe| cover.rest_of(&stripe)), sought.wave).map(arrange))
 }

@@ -1,20 +1,23 @@
 //! The stripes that a round must account for.
 //!
 //! A year of a cell is 400,000 stripes, and each takes some hundreds of bytes while tasks name it. So they are taken from the
-//! view a *wave* at a time, and the relay's memory does not grow with a query's span.
+//! view a *wave* at a time, and the relay keeps only a byte or two of each.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use catalog::View;
-use layout::{GroupId, Snapshot, TableId};
+use catalog::{Run, Stripe, View};
+use layout::{GroupId, Snapshot, TableId, hull};
+use rebuild::Encoded;
 
 use super::Wanted;
-use crate::plan::Span;
-use crate::protocol::Round;
+use crate::plan::{Span, overlaps};
+use crate::protocol::{Round, StripeList};
 
 /// Nearly a month of a real cell. Waiting for the last task of so many costs little.
 const WAVE: usize = 16_384;
+/// So many are passed over at once, if a rollup answers for them all.
+const STRETCH: usize = 128;
 
 pub(super) type Stripes<'a, T> = Box<dyn Iterator<Item = T> + Send + 'a>;
 
@@ -25,50 +28,93 @@ pub(crate) struct Sought<'a> {
     pub wave: usize,
     window: Option<Span>,
     only_untimed: bool,
-    /// All of them, if they are no more than a wave.
-    few: Option<Vec<Wanted>>,
-    /// Their groups, each with the snapshot that its members need.
-    pub groups: BTreeMap<GroupId, Snapshot>,
+    /// One in every `stride` of them, which is all while they are few.
+    sample: Vec<Wanted>,
+    stride: usize,
+    stretches: Vec<Stretch>,
+    /// The ids of all, by group.
+    pub lists: Vec<Encoded<StripeList>>,
+}
+
+/// Some that follow each other by id.
+pub(crate) struct Stretch {
+    pub run: Run,
+    /// Holds the times of those that have any.
+    pub time: Option<Span>,
 }
 
 impl<'a> Sought<'a> {
-    pub fn new(view: &'a View, round: &Round, window: Option<Span>, only_untimed: bool) -> Self {
+    pub async fn new(view: &'a View, round: &Round, window: Option<Span>, only_untimed: bool) -> Self {
         let (table, snapshot) = (round.job.table, round.snapshot);
         let wave = round.origin.options.wave.map_or(WAVE, |wave| wave.get().into());
-        let sought =
-            Sought { view, table, snapshot, wave, window, only_untimed, few: None, groups: BTreeMap::new() };
-        let (mut few, mut groups) = (Some(Vec::new()), BTreeMap::new());
-        for stripe in sought.look_up() {
-            let needed = groups.entry(stripe.group).or_insert(stripe.since);
-            *needed = stripe.since.max(*needed);
-            few.take_if(|few| few.len() == wave);
-            if let Some(few) = &mut few {
-                few.push(stripe);
+        let (mut sample, mut stride, mut stretches) = (Vec::new(), 1, Vec::<Stretch>::new());
+        let mut lists = Lists::default();
+        let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, only_untimed));
+        for (place, stripe) in (Box::new(all) as Stripes<Wanted>).enumerate() {
+            if place % STRETCH == 0 {
+                stretches.push(Stretch { run: stripe.name.id.into(), time: None });
+            }
+            let stretch = stretches.last_mut().expect("one has begun");
+            (stretch.run.last, stretch.time) = (stripe.name.id, hull(stretch.time, stripe.summary.time));
+            lists.add(&stripe);
+            if place == WAVE * stride {
+                (sample, stride) = (sample.into_iter().step_by(2).collect(), stride * 2);
+            }
+            if place & (stride - 1) == 0 {
+                sample.push(stripe);
+            }
+            if place % WAVE == WAVE - 1 {
+                tokio::task::yield_now().await;
             }
         }
-        Sought { few, groups, ..sought }
+        let lists = lists.finish();
+        Sought { view, table, snapshot, wave, window, only_untimed, sample, stride, stretches, lists }
     }
 
-    /// By id.
-    pub fn iter(&self) -> Stripes<'_, Cow<'_, Wanted>> {
-        match &self.few {
-            Some(few) => Box::new(few.iter().map(Cow::Borrowed)),
-            None => Box::new(self.look_up().map(Cow::Owned)),
+    /// The sum of `amount` over all of them, or a guess at it if they are many.
+    pub fn about(&self, amount: impl Fn(&Wanted) -> u64) -> u64 {
+        self.sample.iter().map(amount).sum::<u64>() * self.stride as u64
+    }
+
+    /// By id. Those of a stretch that `is_needless` may be left out.
+    pub fn iter<'s>(
+        &'s self,
+        is_needless: impl Fn(&Stretch) -> bool + Send + 's,
+    ) -> Stripes<'s, Cow<'s, Wanted>> {
+        if self.stride == 1 {
+            let stretches = self.stretches.iter().zip(self.sample.chunks(STRETCH));
+            let needed = stretches.filter(move |(stretch, _)| !is_needless(stretch));
+            return Box::new(needed.flat_map(|(_, stripes)| stripes).map(Cow::Borrowed));
         }
+        let needed = self.stretches.iter().filter(move |stretch| !is_needless(stretch));
+        let stripes = needed.flat_map(|stretch| self.view.stripes_among(self.table, stretch.run.ids()));
+        let within = stripes.filter(|stripe| {
+            self.window.is_none_or(|window| stripe.summary.time.is_some_and(|time| overlaps(window, time)))
+        });
+        Box::new(within.filter_map(|it| wanted(&it, self.snapshot, self.only_untimed)).map(Cow::Owned))
     }
 
     /// There is at least one.
-    pub fn waves(&self) -> Stripes<'_, Cow<'_, [Wanted]>> {
-        match &self.few {
-            Some(few) => Box::new([Cow::Borrowed(&few[..])].into_iter()),
-            None => Box::new(in_waves(self.look_up(), self.wave).map(Cow::Owned)),
-        }
+    pub fn waves(&self) -> Stripes<'_, Vec<Wanted>> {
+        Box::new(in_waves(self.iter(|_| false).map(Cow::into_owned), self.wave))
+    }
+}
+
+fn wanted(stripe: &Stripe, snapshot: Snapshot, only_untimed: bool) -> Option<Wanted> {
+    Wanted::at(stripe, snapshot).filter(|_| stripe.summary.untimed || !only_untimed)
+}
+
+/// Stripes' ids by group.
+#[derive(Default)]
+pub(super) struct Lists(BTreeMap<GroupId, StripeList>);
+
+impl Lists {
+    pub fn add(&mut self, &Wanted { group, name, since, .. }: &Wanted) {
+        self.0.entry(group).or_insert_with(|| StripeList::of(group)).push(name.id, since);
     }
 
-    fn look_up(&self) -> impl Iterator<Item = Wanted> + Send {
-        let within = self.view.stripes_within(self.table, self.window);
-        let sought = within.filter(|stripe| stripe.summary.untimed || !self.only_untimed);
-        sought.filter_map(|stripe| Wanted::at(&stripe, self.snapshot))
+    pub fn finish(self) -> Vec<Encoded<StripeList>> {
+        self.0.into_values().map(Encoded::new).collect()
     }
 }
 

@@ -18,7 +18,7 @@ use crate::partials;
 use crate::plan::{Span, contains, overlaps, share_of};
 use crate::protocol::{Done, Effort, Round};
 use crate::quorum::{Quorum, digest_of, first_ten};
-use crate::relay::{Relay, Sought, Wanted};
+use crate::relay::{Relay, Sought, Stretch, Wanted};
 use crate::report::{Decoding, Report, Route};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
@@ -74,7 +74,7 @@ impl<'a> Cover<'a> {
         let candidates = relay.rollups.iter().filter(|candidate| !unreadable.contains(&candidate.id));
         let covers = candidates.filter_map(|candidate| Cover::new(relay, view, candidate));
         let worth = covers.filter_map(|cover| {
-            let rows: u64 = sought.iter().map(|stripe| cover.rows_of(&stripe)).sum();
+            let rows = sought.about(|stripe| cover.rows_of(stripe));
             let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
             (rows > 0).then_some((saved, cover))
         });
@@ -128,11 +128,22 @@ impl<'a> Cover<'a> {
             .map_or(Some(NO_TIME), |place| self.runs[place].1)
     }
 
+    fn clip(&self, (lo, hi): Span) -> Span {
+        self.window.map_or((lo, hi), |window| (lo.max(window.0), hi.min(window.1)))
+    }
+
+    /// Whether [`Cover::rest_of`] surely leaves nothing of any of them.
+    pub fn has_all_of(&self, Stretch { run, time }: &Stretch) -> bool {
+        let place = Run::find(&self.runs, |&(run, _)| run, run.first);
+        place.map(|place| self.runs[place]).is_some_and(|(own, span)| {
+            run.last <= own.last
+                && span.is_none_or(|span| time.is_some_and(|time| contains(span, self.clip(time))))
+        })
+    }
+
     /// What is left for the stripe itself to answer, if anything.
     pub fn rest_of(&self, stripe: &Wanted) -> Option<Wanted> {
-        let clip =
-            |(lo, hi): Span| self.window.map_or((lo, hi), |window| (lo.max(window.0), hi.min(window.1)));
-        match (self.span_of(stripe)?, stripe.summary.time.map(clip)) {
+        match (self.span_of(stripe)?, stripe.summary.time.map(|time| self.clip(time))) {
             (span, Some(time)) if contains(span, time) => None,
             // Also if all its rows lie beside the hole, since they are then as few as if some did not.
             (span, Some(_)) if span.0 <= span.1 => Some(Wanted { hole: Some(span), ..stripe.clone() }),

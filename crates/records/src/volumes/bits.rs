@@ -67,10 +67,13 @@ impl Reader<'_> {
 
     #[inline]
     pub fn golomb(&mut self, order: u8) -> u64 {
-        let doublings = self.word().trailing_zeros();
+        let word = self.word();
+        let doublings = word.trailing_zeros();
         self.position += doublings as usize + 1;
         let bits = doublings + u32::from(order);
-        self.fixed(bits) + (1 << bits) - (1 << order)
+        let word = if doublings + bits < MOST_BITS { word >> doublings >> 1 } else { self.word() };
+        self.position += bits as usize;
+        (word & ((1 << bits) - 1)) + (1 << bits) - (1 << order)
     }
 }
 

@@ -194,14 +194,10 @@ impl Volume {
         }
         let stretch = self.marks.partition_point(|mark| mark >> PLACE_BITS <= offset) - 1;
         let mut rows = Rows { place: stretch * STRETCH, ..self.rows() };
-        loop {
-            let mut ahead = rows.clone();
-            ahead.read();
-            if ahead.before[0] as u64 >= id.0 {
-                return rows;
-            }
-            rows = ahead;
+        while rows.next_id() < id {
+            rows.read();
         }
+        rows
     }
 
     pub fn count_within(&self, ids: &RangeInclusive<StripeId>) -> usize {
@@ -220,6 +216,16 @@ pub(super) struct Rows<'a> {
 }
 
 impl Rows<'_> {
+    /// There must be a next row.
+    #[inline]
+    fn next_id(&self) -> StripeId {
+        let Rows { volume, place, before, reader } = self;
+        StripeId(match place % STRETCH {
+            0 => volume.ids.0.0 + (volume.marks[place / STRETCH] >> PLACE_BITS),
+            _ => before[0] as u64 + reader.clone().golomb(volume.orders[0]) + 1,
+        })
+    }
+
     /// Leaves the next row's numbers in `before`, and gives the place of its pile and its check.
     #[inline]
     fn read(&mut self) -> (usize, u8) {
