@@ -106,6 +106,9 @@ pub enum Command {
         domain: String,
         /// The cell that it has fragments of. If it is not listed, it goes there.
         cell: Option<CellId>,
+        /// Logs of version 22 have none.
+        #[serde(default)]
+        program: Option<format::Program>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),
@@ -140,6 +143,13 @@ pub enum Command {
     ForgetProducers {
         table: TableId,
         prefix: String,
+    },
+    /// Raises the producer's generation to at least this, and gives [`Outcome::Fenced`]. With 0 it only reads.
+    Fence {
+        table: TableId,
+        producer: String,
+        generation: u64,
+        author: Author,
     },
     CloseStripe {
         stripe: StripeId,
@@ -209,6 +219,8 @@ pub enum Command {
     NoSuchRollup {
         name: String,
     },
+
+    Upgrade(crate::UpgradeStep),
 
     /// Brings a table back from the trash, under this name.
     Undrop {
@@ -326,6 +338,7 @@ pub struct AppendRequest {
     pub sent_after: Option<Snapshot>,
     /// How many of its rows are behind the horizon, as far as the writer has heard.
     pub expired: u64,
+    pub generation: Option<crate::Generation>,
 }
 
 /// Some of an append's rows were behind the horizon when it was committed.
@@ -352,6 +365,7 @@ pub enum Outcome {
     Refused(Refusal),
     /// How many producers.
     Forgot(u64),
+    Fenced(crate::Fenced),
     Redeemed(u64),
 }
 
@@ -366,6 +380,8 @@ pub enum Refusal {
     UnknownTable,
     #[error("the producer has committed other rows under sequence {latest}")]
     StaleSequence { latest: u64 },
+    #[error("the producer has a later generation")]
+    StaleGeneration,
     #[error("the group is closed or gone, or its floor has passed the append")]
     GroupClosed,
     #[error("the members are not 14 peers of one cell, or one would get a second slot of some rows")]
@@ -400,6 +416,8 @@ pub enum Refusal {
     ForeignProducer,
     #[error("a voter's disk is full")]
     VoterFull,
+    #[error("a peer's binary lacks the version")]
+    PeersLackVersion,
     #[error("the cell would have under 14 peers")]
     TooFewPeers,
     #[error("another change of the same thing came in between")]
