@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::pages::light_bytes;
 use super::reach::Reach;
 use super::screen::Weights;
-use super::{Groups, Pager, Question, Reply, Scatter};
+use super::{Groups, Pager, Question, Reply, Scatter, terse};
 use crate::kernel::group::Numberer;
 use crate::kernel::words::indices;
 use crate::state::{State, Total};
@@ -41,7 +41,7 @@ const MOST_CANDIDATES: usize = 1 << 15;
 const LIKELY_IF_SCREENED: usize = 2048;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
-const WHOLE_TASK_BYTES: usize = 64 << 10;
+const WHOLE_TASK_BYTES: usize = 32 << 10;
 const WHOLE_LOCAL_BYTES: usize = 1 << 20;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 const POOLS: usize = 1 << 15;
@@ -127,8 +127,9 @@ pub(super) fn round_up(value: f64) -> f32 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Standings {
     /// Groups whose hashes collide share an excess, which is still a bound for each.
-    #[serde(with = "crate::wire")]
+    #[serde(with = "terse")]
     hashes: Vec<i64>,
+    #[serde(with = "crate::wire")]
     excesses: Vec<f32>,
     /// Infinite if some score has no bound.
     slack: f64,
@@ -340,6 +341,24 @@ impl Standings {
         })
     }
 
+    /// For sending. Extremes may differ only in their last digits, so they stay as they are.
+    fn make_terse(&mut self) {
+        let mut order = Vec::from_iter(0..self.hashes.len().min(self.excesses.len()));
+        order.sort_by_cached_key(|&named| terse::order_of(self.hashes[named]));
+        let adds = self.ask.ranking.adds;
+        self.keep(&order, |excess| if adds { terse::coarse(excess) } else { excess });
+        self.reach.iter_mut().for_each(Reach::coarsen);
+    }
+
+    /// Names only these of its groups, in this order.
+    fn keep(&mut self, kept: &[usize], excess: impl Fn(f32) -> f32) {
+        if let Some(Doubts { shares, .. }) = &mut self.doubts {
+            *shares = kept.iter().filter_map(|&named| shares.get(named).copied()).collect();
+        }
+        (self.hashes, self.excesses) =
+            kept.iter().map(|&named| (self.hashes[named], excess(self.excesses[named]))).unzip();
+    }
+
     fn excesses(&self) -> Vec<f64> {
         self.excesses.iter().map(|&excess| excess.into()).collect()
     }
@@ -408,14 +427,16 @@ pub(super) fn thin(reply: &mut Reply, among: usize) {
     let Some(Standings { ask, ref reach, .. }) = reply.standings else { return };
     let named = reach.as_ref().map(|_| share(ask.depth.saturating_mul(MERGED_DEPTHS)).max(ask.depth / 4));
     cut_down(reply, named.unwrap_or(MOST_MERGED));
+    reply.standings.iter_mut().filter(|_| among > 1).for_each(Standings::make_terse);
 }
 
 /// A lead's tasks have few leaders in common, or all. Either way little is forgotten, next to their slacks.
 pub(super) fn share(reply: &mut Reply, among: usize) {
     let Some(Standings { ask, .. }) = reply.standings else { return };
     let named = (ask.depth.saturating_mul(MERGED_DEPTHS) / among.max(1)).max(ask.depth.saturating_mul(2));
-    keep_whole_within(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(3 * WHOLE_TASK_BYTES));
+    keep_whole_within(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(2 * WHOLE_TASK_BYTES));
     cut_down(reply, named.min(MOST_MERGED));
+    reply.standings.iter_mut().for_each(Standings::make_terse);
 }
 
 fn keep_whole_within(reply: &mut Reply, bytes: usize) {
@@ -431,12 +452,7 @@ fn cut_down(reply: &mut Reply, named: usize) {
     let (excesses, ranking) = (standings.excesses(), standings.ask.ranking);
     if let Some(forgotten) = nth_greatest(&excesses, named) {
         let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);
-        if let Some(Doubts { shares, .. }) = &mut standings.doubts {
-            *shares = kept.clone().filter_map(|named| shares.get(named).copied()).collect();
-        }
-        (standings.hashes, standings.excesses) = kept
-            .map(|named| (standings.hashes[named], round_up(ranking.excess(excesses[named], forgotten))))
-            .unzip();
+        standings.keep(&Vec::from_iter(kept), |excess| round_up(ranking.excess(excess.into(), forgotten)));
         standings.slack = ranking.combine(standings.slack, forgotten);
         standings.reach.iter_mut().for_each(|reach| reach.add(forgotten));
     }

@@ -9,6 +9,7 @@ mod pages;
 mod quantile;
 mod reach;
 pub(crate) mod screen;
+mod terse;
 
 use async_trait::async_trait;
 use layout::Table;

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::leaders::round_up;
+use super::terse::coarse;
 use crate::Keys;
 use crate::kernel::group::{Column, Fingerprints};
 
@@ -16,7 +17,10 @@ const HASHED_AT_ONCE: usize = 2048;
 
 /// For each key column, the fingerprints of its values with their slacks. Values that share one share a sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Reach(Vec<Vec<(u16, f32)>>);
+pub(super) struct Reach(Vec<Slacks>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Slacks(#[serde(with = "crate::wire")] Vec<(u16, f32)>);
 
 impl Reach {
     /// Of the keys of so many `tasks`. `None` also for keys of one column, whose values are the groups themselves.
@@ -37,7 +41,7 @@ impl Reach {
                     return None;
                 }
             }
-            Some(values)
+            Some(Slacks(values))
         };
         (keys.columns.len() > 1).then(|| keys.columns.iter().map(values).collect::<Option<_>>().map(Reach))?
     }
@@ -47,7 +51,7 @@ impl Reach {
         let add_up = |column: usize| {
             let (mut places, mut sums) = (hashbrown::HashMap::new(), Vec::new());
             for part in &parts {
-                for &(value, slack) in part.0.get(column)? {
+                for &(value, slack) in &part.0.get(column)?.0 {
                     let place = *places.entry(value).or_insert_with(|| {
                         sums.push((value, 0.0));
                         sums.len() as u32 - 1
@@ -55,23 +59,30 @@ impl Reach {
                     sums[place as usize].1 += f64::from(slack);
                 }
             }
-            Some(sums.into_iter().map(|(value, sum)| (value, round_up(sum))).collect())
+            Some(Slacks(sums.into_iter().map(|(value, sum)| (value, round_up(sum))).collect()))
         };
         (0..parts.first()?.0.len()).map(add_up).collect::<Option<_>>().map(Reach)
     }
 
     /// Any group of these tasks may score this much more than was said.
     pub fn add(&mut self, forgotten: f64) {
-        self.0.iter_mut().flatten().for_each(|(_, slack)| *slack = round_up(f64::from(*slack) + forgotten));
+        self.slacks().for_each(|slack| *slack = round_up(f64::from(*slack) + forgotten));
+    }
+
+    pub fn coarsen(&mut self) {
+        self.slacks().for_each(|slack| *slack = coarse(*slack));
+    }
+
+    fn slacks(&mut self) -> impl Iterator<Item = &mut f32> {
+        self.0.iter_mut().flat_map(|values| &mut values.0).map(|(_, slack)| slack)
     }
 
     pub fn slack(&self) -> f64 {
-        let greatest =
-            |values: &Vec<(u16, f32)>| values.iter().fold(0f32, |most, &(_, slack)| most.max(slack));
+        let greatest = |values: &Slacks| values.0.iter().fold(0f32, |most, &(_, slack)| most.max(slack));
         self.0.iter().map(greatest).fold(f32::INFINITY, f32::min).into()
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|values| size_of_val(&values[..])).sum()
+        self.0.iter().map(|values| size_of_val(&values.0[..])).sum()
     }
 }

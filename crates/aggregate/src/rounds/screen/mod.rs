@@ -11,7 +11,7 @@
 
 mod grades;
 mod pools;
-mod seeds;
+pub(super) mod seeds;
 
 use expr::{Expr, ValueType};
 use serde::{Deserialize, Serialize};

@@ -23,11 +23,11 @@ pub(super) fn pool_of(seed: i64) -> u16 {
     ((seed as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - POOL_BITS)) as u16
 }
 
-pub(super) fn hash_of(seed: i64) -> u64 {
+pub(crate) fn hash_of(seed: i64) -> u64 {
     mix(seed as u64)
 }
 
-pub(super) fn seed_of(hash: u64) -> i64 {
+pub(crate) fn seed_of(hash: u64) -> i64 {
     let word = (hash ^ (hash >> 31) ^ (hash >> 62)).wrapping_mul(0x3196_42b2_d24d_8ec3);
     let word = (word ^ (word >> 27) ^ (word >> 54)).wrapping_mul(0x96de_1b17_3f11_9089);
     (word ^ (word >> 30) ^ (word >> 60)).wrapping_sub(0x9e37_79b9_7f4a_7c15) as i64
