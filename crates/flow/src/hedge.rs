@@ -268,8 +268,11 @@ mod tests {
     #[test]
     fn the_last_few_get_their_time_after_the_others_have_answered() {
         let mut round = Round::of(140, 4);
-        assert_eq!(round.out(19, 140, 8, silent(19)), NONE);
-        assert_eq!(round.out(20, 140, 2, silent(20)), [0, 1]);
+        assert_eq!(round.out(13, 140, 8, silent(13)), NONE);
+        assert_eq!(round.out(14, 140, 2, silent(14)), [0, 1]);
+        let mut round = Round::of(14, 4);
+        assert_eq!(round.out(19, 14, 4, silent(19)), NONE);
+        assert_eq!(round.out(20, 14, 2, silent(20)), [0, 1]);
     }
 
     #[test]
