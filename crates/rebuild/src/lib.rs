@@ -39,6 +39,7 @@ use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
 
+pub use encoded::Encoded;
 pub use scan::Scan;
 pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
