@@ -136,6 +136,7 @@ async fn fleet() {
         address: "127.0.0.1:1".into(),
         domain: format!("m{}", id / 36),
         cell: None,
+        zone: None,
     };
     join_all((PEERS..9000).map(|id| peer.propose(join(id)))).await;
     eventually(async || (peer.catalog.view().peers().len() == 9000).then_some(())).await;

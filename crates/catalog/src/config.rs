@@ -1,12 +1,13 @@
 //! How a peer finds the cluster, and the settings that a cluster is founded with.
 
 use net::PeerId;
-use records::{CellId, Settings};
+use records::{CellId, FailureZone, Settings};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
     pub domain: String,
+    pub zone: Option<FailureZone>,
     /// The cell that this peer's disk has fragments of.
     pub cell: Option<CellId>,
     /// Peers to ask for the cluster. The first of them founds it, once every one of them has said that it

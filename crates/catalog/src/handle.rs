@@ -12,6 +12,7 @@ use records::{Access, CellId, Command, Outcome, Proposal, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
+use crate::departure::Departure;
 use crate::feed::{Feed, Following};
 use crate::join::Joiner;
 use crate::latest::{Reader, Way, Witnesses};
@@ -43,6 +44,7 @@ struct Parts {
     reader: Arc<Reader>,
     feed: Arc<Feed>,
     outbox: Arc<Outbox>,
+    departure: Arc<Departure>,
     recovery: Arc<Recovery>,
 }
 
@@ -74,7 +76,16 @@ impl Catalog {
             arbiters: arbiters.clone(),
             outbox: outbox.clone(),
         });
+        let departure = Arc::new(Departure {
+            link: link.clone(),
+            seat: seat.clone(),
+            views: views.clone(),
+            feed: feed.clone(),
+            outbox: outbox.clone(),
+            begun: Default::default(),
+        });
         let joiner = Arc::new(Joiner {
+            departure: departure.clone(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),
@@ -119,6 +130,7 @@ impl Catalog {
             reader,
             feed,
             outbox,
+            departure,
             recovery,
         })))
     }
@@ -129,6 +141,11 @@ impl Catalog {
         if self.view().snapshot() == Snapshot(0) {
             self.0.link.note_informant(peer);
         }
+    }
+
+    /// Gives this peer's duties to others, if there are any, before its process ends.
+    pub async fn hand_over(&self) {
+        self.0.departure.hand_over().await;
     }
 
     /// Ends its tasks, as the death of the process would.

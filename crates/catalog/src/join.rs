@@ -12,10 +12,11 @@ use layout::Snapshot;
 use layout::log::ClusterId;
 use net::{PeerId, Request};
 use records::panel::{Panel, Panels};
-use records::{CellId, Command, Settings, State};
+use records::{CellId, Command, Settings, State, WIDTH};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::departure::Departure;
 use crate::machine::{Replicated, Seat};
 use crate::propose::Outbox;
 use crate::routes::Routes;
@@ -45,6 +46,7 @@ pub(crate) struct Joiner {
     pub views: Arc<Views>,
     pub routes: Arc<Routes>,
     pub outbox: Arc<Outbox>,
+    pub departure: Arc<Departure>,
 }
 
 impl Joiner {
@@ -115,12 +117,14 @@ impl Joiner {
     /// Founds the cluster, with what all the seeds have said.
     async fn found(&self, heard: &Heard) {
         let mut seen = BTreeMap::<&str, usize>::new();
-        let mut seeds: Vec<_> = self.config.seeds.iter().collect();
-        seeds.sort_by_cached_key(|(seed, _)| {
-            *seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default()
-        });
-        let voters: BTreeMap<_, _> = seeds.into_iter().take(VOTERS).cloned().collect();
         let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
+        // Neighbours in the list are likely to be at one site. With two groups or fewer, that site is needed anyway.
+        let stride = if expected_peers as usize > 2 * WIDTH { 2 } else { 1 };
+        let mut seeds: Vec<_> = self.config.seeds.iter().enumerate().collect();
+        seeds.sort_by_cached_key(|(place, (seed, _))| {
+            (*seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default(), place % stride)
+        });
+        let voters: BTreeMap<_, _> = seeds.into_iter().take(VOTERS).map(|(_, seed)| seed.clone()).collect();
         let mut state = State::new(
             ClusterId(self.link.host.random()),
             Settings { expected_peers, ..self.config.settings },
@@ -152,6 +156,7 @@ impl Joiner {
 
     /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen
     /// that one alive. Otherwise the listed address is a dead process's, or one that `recover` has brought back.
+    /// An earlier process's word that it is stopping may come late, too.
     async fn keep_address(&self) {
         let mut views = self.views.watch();
         let mut joined = tokio::select! {
@@ -164,13 +169,18 @@ impl Joiner {
                 let view = views.borrow_and_update().clone();
                 match view.peer(self.link.me()) {
                     Some(me) if view.snapshot() >= joined && me.address != self.link.net.address() => {
-                        break me.address.clone();
+                        break Some(me.address.clone());
+                    }
+                    Some(me) if view.snapshot() >= joined && me.stopping && !self.departure.has_begun() => {
+                        break None;
                     }
                     _ => drop(view),
                 }
                 let _ = views.changed().await;
             };
-            if self.link.net.give_way_to(&address).await {
+            if let Some(address) = address
+                && self.link.net.give_way_to(&address).await
+            {
                 return;
             }
             sleep(LONGEST_PATIENCE).await;
@@ -195,7 +205,13 @@ impl Joiner {
     async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.link.net.address().to_owned(), self.config.domain.clone());
         self.outbox
-            .until_decided(Command::Join { peer: self.link.me(), address, domain, cell: self.config.cell })
+            .until_decided(Command::Join {
+                peer: self.link.me(),
+                address,
+                domain,
+                cell: self.config.cell,
+                zone: self.config.zone.clone(),
+            })
             .await
     }
 

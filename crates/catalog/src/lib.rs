@@ -7,7 +7,7 @@
 //! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
-//! - `steward` is the leader's work, and `join` is a newcomer's.
+//! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
 //! - `handle` puts them together.
 //!
@@ -15,6 +15,7 @@
 
 mod arbiters;
 mod config;
+mod departure;
 mod error;
 mod feed;
 mod handle;
@@ -39,6 +40,7 @@ pub use records::{
     ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target,
     Ticket, Undated, Verifier, View, seats, seniority,
 };
+pub use records::{Batches, FailureZone, GroupOutline};
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, StripeRef, Tally};
 pub use records::{Find, Finds, Found, Remainder};

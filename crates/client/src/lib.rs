@@ -109,6 +109,11 @@ impl Client {
         self.send(&Request::get(path)).await.0
     }
 
+    /// For a request with a body that changes nothing.
+    pub async fn consult(&self, path: &str, body: &Value) -> Result<Value, Failure> {
+        self.send(&Request::post(path, body)).await.0
+    }
+
     /// For what needs no body, and may be done twice.
     pub async fn post(&self, path: &str) -> Result<Value, Failure> {
         self.awake().await.send(&Request { method: Method::POST, ..Request::get(path) }).await.0

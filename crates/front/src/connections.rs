@@ -33,6 +33,8 @@ pub const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
 const RECHECK: Duration = Duration::from_millis(500);
 /// The client that took the last descriptor has this long to send its request.
 const NEW_FOR: Duration = Duration::from_secs(1);
+/// A client that has sent nothing for so long after connecting, or after an answer, is not about to.
+const QUIET: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Connections {
@@ -44,6 +46,8 @@ pub struct Connections {
 struct Table {
     open: BTreeMap<u64, Entry>,
     opened: u64,
+    /// The port is closed, and the process about to end.
+    is_closing: bool,
 }
 
 #[derive(Clone)]
@@ -52,6 +56,8 @@ struct Entry {
     stage: Stage,
     since: Instant,
     has_token: bool,
+    /// Some of an answer waits for the client to read on.
+    is_blocked: bool,
     buffered: usize,
     close: CancellationToken,
 }
@@ -79,6 +85,7 @@ impl Connections {
             stage: Stage::Waiting,
             since,
             has_token: false,
+            is_blocked: false,
             buffered: 0,
             close: close.clone(),
         };
@@ -88,6 +95,16 @@ impl Connections {
             table.close_stalest();
         }
         Connection(Arc::new(Registration { id, close, all: self.clone() }))
+    }
+
+    /// Waits until no client is in the middle of a request or of an answer.
+    pub async fn see_out(&self) {
+        self.table.lock().is_closing = true;
+        let is_idle =
+            |it: &Entry| it.stage == Stage::Waiting && !it.is_blocked && it.since.elapsed() >= QUIET;
+        while !self.table.lock().open.values().all(is_idle) {
+            sleep(QUIET / 4).await;
+        }
     }
 }
 
@@ -170,6 +187,11 @@ impl Connection {
         }
     }
 
+    /// Whether the client should take its next request to another peer.
+    pub fn is_last_request(&self) -> bool {
+        self.0.all.table.lock().is_closing
+    }
+
     pub fn showed_token(&self) {
         self.update(|entry| entry.has_token = true);
     }
@@ -227,6 +249,9 @@ struct Watched {
 
 impl Watched {
     fn pace_write(&mut self, cx: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if written.is_pending() != self.blocked.is_some() {
+            self.connection.update(|entry| entry.is_blocked = written.is_pending());
+        }
         if let Poll::Ready(written) = written {
             let waited = self.blocked.take().map_or(Duration::ZERO, |(since, _)| since.elapsed());
             return Poll::Ready(written.inspect(|&bytes| self.pace.record(waited, bytes)));

@@ -26,11 +26,22 @@ const MAX_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 360
 /// Any connection may have this much of a request in memory, so a short one never waits for another client.
 const FREE_BYTES: usize = 16 << 10;
 
-/// Serves both ports. Never returns.
-pub async fn serve(http: TcpListener, postgres: TcpListener, door: Door, peer: Peer, host: Host) {
+/// Serves both ports. At `stop` it closes them, and returns once the requests that have begun are answered.
+pub async fn serve(
+    http: TcpListener,
+    postgres: TcpListener,
+    door: Door,
+    peer: Peer,
+    host: Host,
+    stop: impl Future<Output = ()>,
+) {
     let [http, postgres] = listen::Listener::pair([http, postgres], host.memory());
-    tokio::join!(
-        http::serve(http, door.clone(), peer.clone(), host.clone()),
-        postgres::serve(postgres, door, peer, host)
-    );
+    let clients = [http.connections(), postgres.connections()];
+    tokio::select! {
+        biased;
+        () = http::serve(http, door.clone(), peer.clone(), host.clone()) => {}
+        () = postgres::serve(postgres, door, peer, host) => {}
+        () = stop => {}
+    }
+    futures::future::join_all(clients.iter().map(connections::Connections::see_out)).await;
 }

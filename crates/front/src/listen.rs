@@ -44,6 +44,10 @@ impl Listener {
         ]
     }
 
+    pub fn connections(&self) -> Connections {
+        self.connections.clone()
+    }
+
     /// Serves each connection in a task of its own. Never returns.
     pub async fn accept<F>(self, serve: impl Fn(TcpStream, Connection) -> F)
     where

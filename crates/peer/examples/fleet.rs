@@ -94,7 +94,7 @@ fn add_cell(state: &mut State, cell: CellId, stripes: usize) {
     let peers = || (0..PEERS_IN_A_CELL).map(|number| PeerId(cell.0 * PEERS_IN_A_CELL + number));
     for peer in peers() {
         let (address, domain) = (format!("nowhere {peer}"), format!("switch-{peer}"));
-        run(state, Command::Join { peer, address, domain, cell: None });
+        run(state, Command::Join { peer, address, domain, cell: None, zone: None });
     }
     run(state, Command::Admit(peers().map(|peer| (peer, cell)).collect()));
     for _ in 0..HOMES {
@@ -148,7 +148,8 @@ async fn commit(rate: u64, file: &str) {
     ) = open(file);
     let net =
         Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await.expect("its port");
-    let config = catalog::Config { domain, cell: None, seeds, founding, settings: settings.catalog };
+    let config =
+        catalog::Config { domain, cell: None, zone: None, seeds, founding, settings: settings.catalog };
     let catalog = Catalog::start(config, host, net).await.expect("its files");
     catalog.placed().await;
     let mut homes = Vec::new();

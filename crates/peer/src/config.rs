@@ -20,6 +20,9 @@ pub struct Config {
     pub founding: catalog::Founding,
     /// Peers that may fail together have the same domain.
     pub domain: String,
+    /// Its machine's site or region. It counts only while the catalog has none for this peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<catalog::FailureZone>,
     /// `None` turns TLS between peers off, which is for simulations.
     pub credentials: Option<Credentials>,
     /// Of the token that the cluster was founded with.

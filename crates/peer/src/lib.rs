@@ -41,7 +41,7 @@ use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint};
 pub use append::{Ack, Admission, Envelope};
-pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
+pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use escrow::Escrow;
@@ -50,7 +50,7 @@ pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
 pub use running::RunningQuery;
 pub use statement::{Answer, Options, Stats};
-pub use status::{Map, Status};
+pub use status::{Map, Rollout, Status, Whereabouts};
 
 #[derive(Clone)]
 pub struct Peer(Arc<Parts>);
@@ -89,15 +89,21 @@ impl Peer {
         let disk = host.blocking(move || OwnedDisk::claim(disk, owner)).await?;
         let host = host.with_disk(Arc::new(disk));
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
-        let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
+        let Config { id, listen, advertise, credentials, domain, zone, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &host, &store);
         let cell = upkeep::cell_of_most(&store);
-        let catalog =
-            catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
+        let catalog = catalog::Config {
+            domain,
+            zone,
+            cell,
+            seeds,
+            founding: config.founding,
+            settings: settings.catalog,
+        };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         // Only now is it known that this version can read all the files, and so may change them.
         store.remove_unfinished().await;
@@ -170,15 +176,22 @@ impl Peer {
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
     }
 
+    /// Gives its vote and its other duties to peers that stay, if there are any. The process must end afterwards.
+    pub async fn hand_over_duties(&self) {
+        self.0.catalog.hand_over().await;
+    }
+
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.
     pub async fn forked(&self) {
         self.0.catalog.forked().await;
     }
 
-    /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
+    /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again. It is
+    /// not ready once it has begun to stop.
     pub fn is_ready(&self) -> bool {
         let view = self.0.catalog.view();
-        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell()) && self.0.catalog.is_caught_up()
+        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell() && !me.stopping)
+            && self.0.catalog.is_caught_up()
     }
 
     /// The table as this peer last heard of it, without waiting if it has. It may since have been altered, or

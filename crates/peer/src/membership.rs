@@ -1,6 +1,9 @@
-//! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
+//! Taking a peer out of the cluster, or putting it into a zone. The operator only marks it; its cell's failure detector and members do the moving.
 
-use catalog::{Command, Outcome, Recovered, Refusal, View};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use catalog::{Command, FailureZone, Outcome, Recovered, Refusal, View};
 use futures::future::try_join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
@@ -25,7 +28,55 @@ fn unknown(peer: PeerId) -> Error {
     Error::BadRequest(format!("there is no peer {peer}; check the id"))
 }
 
+/// Finds peers by what an operator calls them: an id, an IP address, or a failure domain.
+pub(crate) struct Directory(BTreeMap<String, Vec<PeerId>>);
+
+impl Directory {
+    pub fn of(view: &View) -> Directory {
+        let mut names = BTreeMap::<String, Vec<PeerId>>::new();
+        for peer in view.peers() {
+            let ip = peer.ip().map(|ip| ip.to_string()).filter(|ip| *ip != peer.domain);
+            ip.into_iter()
+                .chain([peer.domain.clone()])
+                .for_each(|name| names.entry(name).or_default().push(peer.id));
+        }
+        names.extend(view.peers().map(|peer| (peer.id.to_string(), vec![peer.id])));
+        Directory(names)
+    }
+
+    pub fn find(&self, name: &str) -> Option<&[PeerId]> {
+        let spelling = name.parse().map_or_else(|_| name.to_owned(), |ip: IpAddr| ip.to_string());
+        self.0.get(&spelling).map(Vec::as_slice)
+    }
+}
+
 impl Peer {
+    /// Puts machines into zones, all at once. Returns the names that no peer has, since an inventory may list more.
+    pub async fn set_zones(
+        &self,
+        order: Order,
+        machines: BTreeMap<String, String>,
+    ) -> Result<Vec<String>, Error> {
+        let asked = self.begin_change(order).await?;
+        let (directory, mut unknown) = (Directory::of(&self.0.catalog.view()), Vec::new());
+        let mut zones = BTreeMap::<FailureZone, Vec<PeerId>>::new();
+        for (machine, zone) in machines {
+            let zone =
+                zone.parse().map_err(|why| Error::BadRequest(format!("nothing was changed: {why}")))?;
+            match directory.find(&machine) {
+                Some(peers) => zones.entry(zone).or_default().extend(peers),
+                None => unknown.push(machine),
+            }
+        }
+        if zones.is_empty() {
+            return Err(Error::BadRequest(
+                "the cluster has none of these machines; check the addresses".into(),
+            ));
+        }
+        self.change(asked, Command::SetZones(zones.into_iter().collect())).await?;
+        Ok(unknown)
+    }
+
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
     pub async fn drain(&self, order: Order, peer: PeerId, draining: bool) -> Result<Seats, Error> {
         let asked = self.begin_change(order).await?;

@@ -144,6 +144,11 @@ impl Status {
             ("peers_down", "Peers that do not answer", peers.down.len()),
             ("peers_full", "Peers whose disks are full or failing", peers.full.len()),
             ("peers_slow", "Peers whose disks or links stay slow", peers.slow.len()),
+            (
+                "zones_needed",
+                "Zones without which queries or appends would fail",
+                self.zones.iter().filter(|zone| !zone.can_be_lost).count(),
+            ),
             ("stripes", "All stripes", stripes.total),
             ("stripes_degraded", "Stripes that could not survive four more losses", stripes.degraded),
             ("stripes_unreadable", "Stripes with fewer than ten fragments within reach", stripes.unreadable),

@@ -145,8 +145,11 @@ impl Common {
             CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
             CommonChange::Peer(peer) => {
                 self.cells.entry(peer.cell).or_default().insert(peer.id);
-                if self.peers.insert(peer.id, peer.clone()).is_none_or(|old| old.domain != peer.domain) {
-                    self.lines = Arc::default();
+                let has_moved = |old: Arc<PeerInfo>| {
+                    (&old.address, &old.domain, &old.zone) != (&peer.address, &peer.domain, &peer.zone)
+                };
+                if self.peers.insert(peer.id, peer.clone()).is_none_or(has_moved) {
+                    (self.lines, self.geography) = Default::default();
                 }
             }
             CommonChange::Access(change) => self.access.apply(change),
@@ -154,7 +157,7 @@ impl Common {
                 let peer = self.peers.remove(id).expect("only known peers are removed");
                 self.cells[&peer.cell].remove(id);
                 self.access.note_removed(*id);
-                self.lines = Arc::default();
+                (self.lines, self.geography) = Default::default();
             }
         }
     }

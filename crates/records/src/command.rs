@@ -106,12 +106,21 @@ pub enum Command {
         domain: String,
         /// The cell that it has fragments of. If it is not listed, it goes there.
         cell: Option<CellId>,
+        /// It counts only while the catalog has none for the peer.
+        #[serde(default)]
+        zone: Option<crate::FailureZone>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),
     SetUp {
         peer: PeerId,
         up: bool,
+    },
+    /// Puts these peers into these zones. Those that are not listed are passed over.
+    SetZones(Vec<(crate::FailureZone, Vec<PeerId>)>),
+    /// A peer's own word that its process is about to end. Its next [`Command::Join`] takes that back.
+    SetStopping {
+        peer: PeerId,
     },
     SetDraining {
         peer: PeerId,

@@ -5,11 +5,13 @@
 //! - `view` is one cell's part of the state, and `history` holds the changes that keep a view current.
 //! - `stripes` indexes a cell's stripes, so that nothing has to pass over all of them.
 //! - `volumes` packs a cell's old stripes into a few bytes each.
+//! - `zones` says which machines may fail together, and `batches` which may be restarted together.
 //! - `panel` says which peers decide between the voters and a `recover` that would give them up.
 //!
 //! Nothing here does I/O, reads a clock or knows Raft, so the same commands give the same records on every peer.
 
 mod access;
+mod batches;
 mod change;
 mod clock;
 mod command;
@@ -32,8 +34,10 @@ mod stripes;
 mod trash;
 mod view;
 mod volumes;
+mod zones;
 
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
+pub use batches::{Batches, GroupOutline};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
 pub use command::{
@@ -57,6 +61,7 @@ pub use stripes::{Cohort, Tally};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};
 pub use volumes::StripeRef;
+pub use zones::{BadZoneName, FailureZone, Geography};
 
 /// The slots of a group.
 pub const WIDTH: usize = 14;

@@ -6,6 +6,7 @@ use layout::{Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeNa
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::FailureZone;
 use crate::entries::Entries;
 
 /// A cell: some 140 peers that own their groups and stripes.
@@ -59,6 +60,11 @@ pub struct PeerInfo {
     /// Its drain has ended. It gets no seat again, even if appends need one more peer, since it may be switched off at any moment.
     pub drained: bool,
     pub condition: Condition,
+    #[serde(default)]
+    pub zone: Option<FailureZone>,
+    /// Its process has been told to stop, and the next has yet to join. It keeps its fragments, and gives up its duties.
+    #[serde(default)]
+    pub stopping: bool,
 }
 
 /// A peer that is not sound takes no new slot and no vote either.
@@ -75,10 +81,10 @@ pub enum Condition {
 impl PeerInfo {
     /// Whether the peer may be given a new slot or a vote.
     pub fn is_eligible(&self) -> bool {
-        self.up && self.is_willing()
+        self.up && !self.stopping && self.is_willing()
     }
 
-    /// Whether it is eligible whenever it is up.
+    /// Whether it is eligible whenever it runs.
     pub fn is_willing(&self) -> bool {
         !self.draining && self.condition == Condition::Sound
     }

@@ -43,9 +43,12 @@ pub struct Common {
     pub trash: OrdMap<TableId, crate::Trashed>,
     #[serde(default)]
     pub clock: crate::Clock,
-    /// Worked out from `cells` and the peers' domains, and forgotten when those change.
+    /// Worked out from `cells` and where the peers are, and forgotten when those change.
     #[serde(skip)]
     pub lines: Arc<OnceLock<crate::feeders::Lines>>,
+    /// Likewise.
+    #[serde(skip)]
+    pub geography: Arc<OnceLock<crate::Geography>>,
 }
 
 /// The part that only one cell follows.

@@ -17,6 +17,7 @@ use host::{Disk, LocalDisk, Machine};
 use itertools::Itertools;
 use net::PeerId;
 use net::identity::Authority;
+use peer::FailureZone;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -222,6 +223,7 @@ impl PeerFile {
             listen: site.bound(2).to_string(),
             advertise: site.listen.map(|_| site.address(2).to_string()),
             domain: site.domain.clone(),
+            zone: site.zone.clone(),
             credentials: Some(authority.issue_at(id, Some(site.first.ip()))?),
             ..self.peer.clone()
         };
@@ -347,6 +349,7 @@ pub struct Site {
     /// Where it listens, if not where it is reached.
     pub listen: Option<IpAddr>,
     pub domain: String,
+    pub zone: Option<FailureZone>,
 }
 
 impl Site {
@@ -356,6 +359,7 @@ impl Site {
         first_port: u16,
         peers: NonZero<u16>,
         domain: &str,
+        zone: Option<&FailureZone>,
     ) -> anyhow::Result<Vec<Self>> {
         let ports = u32::from(peers.get()) * u32::from(PORTS_A_PEER);
         ensure!(u32::from(first_port) + ports <= 1 << 16, "the ports run out; lower --first-port");
@@ -363,6 +367,7 @@ impl Site {
             first: SocketAddr::new(machine, first_port + nth * PORTS_A_PEER),
             listen: None,
             domain: domain.into(),
+            zone: zone.cloned(),
         };
         Ok((0..peers.get()).map(site).collect())
     }
@@ -412,6 +417,7 @@ impl Charter {
             seeds,
             founding: Default::default(),
             domain: String::new(),
+            zone: None,
             credentials: None,
             root_token: peer::fingerprint(&token),
             root_verifier: peer::scram::verifier(&token),

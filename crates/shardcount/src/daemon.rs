@@ -1,7 +1,4 @@
-//! `shardcount peer`: one peer, until it is killed.
-//!
-//! Only listeners stop in an orderly way: on SIGTERM or Ctrl-C they commit what they hold. Whatever was acknowledged is
-//! on disk already, so for the rest every stop is a crash, and recovery is exercised by every start.
+//! `shardcount peer`: one peer, until it is killed or told to stop.
 
 use std::fs::{File, Permissions, TryLockError};
 use std::io::IsTerminal;
@@ -15,17 +12,15 @@ use anyhow::{Context, ensure};
 use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::{Founding, Peer};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator;
 use crate::config::PeerFile;
 use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
+use crate::stopping::{Ports, StopSignals, stop_in_order};
 
 /// Set by a supervisor to its own pid, for a peer that must not outlive it.
 pub const PARENT: &str = "SHARDCOUNT_PARENT";
-/// Peers with listeners that are stopped together need each other for their last appends.
-const SERVE_OTHERS_STOPPING: Duration = Duration::from_secs(2);
 const DISK_THREADS: usize = 8;
 const MAX_OPEN_FILES: u64 = 1 << 16;
 /// Running a query recurses over its plan. Only the pages that it touches cost memory.
@@ -133,18 +128,21 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     // Caught before the ports open, so that no record is taken and then lost to the signal.
-    let signals = (!file.listeners.is_empty()).then(StopSignals::catch).transpose()?;
+    let (signals, listens, ports) = (StopSignals::catch()?, !file.listeners.is_empty(), Ports::default());
     let listeners = collector::start(file.listeners, &peer).await?;
-    if let Some(signals) = signals {
-        tokio::spawn(stop_in_order(signals, listeners));
-    }
+    tokio::spawn(stop_in_order(signals, peer.clone(), listens.then_some(listeners), ports.clone()));
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::spawn(start_afresh_if_forked(peer.clone()));
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
     }
+    let serve_clients = async {
+        front::serve(http, postgres, door, peer.clone(), host, ports.close.cancelled()).await;
+        ports.drained.cancel();
+        std::future::pending().await
+    };
     tokio::select! {
-        () = front::serve(http, postgres, door, peer.clone(), host) => {}
+        () = serve_clients => {}
         error = peer.met_another_version() => {
             tracing::error!(%error, "the peer cannot run");
             std::process::exit(1)
@@ -156,41 +154,6 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-struct StopSignals([Signal; 2]);
-
-impl StopSignals {
-    fn catch() -> std::io::Result<Self> {
-        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
-    }
-
-    async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    }
-}
-
-/// A second signal ends the wait.
-async fn stop_in_order(mut signals: StopSignals, listeners: collector::Listeners) {
-    signals.next().await;
-    tracing::info!("stopping, once the listeners' records are committed");
-    let is_committed = tokio::select! {
-        _ = async { tokio::join!(listeners.stop(), tokio::time::sleep(SERVE_OTHERS_STOPPING)) } => true,
-        () = tokio::time::sleep(collector::STOP_LIMIT) => false,
-        () = signals.next() => false,
-    };
-    if !is_committed && listeners.queued() > 0 {
-        tracing::error!(
-            records = listeners.queued(),
-            "the listeners' last records were not committed, and may be lost"
-        );
-        std::process::exit(1)
-    }
-    std::process::exit(0)
 }
 
 /// Two processes in one directory would delete and overwrite each other's files. The ports do not rule that out: the

@@ -9,15 +9,24 @@ use anyhow::ensure;
 use itertools::Itertools;
 
 use crate::config::{Charter, ConfigDir, Site, Tuning};
+use crate::inventory::{self, Listed};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to write each peer's file and cluster.json
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The machines' addresses. Each is a failure domain
-    #[arg(long, value_name = "IP,...", value_delimiter = ',', required = true)]
-    machines: Vec<IpAddr>,
+    /// The machines' addresses, each with its site or region if you know it. Each machine is a failure domain
+    #[arg(
+        long,
+        value_name = "IP[=ZONE],...",
+        value_delimiter = ',',
+        required_unless_present = "machines_file"
+    )]
+    machines: Vec<Listed>,
+    /// The same, in a file with a line `IP` or `IP ZONE` for each machine
+    #[arg(long, value_name = "FILE", conflicts_with = "machines")]
+    machines_file: Option<PathBuf>,
     /// Peer n runs on machine n modulo the number of machines
     #[arg(long, value_name = "N", default_value = "1")]
     peers_per_machine: NonZero<u16>,
@@ -32,15 +41,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    ensure!(args.machines.iter().all_unique(), "a machine is named twice");
+    let listed = args.machines_file.as_deref().map_or_else(|| Ok(args.machines.clone()), inventory::read)?;
+    let addresses: Vec<IpAddr> = listed.iter().map(Listed::ip).try_collect()?;
+    ensure!(addresses.iter().all_unique(), "a machine is named twice");
     ensure!(args.data.is_absolute(), "--data must be an absolute path");
     fs::create_dir_all(&args.out)?;
     let dir = ConfigDir(args.out.join("config"));
     ensure!(!dir.0.exists(), "{} holds a cluster already", args.out.display());
 
     // Machine by machine in turn, so that the first peers, which found the catalog, are spread out.
-    let several = |&ip: &IpAddr| Site::several(ip, args.first_port, args.peers_per_machine, &ip.to_string());
-    let machines: Vec<_> = args.machines.iter().map(several).try_collect()?;
+    let several = |(&ip, Listed { zone, .. }): (&IpAddr, &Listed)| {
+        Site::several(ip, args.first_port, args.peers_per_machine, &ip.to_string(), zone.as_ref())
+    };
+    let machines: Vec<_> = addresses.iter().zip(&listed).map(several).try_collect()?;
     let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
     let sites: Vec<_> = sites.collect();
     let charter = Charter::new(&sites, sites.len(), peer::Settings::default(), &args.tuning, None)?;
@@ -53,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         dir.0.display()
     );
     // Elsewhere the first peer's disk may not be in place yet, and a permit that it hid could found a second cluster.
-    let is_all_here = args.machines.iter().all(|&machine| UdpSocket::bind((machine, 0)).is_ok());
+    let is_all_here = addresses.iter().all(|&machine| UdpSocket::bind((machine, 0)).is_ok());
     let leave_permit =
         || fs::create_dir_all(&args.data).and_then(|()| fs::write(files[0].permit_in_waiting(), []));
     if is_all_here && leave_permit().is_ok() {
@@ -62,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.data.display()
         );
     } else {
-        println!("Then, once only, run `shardcount found --config p0.json` on {}.", args.machines[0]);
+        println!("Then, once only, run `shardcount found --config p0.json` on {}.", addresses[0]);
     }
     Ok(())
 }

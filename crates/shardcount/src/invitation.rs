@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 
 use crate::config::{ConfigDir, DESCRIPTION, PeerFile, SEEDS, Site, Tuning};
 use crate::connect::{block_on, read_authority};
+use crate::inventory::ZoneOfMachine;
 use crate::supervisor::{Supervisor, placed};
 
 const PREFIX: &str = "join1";
@@ -80,6 +81,8 @@ pub struct InviteArgs {
     /// Their failure domain [default: the machine's address]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
+    #[command(flatten)]
+    zone: ZoneOfMachine,
     /// How long the join token is good for
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     expires_in: u64,
@@ -100,7 +103,13 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     cluster.authority = args.authority.as_deref().map(read_authority).transpose()?.or(cluster.authority);
     cluster.peers.retain(|peer| !peer.revoked);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
-    let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
+    let sites = Site::several(
+        args.machine,
+        args.first_port,
+        args.peers,
+        &domain,
+        args.zone.at(args.machine)?.as_ref(),
+    )?;
     let listed = || cluster.peers.iter().map(|peer| peer.http.clone()).collect();
     let asked = if args.peer.is_empty() { listed() } else { args.peer.clone() };
     ensure!(!asked.is_empty(), "the peers in cluster.json are revoked; name another with --peer");
@@ -170,17 +179,22 @@ pub struct JoinArgs {
     /// Where this machine's peers keep their files and directories
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    #[command(flatten)]
+    zone: ZoneOfMachine,
 }
 
 pub fn join(args: JoinArgs) -> anyhow::Result<()> {
     Supervisor::run(&args.dir, async |supervisor| {
-        let files = if supervisor.fresh {
+        let mut files = if supervisor.fresh {
             let files =
                 redeem(&args.token.context("give the token that `shardcount invite` printed")?).await?;
             supervisor.dir.install(files, &supervisor.home, &Tuning::default())?
         } else {
-            supervisor.dir.tune(supervisor.dir.read()?, &supervisor.home, &Tuning::default())?
+            supervisor.dir.read()?
         };
+        // Only now, since a flaw in the list of machines must not waste the token.
+        args.zone.give_to(&mut files)?;
+        let files = supervisor.dir.tune(files, &supervisor.home, &Tuning::default())?;
         supervisor.keep(&files, ("", false), placed).await
     })
 }

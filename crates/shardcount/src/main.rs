@@ -7,6 +7,7 @@
 
 mod access;
 mod allocator;
+mod batches;
 mod benchmark;
 mod config;
 mod connect;
@@ -18,6 +19,7 @@ mod drain;
 mod forget;
 mod found;
 mod init;
+mod inventory;
 mod invitation;
 mod load;
 mod machine;
@@ -26,7 +28,9 @@ mod recover;
 mod schema;
 mod shell;
 mod status;
+mod stopping;
 mod supervisor;
+mod zones;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -55,6 +59,10 @@ enum Command {
     Peer(daemon::Args),
     /// Show a cluster's health, and fail if any data is unreadable
     Status(status::Args),
+    /// Put machines into zones, and show whether the cluster could do without each zone
+    Zones(zones::Args),
+    /// Print the batches in which peers may be restarted, one to a line
+    Batches(batches::Args),
     /// Move a peer's fragments to others, and wait until it can be switched off
     Drain(drain::Args),
     /// Drain a peer, then take it out of the cluster
@@ -104,6 +112,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Found(args) => found::run(args),
         Command::Peer(args) => daemon::run(args),
         Command::Status(args) => status::run(args),
+        Command::Zones(args) => zones::run(args),
+        Command::Batches(args) => batches::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Remove(target) => drain::remove(target),
         Command::Recover(args) => recover::run(args),

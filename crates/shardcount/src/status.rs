@@ -4,11 +4,17 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use client::Policy;
+use peer::Whereabouts;
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::connect::{Connect, block_on};
+use crate::shell::render::printable;
+use crate::zones::{why_needed, without_a_zone, zones_in};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+pub const BRIEF: Policy = Policy { retry_for: Duration::from_secs(3), ..Policy::RELAXED };
+/// Of the peers with one kind of trouble.
+const MOST_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +27,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let status = block_on(async {
-        let client = args.connect.client()?.with(Policy { retry_for: PATIENCE, ..Policy::RELAXED });
+        let client = args.connect.client()?.with(BRIEF);
         anyhow::Ok(client.status().await?)
     })?;
     if args.json {
@@ -44,13 +50,63 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn describe_troubled_peers(status: &Value) {
+    let listed = |key: &str| Vec::from_iter(status["peers"][key].as_array().into_iter().flatten());
+    let stopped = listed("stopped");
+    for (key, trouble) in [
+        ("down", "does not answer"),
+        ("stopped", "was told to stop, and has not started again"),
+        ("stuttering", "keeps standing still: check what else runs there"),
+        ("slow", "stays slow, so others get its fragments: check its disk and its link"),
+        ("full", "has a full or failing disk"),
+    ] {
+        let mut ids = listed(key);
+        ids.retain(|id| key != "down" || !stopped.contains(id));
+        for &id in ids.iter().take(MOST_NAMED) {
+            let place = status["whereabouts"].as_array().into_iter().flatten().find(|it| it["id"] == *id);
+            let place =
+                place.and_then(|it| Whereabouts::deserialize(it).ok()).map(locate).unwrap_or_default();
+            println!("          {} {trouble}{}", id.as_str().unwrap_or_default(), printable(&place));
+        }
+        if let Some(more @ 1..) = ids.len().checked_sub(MOST_NAMED) {
+            println!("          and {more} more: see peers.{key} in --json");
+        }
+    }
+}
+
+fn locate(Whereabouts { id, address, domain, zone }: Whereabouts) -> String {
+    let machine = (domain != id && !address.contains(&domain)).then(|| format!(", on {domain}"));
+    let zone = zone.map(|zone| format!(", in {zone}"));
+    format!(" (at {address}{}{})", machine.unwrap_or_default(), zone.unwrap_or_default())
+}
+
+fn describe_zones(status: &Value) {
+    let zones = Vec::from_iter(zones_in(status));
+    if zones.is_empty() {
+        return;
+    }
+    let spare = zones.iter().filter(|zone| zone["can_be_lost"] == true).count();
+    println!("zones     {}, of which {spare} can be lost, one at a time", zones.len());
+    for zone in zones {
+        let name = printable(zone["name"].as_str().unwrap_or_default());
+        if zone["up"] == 0 {
+            println!("          {name} is off or cut off");
+        }
+        if let Some(why) = why_needed(zone) {
+            println!("          {name} cannot be lost: {why}");
+        }
+    }
+    if let count @ 1.. = without_a_zone(status) {
+        println!("          {count} peers are in no zone: name theirs with `shardcount zones`");
+    }
+}
+
 fn describe(status: &Value) {
     let [peers, stripes, catalog]: [&Value; 3] = ["peers", "stripes", "catalog"].map(|key| &status[key]);
     println!("snapshot  {}", status["snapshot"]);
     println!("peers     {} of {} up", peers["up"], peers["total"]);
-    for slow in peers["slow"].as_array().into_iter().flatten().filter_map(Value::as_str) {
-        println!("          {slow} stays slow, so others get its fragments: check its disk and its link");
-    }
+    describe_troubled_peers(status);
+    describe_zones(status);
     println!(
         "stripes   {}, of which {} degraded and {} unreadable",
         stripes["total"], stripes["degraded"], stripes["unreadable"]

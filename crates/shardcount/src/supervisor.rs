@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::config::{ConfigDir, DESCRIPTION, PeerFile};
 use crate::daemon;
+use crate::stopping::STOP_LIMIT;
 
 const START_LIMIT: Duration = Duration::from_secs(300);
 const RESTART_LIMIT: Duration = Duration::from_secs(30);
@@ -30,6 +31,8 @@ pub struct Supervisor {
     pub fresh: bool,
     /// Whether other machines must come before the peers are ready, which may take any time.
     pub awaits_others: bool,
+    /// Whether the whole cluster stops with this process, so that its peers have nobody to hand their duties to.
+    pub is_whole_cluster: bool,
     /// The peers that still run. Each ends with its index, and with how it died unless we stopped it.
     running: JoinSet<(usize, Option<ExitStatus>)>,
     /// Those of them that have listeners. They stop first, since they need the others to commit their last records.
@@ -58,6 +61,7 @@ impl Supervisor {
                 home,
                 fresh: !dir.0.exists(),
                 awaits_others: false,
+                is_whole_cluster: false,
                 dir,
                 running: JoinSet::new(),
                 listening: TaskTracker::new(),
@@ -91,7 +95,7 @@ impl Supervisor {
         let is_revoked = |file: &PeerFile| revoked.iter().any(|peer| peer.id == file.name());
         let (mut entries, any_listens) = (Vec::new(), files.iter().any(|file| !file.listeners.is_empty()));
         for (index, file) in files.iter().enumerate() {
-            let mut entry = self.start(index, file, drag, any_listens)?;
+            let mut entry = self.start(index, file, drag, any_listens || !self.is_whole_cluster)?;
             if is_revoked(file) {
                 entry["revoked"] = true.into();
             }
@@ -153,7 +157,13 @@ impl Supervisor {
         if let Some(drag) = drag {
             entry["drag"] = serde_json::to_value(drag)?;
         }
-        let ending = watch(child, !file.listeners.is_empty(), self.listening.clone(), self.stop.clone());
+        let ending = watch(
+            child,
+            !file.listeners.is_empty(),
+            !self.is_whole_cluster,
+            self.listening.clone(),
+            self.stop.clone(),
+        );
         self.running.spawn(async move { (index, ending.await) });
         Ok(entry)
     }
@@ -193,10 +203,11 @@ fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path, stops_in_order: bool) -
         .with_context(|| format!("cannot start {}", file.name()))
 }
 
-/// SIGKILL is how a peer without listeners is meant to stop, and it also works on one that is frozen.
+/// A peer with nothing to commit and nothing to hand over gets SIGKILL, which is the quickest.
 fn watch(
     mut child: Child,
     listens: bool,
+    hands_over: bool,
     listening: TaskTracker,
     stop: CancellationToken,
 ) -> impl Future<Output = Option<ExitStatus>> {
@@ -205,13 +216,22 @@ fn watch(
         if let Some(status) = stop.run_until_cancelled(child.wait()).await {
             return status.ok();
         }
-        if let Some(pid) = child.id().filter(|_| listens).map(|pid| Pid::from_raw(pid.cast_signed())) {
-            _ = kill(pid, Signal::SIGTERM).and_then(|()| kill(pid, Signal::SIGCONT));
-            _ = tokio::time::timeout(collector::STOP_LIMIT + 10 * POLL, child.wait()).await;
+        if listens {
+            ask_to_stop(&mut child).await;
         }
         drop(awaited);
         listening.wait().await;
+        if hands_over {
+            ask_to_stop(&mut child).await;
+        }
         _ = child.kill().await;
         None
+    }
+}
+
+async fn ask_to_stop(child: &mut Child) {
+    if let Some(pid) = child.id().map(|pid| Pid::from_raw(pid.cast_signed())) {
+        _ = kill(pid, Signal::SIGTERM).and_then(|()| kill(pid, Signal::SIGCONT));
+        _ = tokio::time::timeout(STOP_LIMIT + 10 * POLL, child.wait()).await;
     }
 }

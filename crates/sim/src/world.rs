@@ -114,6 +114,7 @@ impl World {
                 seeds: (0..14).map(|seed| (PeerId(seed), seed.to_string())).collect(),
                 founding: peer::Founding::AtOnce,
                 domain: id.to_string(),
+                zone: None,
                 credentials: None,
                 root_token: peer::fingerprint(TOKEN),
                 root_verifier: Default::default(),

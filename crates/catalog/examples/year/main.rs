@@ -32,7 +32,7 @@ fn fleet(cells: u32) -> State {
     for peer in peers() {
         let (address, domain) =
             (format!("10.1.{}.{}:7400", peer.0 / 250, peer.0 % 250), format!("switch-{peer}"));
-        run(&mut state, Command::Join { peer, address, domain, cell: None });
+        run(&mut state, Command::Join { peer, address, domain, cell: None, zone: None });
     }
     run(&mut state, Command::Admit(peers().map(|peer| (peer, CellId(peer.0 % cells))).collect()));
     for cell in (0..cells).flat_map(|cell| [CellId(cell); HOMES]) {

@@ -1,4 +1,4 @@
-//! Which peers should be the voters: 13 that answer, in as many failure domains as there are.
+//! Which peers should be the voters: 13 that answer, in as many failure domains as there are, and spread over the zones.
 //!
 //! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
 //! fewer than 13. Nothing here does I/O: `chores` takes the steps.
@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const ENLIST_LIMIT: Duration = Duration::from_secs(5);
 /// A member silent for longer is not given a vote or the lead.
 pub(super) const PRESENT: Duration = Duration::from_secs(1);
+/// In a larger cluster, each look weighs about so many peers, drawn anew. Commits wait meanwhile.
+const MOST_WEIGHED: usize = 256;
 
 /// The leader's knowledge of one member.
 #[derive(Clone, Copy, Debug)]
@@ -43,9 +45,9 @@ pub(super) struct Situation<'a> {
     pub lot: u64,
 }
 
-/// What speaks against a voter: how many others share its failure domain, and then that it is full or slow. So a
-/// vote never leaves a working peer for a domain that has more of them.
-type Drawback = (usize, bool);
+/// What speaks against a voter: how many others share its failure domain, how many too many share its zone, and then that it
+/// is full or slow. So a vote never leaves a working peer for a domain that has more of them.
+type Drawback = (usize, usize, bool);
 
 impl Situation<'_> {
     fn voters(&self) -> impl Iterator<Item = PeerId> + '_ {
@@ -58,24 +60,34 @@ impl Situation<'_> {
 
     /// Whoever takes its place is better.
     fn must_go(&self, peer: PeerId) -> bool {
-        self.members[&peer].silent_for > self.grace || self.info(peer).is_none_or(|it| it.draining)
+        self.members[&peer].silent_for > self.grace
+            || self.info(peer).is_none_or(|it| it.draining || it.stopping)
     }
 
     pub fn next_step(&self, may_try: impl Fn(&PeerInfo) -> bool) -> Option<Step> {
         let short = self.voters().count() < VOTERS;
         let voters: Vec<_> = self.voters().filter_map(|voter| self.info(voter)).collect();
+        let others = |peer: PeerId, except: Option<PeerId>| {
+            voters.iter().copied().filter(move |it| it.id != peer && Some(it.id) != except)
+        };
+        let geography = self.common.geography();
         let drawback = |peer: &PeerInfo, except: Option<PeerId>| -> Drawback {
-            let others = voters.iter().filter(|it| it.id != peer.id && Some(it.id) != except);
-            (others.filter(|it| it.domain == peer.domain).count(), !peer.is_willing())
+            let in_zone = 1 + geography.beside(peer, others(peer.id, except));
+            (
+                others(peer.id, except).filter(|it| it.domain == peer.domain).count(),
+                in_zone.saturating_sub(geography.fair_share(peer, VOTERS)),
+                !peer.is_willing(),
+            )
         };
         let going = self.voters().filter(|&it| self.must_go(it)).max_by_key(|it| self.members[it].silent_for);
         let mut flawed: Vec<_> = voters.iter().map(|voter| (drawback(voter, None), voter.id)).collect();
-        flawed.retain(|&(drawback, voter)| drawback > (0, false) && voter != self.leader);
+        flawed.retain(|&(drawback, voter)| drawback > Drawback::default() && voter != self.leader);
         flawed.sort_by_key(|&it| Reverse(it));
         // `None` if its vote is not wanted. Otherwise whom it would replace, if anyone.
         let place_for = |peer: &PeerInfo| match going {
             _ if peer.draining => None,
             _ if short => Some(None),
+            _ if peer.stopping => None,
             Some(voter) => Some(Some(voter)),
             None => {
                 flawed.iter().find(|&&(worse, it)| drawback(peer, Some(it)) < worse).map(|&(_, it)| Some(it))
@@ -90,7 +102,7 @@ impl Situation<'_> {
             return (member.caught_up && member.silent_for < PRESENT)
                 .then_some(Step::Promote { learner, instead_of });
         }
-        let is_willing = |voter| self.info(voter).is_some_and(PeerInfo::is_willing);
+        let is_willing = |voter| self.info(voter).is_some_and(|it| it.is_willing() && !it.stopping);
         let is_heir =
             |&voter: &PeerId| is_willing(voter) && self.members[&voter].silent_for < PRESENT.min(self.grace);
         if !short
@@ -105,10 +117,15 @@ impl Situation<'_> {
         // While voters are short nobody can be marked up, so the mark is only a preference then.
         let outsiders =
             self.common.peers.values().filter(|it| (it.up || short) && !self.members.contains_key(&it.id));
-        let candidates = outsiders.filter_map(|it| Some((it, place_for(it)?))).filter(|(it, _)| may_try(it));
         let lot = |peer: PeerId| xxh3_64_with_seed(&peer.0.to_le_bytes(), self.lot);
+        let one_in = self.common.peers.len().div_ceil(MOST_WEIGHED) as u64;
+        let drawn = outsiders.filter(|it| lot(it.id).is_multiple_of(one_in));
+        let candidates = drawn.filter_map(|it| Some((it, place_for(it)?))).filter(|(it, _)| may_try(it));
+        let beside = |peer: &PeerInfo, except| geography.beside(peer, others(peer.id, except));
         candidates
-            .min_by_key(|&(it, instead_of)| (!it.up, drawback(it, instead_of), lot(it.id)))
+            .min_by_key(|&(it, instead_of)| {
+                (!it.up, drawback(it, instead_of), beside(it, instead_of), lot(it.id))
+            })
             .map(|(it, _)| Step::Enlist(it.id))
     }
 }
@@ -149,6 +166,8 @@ mod tests {
                 draining: false,
                 drained: false,
                 condition: Default::default(),
+                zone: None,
+                stopping: false,
             };
             change(&mut peer);
             common.peers.insert(id, Arc::new(peer));
@@ -190,6 +209,29 @@ mod tests {
         assert_eq!(most_on_one(&settle(|peer| peer / 5, &[])), 1);
         assert_eq!(most_on_one(&settle(|peer| peer / 24, &[])), 5);
         assert_eq!(most_on_one(&settle(|_| 0, &[])), 13);
+    }
+
+    #[test]
+    fn voters_spread_over_the_zones() {
+        for (zones, most) in [(12, 2), (7, 2), (5, 3), (4, 4)] {
+            let zone_of = |peer: u32| peer * zones / 70;
+            let voters =
+                settle_where(|peer| peer, &[], |it| it.zone = zone_of(it.id.0).to_string().parse().ok());
+            assert_eq!(most_on_one(&Vec::from_iter(voters.into_iter().map(zone_of))), most);
+        }
+    }
+
+    #[test]
+    fn with_no_zones_named_no_twelfth_of_the_machines_in_a_row_has_four_voters() {
+        let voters = settle(|peer| peer, &[]);
+        assert!(voters.windows(4).all(|four| four[3] - four[0] >= 6), "{voters:?}");
+    }
+
+    #[test]
+    fn voters_that_stop_hand_over_unless_all_peers_do() {
+        let voters = |stopping| settle_where(|peer| peer, &[], |it| it.stopping = it.id.0 < stopping);
+        assert!(voters(5).iter().all(|&voter| voter >= 5));
+        assert_eq!(voters(70), Vec::from_iter(0..13));
     }
 
     #[test]

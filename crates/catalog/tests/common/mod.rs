@@ -155,6 +155,7 @@ impl Cluster {
             let config = Config {
                 domain: format!("rack{id}"),
                 cell: None,
+                zone: None,
                 seeds,
                 founding: shardcount_catalog::Founding::AtOnce,
                 settings: self.settings,

@@ -30,7 +30,7 @@ pub fn routes() -> Router<Arc<Front>> {
         .route("/v1/invitations", get(next_peer).post(invite))
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(bytes).map_err(|error| Refusal::bad_request(format!("mend the body: {error}")))
 }
 

@@ -1,16 +1,23 @@
-//! What only an operator can decide: that a peer should go, or that lost voters will not come back.
+//! What only an operator can decide: where a peer is, that it should go, or that lost voters will not come back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::Json;
 use net::PeerId;
-use peer::Seats;
+use peer::{Role, Rollout, Seats};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::access::parse;
 use super::error::Refusal;
-use super::{Front, Ordered, token_in};
+use super::{Bearer, Front, Ordered, token_in};
+
+/// Enough for 9,000 machines with the longest addresses and names of zones.
+const MAX_LIST_BYTES: usize = 1 << 20;
 
 /// `POST /v1/peers/PEER/drain`, `undrain`, `remove`, `revoke` and `revoke-unlisted`. Each may be sent again.
 pub async fn change(
@@ -32,6 +39,38 @@ pub async fn change(
             )));
         }
     }))
+}
+
+/// `POST /v1/zones`.
+pub async fn set_zones(
+    State(front): State<Arc<Front>>,
+    Ordered(order): Ordered,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    #[derive(Deserialize)]
+    struct Zones {
+        machines: BTreeMap<String, String>,
+    }
+    order.permit.require(Role::Admin)?;
+    let Zones { machines } = parse(&front.intake.question(order.permit, body, MAX_LIST_BYTES).await?.0)?;
+    Ok(Json(json!({"unknown": front.peer.set_zones(order, machines).await?})))
+}
+
+/// `POST /v1/batches`, which changes nothing.
+pub async fn plan_rollout(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+    body: Body,
+) -> Result<Json<Rollout>, Refusal> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Wanted {
+        #[serde(default)]
+        peers: Vec<String>,
+    }
+    permit.require(Role::Read)?;
+    let (bytes, _room) = front.intake.question(permit, body, MAX_LIST_BYTES).await?;
+    Ok(Json(front.peer.plan_rollout(parse::<Wanted>(&bytes)?.peers).await?))
 }
 
 /// `POST /v1/catalog/recover`. It takes no [`Bearer`], since this peer may not know the tokens.

@@ -19,12 +19,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{FromRequestParts, State};
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, Request, Uri};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, Uri};
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
-use futures::FutureExt;
+use futures::TryFutureExt;
 use host::Host;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -75,6 +75,8 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))
+        .route("/v1/zones", post(members::set_zones))
+        .route("/v1/batches", post(members::plan_rollout))
         .route("/v1/catalog/recover", post(members::recover))
         .merge(watch::routes())
         .merge(console::routes())
@@ -108,9 +110,13 @@ async fn converse(
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(peer.arrival());
         request.extensions_mut().insert(*sent_after.lock());
-        router.call(request).inspect(|_| {
+        router.call(request).map_ok(|mut reply| {
             *sent_after.lock() = SentAfter(peer.heard_of());
             connection.enter(Stage::Waiting);
+            if connection.is_last_request() {
+                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            reply
         })
     });
     let outcome = http1::Builder::new()

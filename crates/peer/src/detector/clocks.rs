@@ -161,7 +161,18 @@ mod tests {
         let peer = |id: u32| {
             let (address, cell, condition) = Default::default();
             let (domain, up) = (id.to_string(), id < 3);
-            PeerInfo { id: PeerId(id), address, cell, domain, up, draining: false, drained: false, condition }
+            PeerInfo {
+                id: PeerId(id),
+                address,
+                cell,
+                domain,
+                up,
+                draining: false,
+                drained: false,
+                condition,
+                zone: None,
+                stopping: false,
+            }
         };
         let peers = Vec::from_iter((0..14).map(peer));
         let clock = |peer: PeerId| {

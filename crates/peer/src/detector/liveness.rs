@@ -146,6 +146,8 @@ mod tests {
             draining: false,
             drained: false,
             condition,
+            zone: None,
+            stopping: false,
         };
         (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
     }

@@ -36,6 +36,11 @@ impl Holders {
         matches!(self.0.get(&peer), Some(Reply::Lacks(_) | Reply::CannotTell))
     }
 
+    /// Whether it has said that it lacks nothing.
+    pub fn is_sound(&self, peer: PeerId) -> bool {
+        matches!(self.0.get(&peer), Some(Reply::Lacks(lacking)) if lacking.stripes.is_empty())
+    }
+
     /// The peers that said that they lack fragments, and how many.
     pub fn lacking(&self) -> impl Iterator<Item = (PeerId, usize)> {
         self.0.iter().filter_map(|(&peer, reply)| match reply {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use catalog::{CellId, Condition, PeerInfo, View, seats};
+use catalog::{CellId, Condition, FailureZone, PeerInfo, View, seats};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ struct PeerState {
     id: String,
     address: String,
     domain: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    zone: Option<FailureZone>,
     state: &'static str,
     /// The fragments that it should hold and does not. It rebuilds them in place.
     lacking: usize,
@@ -91,6 +93,7 @@ impl CellMap {
             id: peer.id.to_string(),
             address: peer.address.clone(),
             domain: peer.domain.clone(),
+            zone: peer.zone.clone(),
             state: match peer.condition {
                 _ if survey.silent.contains(&peer.id) => "down",
                 Condition::Full => "full",
@@ -107,7 +110,7 @@ impl CellMap {
         };
         CellMap {
             name: cell.to_string(),
-            groups: survey.groups,
+            groups: survey.groups.len(),
             stripes: survey.stripes,
             peers: view.peers_of(cell).map(peer).collect(),
             repairs: survey.repairs.largest.iter().map(named).collect(),

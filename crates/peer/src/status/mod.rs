@@ -7,13 +7,15 @@
 mod holders;
 mod lacking;
 mod map;
+mod rollout;
 mod trash;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Condition, Hold, Stripe, View, seniority};
+use catalog::{CellId, Condition, FailureZone, GroupOutline, Hold, PeerInfo, Stripe, View, seniority};
 use futures::future::join_all;
 use layout::{PARITY, SlotSet, Snapshot, WIDTH};
 use net::{PeerId, Request};
@@ -24,6 +26,7 @@ use tokio::time::timeout;
 pub(crate) use self::lacking::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
+pub use self::rollout::Rollout;
 use crate::{Error, Peer};
 
 /// How long a peer has to answer, and how long one that asks others may be silent.
@@ -39,6 +42,10 @@ pub struct Status {
     pub cells: usize,
     pub groups: usize,
     pub peers: PeerCounts,
+    /// Those that the operator has named.
+    pub zones: Vec<zones::ZoneStatus>,
+    /// Where the peers are that `peers` names.
+    pub whereabouts: Vec<Whereabouts>,
     pub stripes: StripeCounts,
     pub rollups: RollupStatus,
     pub catalog: CatalogStatus,
@@ -70,11 +77,30 @@ pub struct PeerCounts {
     pub up: usize,
     /// Those that did not answer.
     pub down: Vec<String>,
+    /// Those that were told to stop, and have not started again.
+    pub stopped: Vec<String>,
     pub draining: Vec<String>,
     /// Those whose disks are full or failing.
     pub full: Vec<String>,
     /// Those whose fragments go to others because their disks or links stay slow.
     pub slow: Vec<String>,
+}
+
+/// How an operator finds a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub id: String,
+    /// At which other peers reach it.
+    pub address: String,
+    pub domain: String,
+    pub zone: Option<FailureZone>,
+}
+
+impl Whereabouts {
+    fn of(peer: &PeerInfo) -> Whereabouts {
+        let PeerInfo { id, address, domain, zone, .. } = peer.clone();
+        Whereabouts { id: id.to_string(), address, domain, zone }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,8 +145,10 @@ pub(crate) struct Survey {
     pub silent: Vec<PeerId>,
     /// Those that once had a slot which an unreadable stripe lacks, and for how many stripes.
     pub sought: BTreeMap<PeerId, usize>,
+    /// Those that have not said that they have all their fragments. The silent are among them.
+    unsound: Vec<PeerId>,
     outgrown: Vec<PeerId>,
-    groups: usize,
+    groups: Vec<GroupOutline>,
     pub stripes: StripeCounts,
     pending_rollups: usize,
     repairs: Repairs,
@@ -184,10 +212,15 @@ impl Peer {
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
         (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());
-        let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
+        let (groups, pending_rollups) = (view.group_outlines(), view.pending_rollups());
         Survey {
             silent,
             sought,
+            unsound: view
+                .peers_of(view.cell())
+                .map(|peer| peer.id)
+                .filter(|&id| !holders.is_sound(id))
+                .collect(),
             outgrown: holders.outgrown().collect(),
             groups,
             stripes,
@@ -240,10 +273,9 @@ impl Peer {
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
         let complete = robust && spare;
-        for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
+        for Survey { silent, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
-            all.groups += groups;
             all.stripes.total += stripes.total;
             all.stripes.degraded += if complete { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
@@ -255,18 +287,23 @@ impl Peer {
         if fresh.is_none() && all.stripes.total == 0 {
             return Err(Error::NoQuorum);
         }
-        let names = |wanted: fn(&catalog::PeerInfo) -> bool| {
+        let names = |wanted: fn(&PeerInfo) -> bool| {
             view.peers().filter(|peer| wanted(peer)).map(|peer| peer.id.to_string()).collect()
         };
+        let troubled = BTreeSet::from_iter(&all.silent);
+        let is_named = |peer: &&PeerInfo| troubled.contains(&peer.id) || !peer.is_willing() || peer.stopping;
         let status = Status {
             snapshot: view.snapshot().0,
             cell: view.cell().0,
             cells: view.cells().len(),
-            groups: all.groups,
+            groups: surveys.iter().map(|survey| survey.groups.len()).sum(),
+            zones: zones::list(&view, &surveys, &catalog.voters()),
+            whereabouts: view.peers().filter(is_named).map(Whereabouts::of).collect(),
             peers: PeerCounts {
                 total: view.peers().len(),
                 up,
                 down: all.silent.iter().map(PeerId::to_string).collect(),
+                stopped: names(|peer| peer.stopping),
                 draining: names(|peer| peer.draining),
                 full: names(|peer| peer.is_full()),
                 slow: names(|peer| peer.condition == Condition::Slow),

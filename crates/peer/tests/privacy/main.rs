@@ -89,6 +89,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 founding: shardcount_peer::Founding::AtOnce,
                 domain: id.to_string(),
+                zone: None,
                 credentials: None,
                 cluster: 1,
                 root_token: fingerprint("root"),

@@ -60,6 +60,7 @@ impl Rig {
             let config = catalog::Config {
                 domain: net.me().to_string(),
                 cell: None,
+                zone: None,
                 seeds: seeds.clone(),
                 founding: catalog::Founding::AtOnce,
                 settings,

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::shares::{Count, Counts};
-use crate::WIDTH;
 use crate::view::Common;
+use crate::{FailureZone, WIDTH};
 
 /// Few enough to call at once, and enough that a quorum of them is up when most peers are.
 const MOST_ARBITERS: usize = 127;
@@ -107,27 +107,33 @@ impl Panel {
     /// since a smaller panel could not spare any four.
     pub fn wanted(common: &Common) -> Panel {
         let peers = common.peers.values().filter(|it| !common.access.is_revoked(it.id));
-        Panel::spread(peers.map(|it| ((it.drained, !it.up, it.draining), it.id, &*it.address, &*it.domain)))
+        Panel::spread(peers.map(|it| {
+            ((it.drained, !it.up, it.draining), it.id, &*it.address, it.zone.as_ref(), &*it.domain)
+        }))
     }
 
     /// Of these ids, with their addresses and domains.
     pub fn of_founders<'a>(peers: impl Iterator<Item = (PeerId, &'a str, &'a str)>) -> Panel {
-        Panel::spread(peers.map(|(id, address, domain)| (SERVING, id, address, domain)))
+        Panel::spread(peers.map(|(id, address, domain)| (SERVING, id, address, None, domain)))
     }
 
-    /// A machine is one loss, however many peers it runs. So the domains give an arbiter each in turn, and the panel is the largest
-    /// of those that can spare the most domains.
-    fn spread<'a>(peers: impl Iterator<Item = (Absence, PeerId, &'a str, &'a str)>) -> Panel {
+    /// A machine is one loss, however many peers it runs. So the domains give an arbiter each in turn, zone by zone, and the panel is
+    /// the largest of those that can spare the most domains.
+    fn spread<'a>(
+        peers: impl Iterator<Item = (Absence, PeerId, &'a str, Option<&'a FailureZone>, &'a str)>,
+    ) -> Panel {
         let (mut peers, mut turns) = (Vec::from_iter(peers), BTreeMap::<&str, usize>::new());
         peers.sort_by_cached_key(|&(absence, id, ..)| (absence, lot(id)));
-        peers.sort_by_cached_key(|&(absence, .., domain)| {
-            (absence, *turns.entry(domain).and_modify(|turn| *turn += 1).or_default())
+        let mut turns_of_zones = BTreeMap::<_, usize>::new();
+        peers.sort_by_cached_key(|&(absence, .., zone, domain)| {
+            let turn = *turns.entry(domain).and_modify(|turn| *turn += 1).or_default();
+            (absence, turn, *turns_of_zones.entry((turn, zone)).and_modify(|turn| *turn += 1).or_default())
         });
         let serving = peers.iter().filter(|&&(absence, ..)| absence == SERVING).count();
         let spared =
             |size: &usize| spare_domains(*size, peers.iter().take(*size).map(|&(.., domain)| domain));
         let size = (WIDTH..=serving.min(MOST_ARBITERS)).max_by_key(spared).unwrap_or(WIDTH);
-        Panel::of(peers.into_iter().take(size).map(|(_, id, address, _)| (id, address.to_owned())))
+        Panel::of(peers.into_iter().take(size).map(|(_, id, address, ..)| (id, address.to_owned())))
     }
 
     /// Names the processes that have answered, and for the others those that `before` named.
@@ -137,6 +143,11 @@ impl Panel {
             arbiter.process = answered.get(&arbiter.id).copied().or_else(former);
         }
         self
+    }
+
+    /// How many of them a confirmation can do without, even if all the others have restarted.
+    pub(crate) fn spare(&self) -> usize {
+        self.0.len() - Quorum::Confirm.sizes(self.0.len()).1
     }
 
     pub fn has_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
@@ -260,6 +271,8 @@ mod tests {
                 draining: false,
                 drained: false,
                 condition,
+                zone: None,
+                stopping: false,
             };
             common.peers.insert(id, peer.into());
         }

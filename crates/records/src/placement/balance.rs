@@ -54,7 +54,7 @@ impl View {
             .filter(|peer| peer.is_eligible() && !without.contains(&peer.id))
             .collect();
         let least = takers.iter().map(|peer| loads.of_peer(peer.id)).min()?;
-        let (mut offers, is_short) = (Vec::new(), self.is_short());
+        let (mut offers, is_short, zoning) = (Vec::new(), self.is_short(), self.zoning());
         for home in self.homes().filter(|home| self.is_whole(home)) {
             let margin = |taker_has| if taker_has == 0 { 0 } else { taker_has + loads.tolerance() };
             let gains = |giver, taker_has| loads.of_peer(giver) > loads.of(home.id) + margin(taker_has);
@@ -69,7 +69,12 @@ impl View {
             let worst =
                 if stripes.all(|stripe| self.spares(&stripe, &[]) > PARITY) { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
-                let crowd = |peer| self.neighbours(&home.members, giver, peer);
+                let crowd = |peer| {
+                    (
+                        self.neighbours(&home.members, giver, peer),
+                        zoning.strain_beside(&home.members, giver, peer),
+                    )
+                };
                 let outsiders = takers.iter().map(|taker| taker.id).filter(|it| !home.members.contains(it));
                 for taker in outsiders.filter(|&taker| gains(giver, loads.of_peer(taker))) {
                     let (fit, is_foreign) = (lineage.fit(taker, slot), lineage.is_foreign(taker, slot));
@@ -116,8 +121,9 @@ impl View {
         let is_beside = |from: &Group, to: &Group| {
             from.members.iter().zip(to.members).filter(|(a, b)| *a != b).count() == 1
         };
+        let excesses = BTreeMap::from_iter(givers().map(|home| (home.id, self.excess(&home.members))));
         pairs.retain(|(from, to)| {
-            (loads.is_in_use(to) || is_beside(from, to)) && self.is_as_spread(&to.members, &from.members)
+            (loads.is_in_use(to) || is_beside(from, to)) && excesses[&to.id] <= excesses[&from.id]
         });
         let mut unmoved = BTreeMap::new();
         while moves.len() < MOST_MOVES {

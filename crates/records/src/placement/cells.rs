@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use net::PeerId;
 
+use super::zones::allowances;
 use crate::command::Proposal;
 use crate::state::State;
 use crate::{CellId, Command, WIDTH};
@@ -42,8 +43,8 @@ impl State {
 
     fn deal(&self) -> Command {
         let mut waiting: Vec<_> = self.waiting.iter().collect();
-        waiting.sort_by_key(|(_, applicant)| &applicant.domain);
-        // Each cell's turns come at even intervals, so it gets its share of every domain.
+        waiting.sort_by_key(|(_, applicant)| (&applicant.zone, &applicant.domain));
+        // Each cell's turns come at even intervals, so it gets its share of every zone and domain.
         let mut turns: Vec<(u64, u64, CellId)> = (0..)
             .zip(self.quotas())
             .flat_map(|(cell, quota)| (0..quota).map(move |turn| (2 * turn + 1, quota, CellId(cell))))
@@ -63,8 +64,12 @@ impl State {
         let (waiting, cell_size) = (self.waiting.len(), (self.settings.cell_size as usize).max(WIDTH));
         let wanted = (self.common.peers.len() + waiting + cell_size / 2) / cell_size;
         let domains: BTreeSet<_> = self.waiting.values().map(|applicant| &applicant.domain).collect();
-        // Newcomers from a few machines would make a poor cell, unless they are the first.
-        let possible = if domains.len() >= WIDTH || sizes.is_empty() { waiting / WIDTH } else { 0 };
+        // Newcomers from a few machines would make a poor cell, unless they are the first. So would those of a few zones, but
+        // a cluster may be built site by site, and its cells must not grow without bound.
+        let zones = allowances(self.waiting.values().map(|applicant| applicant.zone.as_ref()));
+        let has_zones_enough = zones.values().all(Option::is_some) || wanted > 2 * sizes.len();
+        let possible =
+            if domains.len() >= WIDTH && has_zones_enough || sizes.is_empty() { waiting / WIDTH } else { 0 };
         let old = sizes.len();
         sizes.resize(wanted.clamp(old, old + possible).max(1), 0);
 

@@ -9,23 +9,40 @@ use net::PeerId;
 
 use crate::{Group, Members, View, WIDTH};
 
+/// How much more crowded some members are than the best group that their cell could form now. Machines count first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Excess {
+    /// Pairs that share a failure domain.
+    pub pairs: usize,
+    /// See `zones`.
+    strain: usize,
+}
+
+impl Excess {
+    pub const NONE: Excess = Excess { pairs: 0, strain: 0 };
+}
+
 impl View {
     /// Whether two of its members are in one failure domain.
     pub fn shares_domain(&self, group: &Group) -> bool {
         self.sharing_pairs(&group.members) > 0
     }
 
-    /// How many more pairs of them share a domain than would in the best group that the cell could form now.
-    pub(crate) fn excess(&self, members: &Members) -> usize {
+    pub(crate) fn excess(&self, members: &Members) -> Excess {
+        Excess { pairs: self.needless_pairs(members), strain: self.needless_strain(members) }
+    }
+
+    fn needless_pairs(&self, members: &Members) -> usize {
         match self.sharing_pairs(members) {
             0 => 0,
             pairs => pairs.saturating_sub(self.fewest_sharing_pairs()),
         }
     }
 
-    /// Whether `members` are no more crowded than they need be, or than `others` are.
+    /// Whether `members` share no more domains than they need, or than `others` do. Zones play no part: they are spread
+    /// over wherever there is a choice, but no append and no drain waits for them.
     pub fn is_as_spread(&self, members: &Members, others: &Members) -> bool {
-        self.excess(members) <= self.excess(others)
+        self.needless_pairs(members) <= self.needless_pairs(others)
     }
 
     /// How many of `members`, other than `leaver`, are in the domain of `peer`.

@@ -1,8 +1,8 @@
 //! Who gets which slot.
 //!
 //! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
-//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to a peer that keeps its usual
-//! slot, then to whoever does the [`Lineage`] the least harm, then to the least load.
+//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to a zone that it does not strain, then to
+//! a peer that keeps its usual slot, then to whoever does the [`Lineage`] the least harm, then to the least load.
 //! Nothing but the repair of a lost fragment may make a group
 //! more crowded than it need be, and such a group is thinned out when it can be.
 
@@ -13,9 +13,28 @@ use layout::Slot;
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::domains::Excess;
 use super::lineage::{Fit, Lineage};
 use crate::records::clashes;
+use crate::zones::areas;
 use crate::{Condition, Group, Members, PeerInfo, Stripe, Target, View, WIDTH, seats};
+
+/// What a candidate's zone, named or guessed, says of giving it a slot. Less is better.
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    strain: usize,
+    /// How many of the zone's peers have just fallen silent.
+    silent: usize,
+    /// Between equals, machines and then zones get slots in proportion to how many such equals they have. So the peers that are left
+    /// for the last home are as well spread as those of the first.
+    claim: Reverse<(usize, usize)>,
+}
+
+pub(super) fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    items.for_each(|item| *counts.entry(item).or_default() += 1);
+    counts
+}
 
 impl View {
     /// The groups that can take an append now: open, all up, and fitting as in [`Group::fits`]. If there is
@@ -103,9 +122,10 @@ impl View {
 
     /// `home` with each torn member's slot given back to a peer that has had only that one, if there is any.
     fn mend(&self, home: &Group, without: &[PeerId], lineage: &Lineage) -> Members {
-        let mut members = home.members;
+        let (mut members, zoning) = (home.members, self.zoning());
         for (torn, slot) in seats(&home.members).filter(|&(peer, slot)| lineage.fit(peer, slot) != Fit::Own) {
-            let crowd = |peer| self.neighbours(&members, torn, peer);
+            let crowd =
+                |peer| (self.neighbours(&members, torn, peer), zoning.strain_beside(&members, torn, peer));
             let owners = self.peers_of(self.cell).map(|peer| peer.id).filter(|&peer| {
                 lineage.fit(peer, slot) == Fit::Own
                     && self.is_eligible(peer)
@@ -162,14 +182,14 @@ impl View {
         let is_repair = || current.members.iter().all(|peer| !without.contains(peer) || !self.is_up(*peer));
         let mut best = None;
         for (excess, target) in existing.chain(new) {
-            if excess == 0 {
+            if excess == Excess::NONE {
                 return Some(target);
             } else if best.as_ref().is_none_or(|&(least, _)| excess < least) {
                 best = Some((excess, target));
             }
         }
         let (excess, target) = best?;
-        (excess <= self.excess(&current.members) || is_repair()).then_some(target)
+        (excess.pairs <= self.excess(&current.members).pairs || is_repair()).then_some(target)
     }
 
     /// Better members than those of [`Target::New`], at the price of a pass over all cohorts.
@@ -200,7 +220,7 @@ impl View {
         let mut members = fill(kept)?;
         for slot in 0..WIDTH {
             let excess = self.excess(&members);
-            if excess == 0 {
+            if excess == Excess::NONE {
                 break;
             }
             let mut kept = members.map(Some);
@@ -240,32 +260,53 @@ impl View {
             .map(|peer| (peer, crowds.get(peer.domain.as_str()).copied().unwrap_or(0)))
             .collect();
         // Large domains go first, or their peers would be left over at the end, with too few others to make a group.
-        let mut alike = BTreeMap::<_, u32>::new();
         let kind = |peer: &PeerInfo| (load.get(&peer.id).copied(), self.domain(peer.id));
-        candidates.iter().for_each(|(peer, _)| *alike.entry(kind(peer)).or_default() += 1);
+        let alike = tally(candidates.iter().map(|(peer, _)| kind(peer)));
         candidates.sort_by_cached_key(|(peer, _)| {
             (kind(peer).0, Reverse(alike[&kind(peer)]), xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt))
         });
         // A new home is there to put idle peers to use, whatever slots they have had.
         let (is_new, is_short) = (members.iter().all(Option::is_none), self.is_short());
-        let rank = |&(peer, crowd): &(&PeerInfo, u32), slot| {
+        let (zoning, areas) = (self.zoning(), areas(&Vec::from_iter(self.peers_of(self.cell))));
+        let mut seated = tally(members.iter().flatten().filter_map(|peer| areas.get(peer)));
+        let equals = tally(candidates.iter().map(|(peer, _)| (load.get(&peer.id), areas.get(&peer.id))));
+        // Their zone may be out as a whole, and the catalog has yet to hear of it.
+        let silent = without.iter().filter(|&&peer| self.is_eligible(peer));
+        let silent = tally(silent.filter_map(|peer| areas.get(peer)));
+        let standing = |peer: &PeerInfo, seated: &BTreeMap<_, usize>| {
+            let Some(area) = areas.get(&peer.id) else { return Standing::default() };
+            let others = seated.get(&area).copied().unwrap_or(0);
+            let share = equals[&(load.get(&peer.id), Some(area))] * 1000 / (2 * others + 1);
+            Standing {
+                strain: zoning.strain(peer.zone.as_ref(), others),
+                silent: silent.get(area).copied().unwrap_or(0),
+                claim: Reverse((alike[&kind(peer)], share)),
+            }
+        };
+        let mut standings = Vec::from_iter(candidates.iter().map(|(peer, _)| standing(peer, &seated)));
+        let rank = |&(peer, crowd): &(&PeerInfo, u32), Standing { strain, silent, claim }, slot| {
             let load = load.get(&peer.id).copied();
             // One who has had this slot of these rows is of no use for another, so it goes first.
-            let first = (crowd, !held.contains(&(peer.id, slot)), is_new && load.is_some());
+            let first = (crowd, strain, !held.contains(&(peer.id, slot)), is_new && load.is_some());
             let harm = (lineage.is_foreign(peer.id, slot), lineage.harm(peer.id, slot));
             let is_unusual = !lineage.is_usual(peer.id, slot);
-            (first, harm, is_unusual && is_short, load, is_unusual)
+            (first, harm, is_unusual && is_short, silent, load, is_unusual, claim)
         };
         while members.contains(&None) {
             let vacant = Slot::all().filter(|slot| members[usize::from(slot.0)].is_none());
             let offers = vacant.flat_map(|slot| (0..candidates.len()).map(move |place| (place, slot)));
             let allowed = offers.filter(|&(place, slot)| !clashes(held, (candidates[place].0.id, slot)));
-            let (best, slot) = allowed.min_by_key(|&(place, slot)| rank(&candidates[place], slot))?;
+            let (best, slot) =
+                allowed.min_by_key(|&(place, slot)| rank(&candidates[place], standings[place], slot))?;
             let (chosen, _) = candidates.remove(best);
-            candidates
-                .iter_mut()
-                .filter(|(peer, _)| peer.domain == chosen.domain)
-                .for_each(|(_, crowd)| *crowd += 1);
+            standings.remove(best);
+            let area = areas.get(&chosen.id).inspect(|&area| *seated.entry(area).or_default() += 1);
+            for ((peer, crowd), its_standing) in candidates.iter_mut().zip(&mut standings) {
+                *crowd += u32::from(peer.domain == chosen.domain);
+                if areas.get(&peer.id) == area {
+                    *its_standing = standing(peer, &seated);
+                }
+            }
             members[usize::from(slot.0)] = Some(chosen.id);
         }
         Some(members.map(|peer| peer.expect("every slot was filled")))

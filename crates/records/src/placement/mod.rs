@@ -10,10 +10,12 @@ mod domains;
 mod lineage;
 mod loads;
 mod members;
+mod zones;
 
 use layout::{GroupId, Slot};
 use net::PeerId;
 
+use self::domains::Excess;
 pub use self::loads::Loads;
 use crate::{Cohort, Command, Group, Members, Purpose, Settings, Stripe, Target, View};
 
@@ -24,10 +26,10 @@ impl View {
     }
 
     /// Replaces `home`: to do without these peers, to take in stripes that it has left behind, or to span more failure
-    /// domains.
+    /// domains or zones.
     pub fn succeed(&self, home: &Group, without: &[PeerId]) -> Option<Command> {
         let left_behind = self.groups().any(|group| group.parent == Some(home.id) && !group.open);
-        let is_due = left_behind || !home.fits(without, &[]) || self.excess(&home.members) > 0;
+        let is_due = left_behind || !home.fits(without, &[]) || self.excess(&home.members) > Excess::NONE;
         let members = is_due.then(|| self.successor(home, without))??;
         Some(self.form(members, Purpose::Successor(home.id)))
     }

@@ -7,13 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
-use crate::{CellId, Condition, Outcome, PeerInfo, Refusal};
+use crate::{CellId, Condition, FailureZone, Outcome, PeerInfo, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Applicant {
     pub address: String,
     pub domain: String,
     pub cell: Option<CellId>,
+    #[serde(default)]
+    pub zone: Option<FailureZone>,
 }
 
 impl State {
@@ -27,7 +29,17 @@ impl State {
         }
         self.update_peer(id, |peer| {
             (peer.address, peer.domain, peer.up) = (applicant.address, applicant.domain, true);
+            (peer.zone, peer.stopping) = (peer.zone.take().or(applicant.zone), false);
         })
+    }
+
+    pub(super) fn set_zones(&mut self, zones: Vec<(FailureZone, Vec<PeerId>)>) -> Decision {
+        for (zone, peers) in zones {
+            for id in peers {
+                _ = self.update_peer(id, |peer| peer.zone = Some(zone.clone()));
+            }
+        }
+        Ok(Outcome::Done)
     }
 
     pub(super) fn set_draining(&mut self, id: PeerId, draining: bool) -> Decision {
@@ -88,9 +100,20 @@ impl State {
 
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
-            if let Some(Applicant { address, domain, .. }) = self.waiting.remove(&id) {
+            if let Some(Applicant { address, domain, zone, .. }) = self.waiting.remove(&id) {
                 let (draining, drained, condition) = (false, false, Condition::Sound);
-                let peer = PeerInfo { id, address, cell, domain, up: true, draining, drained, condition };
+                let peer = PeerInfo {
+                    id,
+                    address,
+                    cell,
+                    domain,
+                    up: true,
+                    draining,
+                    drained,
+                    condition,
+                    zone,
+                    stopping: false,
+                };
                 self.change_common(CommonChange::Peer(Arc::new(peer)));
             }
         }

@@ -151,6 +151,7 @@ impl State {
                 | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
                 | Command::SetDraining { .. }
+                | Command::SetZones(_)
                 | Command::Remove { .. }
                 | Command::Access(_)
                 | Command::Redeem { .. }
@@ -216,8 +217,8 @@ impl State {
             Command::DeleteExpired { table, floor, stripes, seen } => {
                 self.delete_expired(table, floor, stripes, seen)
             }
-            Command::Join { peer, address, domain, cell } => {
-                self.join(peer, Applicant { address, domain, cell })
+            Command::Join { peer, address, domain, cell, zone } => {
+                self.join(peer, Applicant { address, domain, cell, zone })
             }
             Command::Access(change) => self.change_access(change),
             Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
@@ -226,6 +227,8 @@ impl State {
             Command::NoSuchRollup { name } => self.no_such_rollup(&name),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
+            Command::SetZones(zones) => self.set_zones(zones),
+            Command::SetStopping { peer } => self.update_peer(peer, |peer| peer.stopping = true),
             Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
             Command::EndDrain { peer, silent } => self.end_drain(peer, &silent),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),

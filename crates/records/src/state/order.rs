@@ -30,6 +30,7 @@ pub(super) enum Subject {
     Parts(TableId),
     Trash(Purged),
     Hold,
+    Zones,
 }
 
 /// When each subject was last dealt with.
@@ -149,6 +150,7 @@ impl State {
                 Subject::Token(name.clone())
             }
             Command::SetDraining { peer, .. } | Command::Remove { peer, .. } => Subject::Peer(*peer),
+            Command::SetZones(_) => Subject::Zones,
             _ => return None,
         })
     }

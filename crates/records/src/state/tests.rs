@@ -8,6 +8,7 @@ use crate::command::Verdict;
 use crate::{Commit, Group, Stripe, Target, seats};
 
 mod balance;
+mod batches;
 mod churn;
 mod domains;
 mod late;
@@ -18,6 +19,7 @@ mod retention;
 mod salvage;
 mod trash;
 mod volumes;
+mod zones;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {
@@ -37,10 +39,14 @@ impl View {
 
 impl Script {
     fn new(peers: u32, domains: u32, settings: Settings) -> Script {
+        Script::in_zones(peers, domains, settings, |_| None)
+    }
+
+    fn in_zones(peers: u32, domains: u32, settings: Settings, zone: impl Fn(u32) -> Option<u32>) -> Script {
         let state = State::new(ClusterId(1), settings);
         let mut script =
             Script { state, followed: View::default(), table: TableId(0), ids: 0, log: Vec::new() };
-        script.join(0..peers, |peer| peer * domains / peers);
+        script.join_zones(0..peers, |peer| peer * domains / peers, zone);
         let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
         let Outcome::Table(table) = script.run(Command::CreateTable { name: "t".into(), schema }) else {
@@ -62,12 +68,22 @@ impl Script {
     }
 
     fn join(&mut self, peers: std::ops::Range<u32>, domain: impl Fn(u32) -> u32) {
+        self.join_zones(peers, domain, |_| None);
+    }
+
+    fn join_zones(
+        &mut self,
+        peers: std::ops::Range<u32>,
+        domain: impl Fn(u32) -> u32,
+        zone: impl Fn(u32) -> Option<u32>,
+    ) {
         for peer in peers {
             self.run(Command::Join {
                 peer: PeerId(peer),
                 address: String::new(),
                 domain: domain(peer).to_string(),
                 cell: None,
+                zone: zone(peer).map(|zone| zone.to_string().parse().unwrap()),
             });
         }
         self.write(self.state.welcome());

@@ -35,6 +35,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     Supervisor::run(&args.dir, async |supervisor| {
+        supervisor.is_whole_cluster = true;
         let (dir, home) = (&supervisor.dir, &supervisor.home);
         let (files, _claim) = if supervisor.fresh {
             let claim = Claim::new(args.peers, &dir.0)?;
@@ -42,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 first: (Ipv4Addr::LOCALHOST, port).into(),
                 listen: None,
                 domain: format!("p{index}"),
+                zone: None,
             });
             let settings = peer::Settings { grace_ms: GRACE_MS, scrub_ms: SCRUB_MS, ..Default::default() };
             let tuning = args.tuning.sharing_this_machine(args.peers);

@@ -15,6 +15,7 @@ use client::{Client, Failure};
 
 use self::desk::{Application, Desk, NextPeer};
 use crate::config::{Charter, PeerFile, Site, Tuning};
+use crate::inventory::ZoneOfMachine;
 use crate::supervisor::{ONCE, POLL, Supervisor, placed};
 
 /// As many characters of base64 hold 128 bits.
@@ -52,6 +53,8 @@ pub struct Args {
     /// Its failure domain [default: its address]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
+    #[command(flatten)]
+    zone: ZoneOfMachine,
     /// The administrator's token, for cluster.json. The founding machine makes it the first one [default: a new one there]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true, value_parser = secret)]
     token: Option<String>,
@@ -85,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         Application::forget(home);
         files.iter_mut().for_each(|file| file.may_drag = args.drag);
+        args.zone.give_to(&mut files)?;
         let files = dir.tune(files, home, &args.tuning)?;
         let token = args.token.clone().or_else(|| dir.root_token().ok()).unwrap_or_default();
         if let (false, true, Some(seed), Some(join_token)) =
@@ -104,7 +108,8 @@ impl Args {
             self.seed.zip(self.join_token.as_ref()).context("give --seed and a join token")?;
         let address = self.address.map_or_else(|| address_towards(seed), Ok)?;
         let domain = self.domain.clone().unwrap_or_else(|| address.to_string());
-        let mut sites = Site::several(address, self.first_port, self.peers, &domain)?;
+        let mut sites =
+            Site::several(address, self.first_port, self.peers, &domain, self.zone.at(address)?.as_ref())?;
         sites.iter_mut().for_each(|site| site.listen = self.listen);
         let (own, tuning) =
             (Application::new(sites, home)?, self.tuning.sharing_this_machine(self.peers.get().into()));

@@ -125,6 +125,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 founding: crate::Founding::AtOnce,
                 domain: id.to_string(),
+                zone: None,
                 credentials: None,
                 cluster: 1,
                 root_token: crate::fingerprint("root"),

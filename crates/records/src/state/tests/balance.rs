@@ -8,8 +8,8 @@ const APPEND_ROWS: u64 = 40;
 /// So many appends are chosen by the same loads, and the cell is looked after once for them.
 const IN_FLIGHT: u64 = 25;
 
-struct Week {
-    churn: Churn,
+pub(super) struct Week {
+    pub churn: Churn,
     /// Each append's day and stripe.
     appends: Vec<(u64, StripeId)>,
 }
@@ -17,7 +17,15 @@ struct Week {
 impl Week {
     /// `is_slow` says whether appends must do without a peer, at so many percent of the load.
     fn load(peers: u32, stripes: u64, is_slow: impl Fn(u32, u64) -> bool) -> Week {
-        let script = Script::new(peers, peers, Settings { stripe_rows: 100, ..Settings::default() });
+        Week::load_into(
+            Script::new(peers, peers, Settings { stripe_rows: 100, ..Settings::default() }),
+            stripes,
+            is_slow,
+        )
+    }
+
+    pub fn load_into(script: Script, stripes: u64, is_slow: impl Fn(u32, u64) -> bool) -> Week {
+        let peers = script.followed.peers().len() as u32;
         let mut week = Week { churn: Churn::of(script, 1), appends: Vec::new() };
         let appends = stripes * 100 / APPEND_ROWS;
         for first in (0..appends).step_by(IN_FLIGHT as usize) {
@@ -49,7 +57,7 @@ impl Week {
     }
 
     /// Seals all, and looks after the cell until that changes nothing.
-    fn rest(&mut self) {
+    pub fn rest(&mut self) {
         for stripe in self.churn.script.followed.clone().all_stripes().filter(|it| !it.is_sealed()) {
             self.churn.script.run(Command::CloseStripe { stripe: stripe.id });
             self.churn.script.report(stripe.id, stripe.group, 0..14);
@@ -69,7 +77,7 @@ impl Week {
         self.rest();
     }
 
-    fn kill(&mut self, peers: std::ops::Range<u32>) {
+    pub fn kill(&mut self, peers: std::ops::Range<u32>) {
         for peer in peers.map(PeerId) {
             self.churn.script.run(Command::SetUp { peer, up: false });
         }
@@ -95,7 +103,7 @@ impl Week {
     }
 
     #[track_caller]
-    fn assert_even(&self, when: &str) {
+    pub fn assert_even(&self, when: &str) {
         let view = &self.churn.script.followed;
         let (week, days) = (self.fullest(0..7), (0..7).map(|day| self.fullest(day..day + 1)));
         let (groups, copies) = (view.groups().len(), self.churn.copies);
@@ -113,7 +121,7 @@ impl Week {
 }
 
 /// One peer for all of the load, one for its second half, and two others at any time.
-fn rough(peers: u32) -> impl Fn(u32, u64) -> bool {
+pub(super) fn rough(peers: u32) -> impl Fn(u32, u64) -> bool {
     move |peer, percent| {
         peer == 3 || (peer == 20 && percent >= 50) || peer % (peers / 2) == percent as u32 / 10 + 4
     }

@@ -25,7 +25,13 @@ fn form(script: &mut Script, members: Members, purpose: Purpose) -> Outcome {
 fn admitted_by_hand() -> Script {
     let mut script = Script::new(0, 1, Settings { stripe_rows: 100, ..Settings::default() });
     for peer in (0..44).map(PeerId) {
-        script.run(Command::Join { peer, address: String::new(), domain: String::new(), cell: None });
+        script.run(Command::Join {
+            peer,
+            address: String::new(),
+            domain: String::new(),
+            cell: None,
+            zone: None,
+        });
     }
     script.run(Command::Admit((0..44).map(|peer| (PeerId(peer), CellId(peer / 30))).collect()));
     script
