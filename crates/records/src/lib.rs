@@ -18,6 +18,7 @@ mod command;
 mod dates;
 mod entries;
 mod feeders;
+mod generation;
 mod history;
 mod labels;
 mod lookups;
@@ -45,6 +46,7 @@ pub use command::{
     Undated,
 };
 pub use feeders::seniority;
+pub use generation::{Fenced, Generation, Note};
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;
 pub use panel::Panels;
