@@ -118,11 +118,12 @@ impl Joiner {
     async fn found(&self, heard: &Heard) {
         let mut seen = BTreeMap::<&str, usize>::new();
         let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
-        // Neighbours in the list are likely to be at one site. With two groups or fewer, that site is needed anyway.
-        let stride = if expected_peers as usize > 2 * WIDTH { 2 } else { 1 };
+        // Neighbours in the list are likely to be at one site, so the voters are spaced out, unless half of all peers vote anyway.
+        let span = if expected_peers as usize > 2 * WIDTH { self.config.seeds.len() } else { VOTERS };
+        let is_passed_over = |place| (0..VOTERS).all(|voter| voter * span / VOTERS != place);
         let mut seeds: Vec<_> = self.config.seeds.iter().enumerate().collect();
         seeds.sort_by_cached_key(|(place, (seed, _))| {
-            (*seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default(), place % stride)
+            (*seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default(), is_passed_over(*place))
         });
         let voters: BTreeMap<_, _> = seeds.into_iter().take(VOTERS).map(|(_, seed)| seed.clone()).collect();
         let mut state = State::new(

@@ -9,6 +9,7 @@
 mod account;
 mod capped;
 mod checkpoint;
+mod costs;
 mod disk;
 mod haste;
 mod machine;
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 pub use account::Account;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, reserve};
+pub use costs::QueryIds;
 pub use disk::{Disk, File, LocalDisk, Version, is_shortage};
 pub use flow::{Priority, Tier, Timetable};
 pub use haste::{gives_up_haste, is_in_haste, lock_unless_in_haste};
@@ -53,6 +55,7 @@ pub struct Host {
     permits: permits::Permits,
     read_waits: Arc<watched::Waits>,
     allowance: Arc<haste::Allowance>,
+    costs: Arc<costs::Costs>,
     first_tick: Instant,
 }
 
@@ -63,6 +66,7 @@ impl Host {
         Self {
             disk,
             network,
+            costs: costs::Costs::on(machine.clone()),
             machine,
             memory: Memory::unlimited(),
             permits: <_>::default(),
@@ -177,8 +181,8 @@ impl Host {
     {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
-        let account = Account::current();
-        let work = move || account.during(work);
+        let (account, costs) = (Account::current(), self.costs.clone());
+        let work = move || account.during(|| costs.charge(work));
         // It belongs to the future, so that what it holds is freed with that, however long the queue is.
         let work = Arc::new(Mutex::new(Some(work)));
         let queued = Arc::downgrade(&work);

@@ -27,6 +27,11 @@ pub struct Ledger {
 pub(crate) struct Ledgers(VecDeque<(Account, Ledger)>);
 
 impl Net {
+    /// What this peer's own calls have moved for recent queries. A query comes once for each of its rounds.
+    pub fn bytes_by_query(&self) -> Vec<(u64, u64)> {
+        self.0.ledgers.lock().0.iter().map(|(account, ledger)| (account.query, ledger.called)).collect()
+    }
+
     /// Opens the current account's ledger. Work that is for no query has none, and gets an empty one.
     pub fn with_ledger<T>(&self, access: impl FnOnce(&mut Ledger) -> T) -> T {
         let account = Account::current();

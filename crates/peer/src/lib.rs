@@ -49,7 +49,7 @@ pub use escrow::Escrow;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
-pub use running::RunningQuery;
+pub use running::{CostedQuery, Listing, RunningQuery};
 pub use statement::{Answer, Options, Stats};
 pub use status::{Map, Rollout, Status, Whereabouts};
 
@@ -69,6 +69,7 @@ struct Parts {
     definitions: salvage::Definitions,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
+    ticks: status::Ticks,
     pauses: pauses::Pauses,
     heard: late::Heard,
     statements: Semaphore,
@@ -125,6 +126,7 @@ impl Peer {
             definitions: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
+            ticks: Default::default(),
             heard: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
@@ -138,6 +140,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_listings();
         peer.serve_escrows();
         peer.start_upkeep();
         peer.start_salvage();

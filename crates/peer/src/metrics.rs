@@ -1,15 +1,16 @@
 //! A peer's own figures, and the whole cluster's, as Prometheus text.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::{Error, Peer, Status};
+use crate::{Error, Peer, Status, Whereabouts};
 
 type Source = Box<dyn Fn(&mut Registry) + Send + Sync>;
 
@@ -144,6 +145,7 @@ impl Status {
             ("peers_down", "Peers that do not answer", peers.down.len()),
             ("peers_full", "Peers whose disks are full or failing", peers.full.len()),
             ("peers_slow", "Peers whose disks or links stay slow", peers.slow.len()),
+            ("peers_stuttering", "Peers that keep standing still", peers.stuttering.len()),
             (
                 "zones_needed",
                 "Zones without which queries or appends would fail",
@@ -177,6 +179,25 @@ impl Status {
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value as f64));
         }
+        let troubled = Family::<[(&str, String); 3], Gauge>::default();
+        let troubles = [
+            ("down", &peers.down),
+            ("full", &peers.full),
+            ("slow", &peers.slow),
+            ("stuttering", &peers.stuttering),
+        ];
+        for (trouble, ids) in troubles {
+            let ids = BTreeSet::from_iter(ids);
+            for Whereabouts { id, address, .. } in
+                self.whereabouts.iter().filter(|peer| ids.contains(&peer.id))
+            {
+                let address = address.replace(|it: char| !it.is_ascii_graphic() || "\"\\".contains(it), "?");
+                troubled
+                    .get_or_create(&[("peer", id.clone()), ("address", address), ("trouble", trouble.into())])
+                    .set(1);
+            }
+        }
+        registry.register("peer_in_trouble", "1 for each peer that status names, with its address", troubled);
         encode(&registry)
     }
 }

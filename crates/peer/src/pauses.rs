@@ -112,7 +112,9 @@ impl Peer {
         loop {
             self.arrival();
             self.0.heard.note(self.heard_of());
-            sleep_until(self.0.host.next_tick()).await;
+            let tick = self.0.host.next_tick();
+            sleep_until(tick).await;
+            self.0.ticks.note(tick.elapsed());
         }
     }
 }

@@ -3,16 +3,20 @@
 //! Stopping one drops its future, just as a client that hangs up does. An administrator sees and stops all, and any other
 //! token only its own, since a statement's text may name a subscriber.
 
+mod everywhere;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use host::QueryIds;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+pub use self::everywhere::{CostedQuery, Listing};
 use crate::{Error, Fingerprint, Peer, Permit, Role};
 
 const SHOWN_CHARS: usize = 4096;
@@ -36,6 +40,7 @@ struct Entry {
     token: Fingerprint,
     text: Arc<str>,
     began: Instant,
+    queries: QueryIds,
     /// Dropping it stops the statement.
     _alive: oneshot::Sender<()>,
 }
@@ -86,12 +91,13 @@ impl Peer {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
-        let is_query = script::is_query(&text);
+        let (is_query, queries) = (script::is_query(&text), QueryIds::default());
+        let work = queries.clone().scope(work);
         self.0
             .running
             .0
             .lock()
-            .insert(number, Entry { token: permit.token, text, began: Instant::now(), _alive });
+            .insert(number, Entry { token: permit.token, text, began: Instant::now(), queries, _alive });
         let _listed = Listed(&self.0.running, number);
         tokio::select! {
             biased;
@@ -103,6 +109,11 @@ impl Peer {
 
     pub async fn running_queries(&self, permit: Permit) -> Result<Vec<RunningQuery>, Error> {
         let only = self.confined_to(permit).await?;
+        Ok(self.statements_open_to(only).into_iter().map(|(statement, _)| statement).collect())
+    }
+
+    /// Each with the ids of its queries.
+    fn statements_open_to(&self, only: Option<Fingerprint>) -> Vec<(RunningQuery, Vec<u64>)> {
         let (view, entries) = (self.0.catalog.view(), self.0.running.0.lock());
         let describe = |(number, entry): (&u64, &Entry)| RunningQuery {
             id: format!("{}-{number:x}", self.id()),
@@ -110,7 +121,8 @@ impl Peer {
             elapsed_ms: entry.began.elapsed().as_millis() as u64,
             sql: entry.text.chars().take(SHOWN_CHARS).collect(),
         };
-        Ok(entries.iter().filter(|(_, entry)| entry.is_open_to(only)).map(describe).collect())
+        let open = entries.iter().filter(|(_, entry)| entry.is_open_to(only));
+        open.map(|(number, entry)| (describe((number, entry)), entry.queries.so_far())).collect()
     }
 
     /// Whether it was running, on whichever peer.

@@ -198,6 +198,6 @@ impl Engine {
                 (Err(Halt::Failed(error)), None) => Ok(Err(error)),
             }
         };
-        crowd.run(host.memory(), || host.random(), attempt).await?
+        crowd.run(host.memory(), || host.new_query_id(), attempt).await?
     }
 }

@@ -10,10 +10,10 @@ use serde_json::json;
 
 use crate::connect::{Connect, block_on};
 use crate::shell::render::printable;
+use crate::status::MOST_NAMED;
 
 /// Each look asks every peer.
 const POLL: Duration = Duration::from_secs(2);
-const MOST_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,19 +1,12 @@
-//! `shardcount queries` and `shardcount kill`. A peer knows only the statements that it was sent, so each is asked.
+//! `shardcount queries` and `shardcount kill`. The peer that is asked deals with all the others.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use client::Policy;
-use futures::{StreamExt, stream};
 use itertools::Itertools;
-use peer::RunningQuery;
-use serde::Deserialize;
+use peer::{CostedQuery, Listing, RunningQuery};
 
 use crate::connect::{Connect, block_on};
 use crate::shell::render::{grid, printable};
+use crate::status::{BRIEF, MOST_NAMED};
 
-const PEERS_AT_ONCE: usize = 64;
-const WAIT: Duration = Duration::from_secs(2);
 const SHOWN_CHARS: usize = 100;
 
 #[derive(clap::Args)]
@@ -33,51 +26,44 @@ pub struct KillArgs {
     connect: Connect,
 }
 
-#[derive(Deserialize)]
-struct Listing {
-    peer: String,
-    queries: Vec<RunningQuery>,
-}
-
 pub fn list(args: ListArgs) -> anyhow::Result<()> {
-    let (peers, replies) = block_on(async {
-        let client =
-            args.connect.client()?.with(Policy { retry_for: Duration::ZERO, limit: WAIT, ..Policy::RELAXED });
-        let ask = async |peer| anyhow::Ok(Listing::deserialize(client.at(peer).get("/v1/queries").await?)?);
-        let replies = stream::iter(0..client.peers()).map(ask).buffer_unordered(PEERS_AT_ONCE);
-        Ok((client.peers(), replies.collect::<Vec<_>>().await))
-    })?;
-    let (listings, mut failures): (Vec<_>, Vec<_>) = replies.into_iter().partition_result();
-    // The client turns from a dead peer to another, which then answers twice.
-    let by_peer: BTreeMap<_, _> =
-        listings.into_iter().map(|listing| (listing.peer, listing.queries)).collect();
-    match by_peer.len() {
-        0 => return Err(failures.swap_remove(0)),
-        answered if answered < peers => eprintln!("Only {answered} of {peers} peers answered."),
-        _ => {}
+    let reply = block_on(async { Ok(args.connect.client()?.with(BRIEF).get("/v1/queries/all").await?) })?;
+    let Listing { queries, more, silent } = serde_json::from_value(reply)?;
+    if !silent.is_empty() {
+        eprintln!(
+            "{} peers did not answer, such as {}.",
+            silent.len(),
+            silent.iter().take(MOST_NAMED).join(" ")
+        );
     }
-    let oldest_first = by_peer.into_values().flatten().sorted_by_key(|query| query.elapsed_ms).rev();
+    if more > 0 {
+        eprintln!("{more} newer statements are left out.");
+    }
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&oldest_first.collect_vec())?);
+        println!("{}", serde_json::to_string_pretty(&queries)?);
         return Ok(());
     }
-    let row = |RunningQuery { id, token, elapsed_ms, sql }| {
+    let row = |CostedQuery { query: RunningQuery { id, token, elapsed_ms, sql }, cpu_ms, network_bytes }| {
         let sql: String = sql.split_whitespace().join(" ").chars().take(SHOWN_CHARS).collect();
-        vec![id, token, format!("{:.1}", elapsed_ms as f64 / 1000.0), printable(&sql)]
+        let figure = |count: u64, unit: u32| format!("{:.1}", count as f64 / f64::from(unit));
+        vec![
+            id,
+            token,
+            figure(elapsed_ms, 1000),
+            figure(cpu_ms, 1000),
+            figure(network_bytes, 1 << 20),
+            printable(&sql),
+        ]
     };
-    let headings = ["id", "token", "seconds", "statement"].map(String::from).to_vec();
-    print!(
-        "{}",
-        grid(
-            &[headings].into_iter().chain(oldest_first.map(row)).collect_vec(),
-            &[false, false, true, false]
-        )
-    );
+    let headings =
+        ["id", "token", "seconds", "CPU seconds", "MiB moved", "statement"].map(String::from).to_vec();
+    let rows = [headings].into_iter().chain(queries.into_iter().map(row)).collect_vec();
+    print!("{}", grid(&rows, &[false, false, true, true, true, false]));
     Ok(())
 }
 
 pub fn kill(KillArgs { id, connect }: KillArgs) -> anyhow::Result<()> {
-    let client = async || anyhow::Ok(connect.client()?.with(Policy { retry_for: WAIT, ..Policy::RELAXED }));
+    let client = async || anyhow::Ok(connect.client()?.with(BRIEF));
     let reply = block_on(async { Ok(client().await?.post(&format!("/v1/queries/{id}/kill")).await?) })?;
     anyhow::ensure!(reply["killed"] == true, "{id} is not running, or is not this token's to stop");
     println!("{id} is stopped");

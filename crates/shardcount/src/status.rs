@@ -13,8 +13,8 @@ use crate::shell::render::printable;
 use crate::zones::{why_needed, without_a_zone, zones_in};
 
 pub const BRIEF: Policy = Policy { retry_for: Duration::from_secs(3), ..Policy::RELAXED };
-/// Of the peers with one kind of trouble.
-const MOST_NAMED: usize = 10;
+/// Of a list of peers or machines, in a message.
+pub const MOST_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {

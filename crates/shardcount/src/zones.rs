@@ -9,9 +9,7 @@ use serde_json::{Map, Value, json};
 use crate::connect::{Connect, block_on};
 use crate::inventory::{self, Listed};
 use crate::shell::render::{grid, printable};
-use crate::status::BRIEF;
-
-const MOST_NAMED: usize = 5;
+use crate::status::{BRIEF, MOST_NAMED};
 
 #[derive(clap::Args)]
 pub struct Args {

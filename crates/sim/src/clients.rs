@@ -18,7 +18,7 @@ pub async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::
     peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
 }
 
-async fn order_at(peer: &Peer) -> Result<peer::Order, peer::Error> {
+pub async fn order_at(peer: &Peer) -> Result<peer::Order, peer::Error> {
     Ok(peer::Order { arrival: peer.arrival(), permit: peer.authorize(TOKEN).await? })
 }
 

@@ -76,6 +76,8 @@ pub struct History {
     pub restorations: Vec<RangeInclusive<Snapshot>>,
     /// Of the tables that `--trash` adds.
     pub lives: Vec<crate::trash::Life>,
+    /// When a zone was out, or peers were restarted in batches, and nothing else was wrong.
+    pub planned_for: Vec<Range<Millis>>,
     pub full_disks: Vec<Range<Millis>>,
     /// When all clocks were wrong together.
     pub wrong_clocks: Vec<Range<Millis>>,

@@ -24,6 +24,7 @@ mod trash;
 mod wires;
 mod world;
 mod year;
+mod zones;
 
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -65,6 +66,11 @@ struct Args {
     /// Instead, have `recover` give up voters that are only cut off, and ask them.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "days"])]
     give_up: bool,
+    // Off by default, since its clusters are large and a seed takes ten times as long. Turn it on after a change to placement, to the
+    // choice of voters or to failover: only it has five peers out and still demands every answer. See journal/zones.md.
+    /// Instead, take zones out one at a time, and restart all peers in batches.
+    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "give_up", "days"])]
+    zones: bool,
     // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
     // growth, which a short run cannot. See journal/a-year.md.
     /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
@@ -76,18 +82,27 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, alter, trash, give_up, days, log } = Args::parse();
+    let Args { seed, count, large, alter, trash, give_up, zones, days, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
         Some(count) => run_many(
             seed,
             count,
-            &[(large, "--large"), (alter, "--alter"), (trash, "--trash"), (give_up, "--give-up")],
+            &[
+                (large, "--large"),
+                (alter, "--alter"),
+                (trash, "--trash"),
+                (give_up, "--give-up"),
+                (zones, "--zones"),
+            ],
         ),
         None => {
             fail_on_panic(seed);
             let run = move || {
-                days.map_or_else(|| run_one(seed, large, alter, trash, give_up), |days| year::run(seed, days))
+                days.map_or_else(
+                    || run_one(seed, large, alter, trash, give_up, zones),
+                    |days| year::run(seed, days),
+                )
             };
             let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(run);
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
@@ -106,9 +121,11 @@ fn fail_on_panic(seed: u64) {
     }));
 }
 
-fn run_one(seed: u64, large: bool, alter: bool, trash: bool, give_up: bool) -> bool {
-    let world = World::new(seed, large || give_up, alter, trash);
-    if give_up {
+fn run_one(seed: u64, large: bool, alter: bool, trash: bool, give_up: bool, zones: bool) -> bool {
+    let world = if zones { World::of_zones(seed) } else { World::new(seed, large || give_up, alter, trash) };
+    if zones {
+        world.run(world.play_with_zones())
+    } else if give_up {
         world.run(world.play_giving_up())
     } else {
         world.run(world.play())

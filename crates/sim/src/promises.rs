@@ -10,7 +10,7 @@ use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 21] = [
+pub const PROMISES: [(&str, Checker); 22] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -30,6 +30,7 @@ pub const PROMISES: [(&str, Checker); 21] = [
     ("given-up", |history| history.answered_when_given_up.clone()),
     ("errors", errors),
     ("available", available),
+    ("unnoticed", crate::zones::unnoticed),
     ("one-history", |history| history.fork.map(|(peer, when)| format!("{peer} started afresh at {when} ms"))),
     ("live", |history| history.stuck.clone()),
 ];

@@ -132,7 +132,7 @@ impl World {
         Ok(self.history.borrow().queries[query].success().expect("it was answered").clone())
     }
 
-    async fn heal(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+    pub async fn heal(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
         tracing::warn!("all faults are mended");
         let stay = async |peer| {
             let stays = async || self.drain(self.any_peer(), peer, false).await.then_some(());
@@ -209,7 +209,7 @@ impl World {
         self.eventually("an append is acknowledged", append).await
     }
 
-    async fn read_back(&self, founded: Snapshot) -> Result<(), String> {
+    pub async fn read_back(&self, founded: Snapshot) -> Result<(), String> {
         let shapes = Question::SHAPES.into_iter().cycle();
         let answers = self
             .running()

@@ -32,7 +32,7 @@ pub const TOKEN: &str = "simulated";
 pub const IDLE_STEP: Millis = 4;
 
 pub struct Site {
-    config: Config,
+    pub config: Config,
     pub disk: Disk,
     pub process: Option<Process>,
 }
@@ -55,7 +55,7 @@ pub struct World {
 }
 
 /// Everything is hurried, so that a few seconds see stripes sealed, peers given up and fragments deleted.
-fn settings(dice: &Dice, peers: u32) -> Settings {
+pub fn settings(dice: &Dice, peers: u32) -> Settings {
     let catalog = catalog::Settings {
         expected_peers: peers,
         cell_size: 15,

@@ -51,6 +51,11 @@ fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 8, &["--give-up"]);
 }
 
+#[test]
+fn clients_hardly_notice_a_zone_that_is_out_or_a_rollout() {
+    simulate(0, 6, &["--zones"]);
+}
+
 /// They showed bugs 416, 418 and 430. Later code may give them other faults.
 #[test]
 fn so_it_does_with_the_seeds_that_once_failed() {

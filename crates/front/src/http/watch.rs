@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
 use host::Priority;
-use peer::Role;
+use peer::{Listing, Role};
 use serde_json::{Value, json};
 
 use super::error::Refusal;
@@ -20,6 +20,7 @@ pub fn routes() -> Router<Arc<Front>> {
         .route("/metrics/cluster", get(cluster_metrics))
         .route("/v1/map", get(map))
         .route("/v1/queries", get(queries))
+        .route("/v1/queries/all", get(all_queries))
         .route("/v1/queries/{id}/kill", post(kill))
 }
 
@@ -48,6 +49,13 @@ async fn map(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<
 async fn queries(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Json<Value>, Refusal> {
     let queries = front.peer.running_queries(permit).await?;
     Ok(Json(json!({"peer": front.peer.id().to_string(), "queries": queries})))
+}
+
+async fn all_queries(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+) -> Result<Json<Listing>, Refusal> {
+    Ok(Json(front.peer.queries_everywhere(permit).await?))
 }
 
 async fn kill(

@@ -29,43 +29,55 @@ enum Reply {
 
 /// What each peer has said so far.
 #[derive(Default)]
-pub(super) struct Holders(BTreeMap<PeerId, Reply>);
+pub(super) struct Holders {
+    replies: BTreeMap<PeerId, Reply>,
+    lateness: BTreeMap<PeerId, Duration>,
+}
 
 impl Holders {
+    fn note(&mut self, peer: PeerId, reply: Reply, often_late_by: Option<Duration>) {
+        self.replies.insert(peer, reply);
+        self.lateness.extend(often_late_by.map(|late| (peer, late)));
+    }
+
     pub fn answered(&self, peer: PeerId) -> bool {
-        matches!(self.0.get(&peer), Some(Reply::Lacks(_) | Reply::CannotTell))
+        matches!(self.replies.get(&peer), Some(Reply::Lacks(_) | Reply::CannotTell))
     }
 
     /// Whether it has said that it lacks nothing.
     pub fn is_sound(&self, peer: PeerId) -> bool {
-        matches!(self.0.get(&peer), Some(Reply::Lacks(lacking)) if lacking.stripes.is_empty())
+        matches!(self.replies.get(&peer), Some(Reply::Lacks(lacking)) if lacking.stripes.is_empty())
     }
 
     /// The peers that said that they lack fragments, and how many.
     pub fn lacking(&self) -> impl Iterator<Item = (PeerId, usize)> {
-        self.0.iter().filter_map(|(&peer, reply)| match reply {
+        self.replies.iter().filter_map(|(&peer, reply)| match reply {
             Reply::Lacks(Lacking { stripes, .. }) if !stripes.is_empty() => Some((peer, stripes.len())),
             _ => None,
         })
     }
 
     pub fn outgrown(&self) -> impl Iterator<Item = PeerId> {
-        self.0
+        self.replies
             .iter()
             .filter(|(_, it)| matches!(it, Reply::Lacks(it) if it.is_outgrown))
             .map(|(&peer, _)| peer)
     }
 
+    pub fn stuttering(&self) -> Vec<PeerId> {
+        super::stutter::stuttering(self.lateness.iter().map(|(&peer, &late)| (peer, late)).collect())
+    }
+
     /// The slots whose members have not said what they hold.
     pub fn untold(&self, group: &Group) -> SlotSet {
-        let has_told = |member| matches!(self.0.get(&member), Some(Reply::Lacks(_)));
+        let has_told = |member| matches!(self.replies.get(&member), Some(Reply::Lacks(_)));
         seats(&group.members).filter(|&(member, _)| !has_told(member)).map(|(_, slot)| slot).collect()
     }
 
     /// The stripes that some of their members have said they lack, each with its group and their slots.
     pub fn lacked(&self, view: &View) -> BTreeMap<StripeId, (GroupId, SlotSet)> {
         let mut lacked = BTreeMap::new();
-        for (&peer, reply) in &self.0 {
+        for (&peer, reply) in &self.replies {
             let Reply::Lacks(Lacking { stripes, .. }) = reply else { continue };
             for stripe in stripes.iter().filter_map(|&id| view.stripe(id)) {
                 if let Some(slot) = view.group(stripe.group).and_then(|group| group.slot_of(peer)) {
@@ -78,7 +90,7 @@ impl Holders {
 
     /// Whether some stripe would count as unreadable now, and might not after further replies.
     fn are_in_doubt(&self, view: &View) -> bool {
-        let is_settled = |member: PeerId| match self.0.get(&member) {
+        let is_settled = |member: PeerId| match self.replies.get(&member) {
             Some(reply) => !matches!(reply, Reply::CannotTell),
             None => !view.is_up(member),
         };
@@ -110,27 +122,27 @@ impl Peer {
                 sleep(pause).await;
             }
             match self.0.net.call(peer, WhatIsLacking(view.cell(), view.snapshot())).await {
-                Ok(Some(lacking)) => (peer, Reply::Lacks(lacking)),
-                Ok(None) | Err(NetError::Overloaded(_)) => (peer, Reply::CannotTell),
-                Err(_) if self.0.net.is_only_a_witness(peer).await => (peer, Reply::CannotTell),
-                Err(_) => (peer, Reply::Gone),
+                Ok((lacking, late)) => (peer, lacking.map_or(Reply::CannotTell, Reply::Lacks), Some(late)),
+                Err(NetError::Overloaded(_)) => (peer, Reply::CannotTell, None),
+                Err(_) if self.0.net.is_only_a_witness(peer).await => (peer, Reply::CannotTell, None),
+                Err(_) => (peer, Reply::Gone, None),
             }
         };
         let mut calls: FuturesUnordered<_> =
             view.peers_of(view.cell()).map(|peer| ask(peer.id, None)).collect();
         let (began, mut holders) = (Instant::now(), Holders::default());
-        while let Ok(Some((peer, reply))) = timeout_at(began + PATIENCE, calls.next()).await {
-            holders.0.insert(peer, reply);
+        while let Ok(Some((peer, reply, late))) = timeout_at(began + PATIENCE, calls.next()).await {
+            holders.note(peer, reply, late);
         }
 
         let again = |peer| ask(peer, Some(PATIENCE / 10));
-        let unsure = holders.0.iter().filter(|(_, reply)| matches!(reply, Reply::CannotTell));
+        let unsure = holders.replies.iter().filter(|(_, reply)| matches!(reply, Reply::CannotTell));
         calls.extend(unsure.map(|(&peer, _)| again(peer)));
         while holders.are_in_doubt(view)
-            && let Ok(Some((peer, reply))) = timeout_at(began + LONG_PATIENCE, calls.next()).await
+            && let Ok(Some((peer, reply, late))) = timeout_at(began + LONG_PATIENCE, calls.next()).await
         {
             calls.extend(matches!(reply, Reply::CannotTell).then(|| again(peer)));
-            holders.0.insert(peer, reply);
+            holders.note(peer, reply, late);
         }
         holders
     }

@@ -50,20 +50,22 @@ pub(super) struct Lacking {
 }
 
 impl Request for WhatIsLacking {
-    /// `None` from a peer that cannot see the snapshot yet, or whose disk does not answer, and so cannot tell.
-    type Reply = Option<Lacking>;
+    /// `None` from a peer that cannot see the snapshot yet, or whose disk does not answer, and so cannot tell. With it
+    /// comes how late its ticks often are.
+    type Reply = (Option<Lacking>, Duration);
     const NAME: &'static str = "what is lacking";
 }
 
 impl Peer {
     pub(super) fn serve_what_is_lacking(&self) {
         let peer = self.clone();
-        self.0
-            .net
-            .serve(move |asker, WhatIsLacking(cell, snapshot)| peer.clone().lacking(cell, snapshot, asker));
+        self.0.net.serve(move |asker, WhatIsLacking(cell, snapshot)| {
+            let peer = peer.clone();
+            async move { (peer.lacking(cell, snapshot, asker).await, peer.0.ticks.often_late_by()) }
+        });
     }
 
-    async fn lacking(self, cell: CellId, snapshot: Snapshot, asker: PeerId) -> Option<Lacking> {
+    async fn lacking(&self, cell: CellId, snapshot: Snapshot, asker: PeerId) -> Option<Lacking> {
         let (view, has_looked) = tokio::join!(self.view_soon(cell, snapshot, asker), self.look_at_disk());
         let stripes = self.lacking_in(view.filter(|_| has_looked)?);
         Some(Lacking { stripes, is_outgrown: self.0.host.memory().is_outgrown() })

@@ -8,6 +8,7 @@ mod holders;
 mod lacking;
 mod map;
 mod rollout;
+mod stutter;
 mod trash;
 mod zones;
 
@@ -27,6 +28,7 @@ pub(crate) use self::lacking::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
 pub use self::rollout::Rollout;
+pub(crate) use self::stutter::Ticks;
 use crate::{Error, Peer};
 
 /// How long a peer has to answer, and how long one that asks others may be silent.
@@ -84,6 +86,8 @@ pub struct PeerCounts {
     pub full: Vec<String>,
     /// Those whose fragments go to others because their disks or links stay slow.
     pub slow: Vec<String>,
+    /// Those that answer, but have kept standing still in the last 20 s.
+    pub stuttering: Vec<String>,
 }
 
 /// How an operator finds a peer.
@@ -147,6 +151,7 @@ pub(crate) struct Survey {
     pub sought: BTreeMap<PeerId, usize>,
     /// Those that have not said that they have all their fragments. The silent are among them.
     unsound: Vec<PeerId>,
+    stuttering: Vec<PeerId>,
     outgrown: Vec<PeerId>,
     groups: Vec<GroupOutline>,
     pub stripes: StripeCounts,
@@ -221,6 +226,7 @@ impl Peer {
                 .map(|peer| peer.id)
                 .filter(|&id| !holders.is_sound(id))
                 .collect(),
+            stuttering: holders.stuttering(),
             outgrown: holders.outgrown().collect(),
             groups,
             stripes,
@@ -230,21 +236,25 @@ impl Peer {
         }
     }
 
+    /// Who may ask the peers of another cell for this one. The detector comes first, since it is connected to all the others.
+    pub(crate) fn spokesmen(&self, view: &View, cell: CellId) -> Vec<PeerId> {
+        let mut peers: Vec<_> = view.peers_of(cell).collect();
+        peers.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
+        peers.iter().take(RELAYS_TRIED).map(|peer| peer.id).collect()
+    }
+
     pub(crate) async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
         if cell == view.cell() {
             return Ok(self.survey(view).await);
         }
-        // The detector comes first, since it is connected to all the others.
-        let mut relays: Vec<_> = view.peers_of(cell).collect();
-        relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
-        for relay in relays.iter().take(RELAYS_TRIED) {
-            let call = self.0.net.call(relay.id, SurveyCell(cell, view.snapshot()));
+        for relay in self.spokesmen(view, cell) {
+            let call = self.0.net.call(relay, SurveyCell(cell, view.snapshot()));
             tokio::select! {
                 biased;
                 reply = timeout(holders::LONG_PATIENCE + RELAY_PATIENCE, call) => if let Ok(Ok(Some(survey))) = reply {
                     return Ok(survey);
                 },
-                () = self.0.net.stays_silent(relay.id, RELAY_PATIENCE) => {}
+                () = self.0.net.stays_silent(relay, RELAY_PATIENCE) => {}
             }
         }
         Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
@@ -273,9 +283,10 @@ impl Peer {
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
         let complete = robust && spare;
-        for Survey { silent, stripes, pending_rollups, .. } in &surveys {
+        for Survey { silent, stuttering, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
+            all.stuttering.extend(stuttering);
             all.stripes.total += stripes.total;
             all.stripes.degraded += if complete { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
@@ -290,7 +301,7 @@ impl Peer {
         let names = |wanted: fn(&PeerInfo) -> bool| {
             view.peers().filter(|peer| wanted(peer)).map(|peer| peer.id.to_string()).collect()
         };
-        let troubled = BTreeSet::from_iter(&all.silent);
+        let troubled = BTreeSet::from_iter(all.silent.iter().chain(&all.stuttering));
         let is_named = |peer: &&PeerInfo| troubled.contains(&peer.id) || !peer.is_willing() || peer.stopping;
         let status = Status {
             snapshot: view.snapshot().0,
@@ -307,6 +318,7 @@ impl Peer {
                 draining: names(|peer| peer.draining),
                 full: names(|peer| peer.is_full()),
                 slow: names(|peer| peer.condition == Condition::Slow),
+                stuttering: all.stuttering.iter().map(PeerId::to_string).collect(),
             },
             stripes: all.stripes,
             rollups: RollupStatus {

@@ -7,6 +7,7 @@ mod given_up;
 mod harm;
 mod lost_log;
 mod old_logs;
+mod zones;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
