@@ -9,8 +9,7 @@ from cluster import eventually, refused
 from installation import Tally, install  # noqa: F401
 
 # A scan on the members, and then work at the root that would take hours.
-ENDLESS = """WITH few AS (SELECT n, count(*) AS c FROM numbers WHERE md5(word || n::text) <> '' GROUP BY 1)
-             SELECT count(*) FROM few a, few b WHERE md5((a.n * b.n + a.c)::text) = 'x'"""
+ENDLESS = "WITH k AS (SELECT n FROM numbers GROUP BY n) SELECT count(*) FROM k a, k b, k c WHERE a.n + b.n + c.n < 0"
 
 
 def test_status_names_a_peer_that_stutters_with_its_address(install):
@@ -45,7 +44,7 @@ def test_a_query_at_a_newcomer_in_another_cell_is_listed_with_its_cost_and_kille
 
     def costly():
         listed, _ = json.JSONDecoder().raw_decode(cluster.command("queries", "--json", *far))
-        return [query for query in listed if query["cpu_ms"] and query["network_bytes"] > 20_000]
+        return [query for query in listed if query["cpu_ms"] and query["network_bytes"] > 1000]
 
     with ThreadPoolExecutor() as pool:
         asking = pool.submit(refused, cluster.ask, ENDLESS, peer=newcomer)

@@ -119,7 +119,12 @@ impl Joiner {
         let mut seen = BTreeMap::<&str, usize>::new();
         let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
         // Neighbours in the list are likely to be at one site, so the voters are spaced out, unless half of all peers vote anyway.
-        let span = if expected_peers as usize > 2 * WIDTH { self.config.seeds.len() } else { VOTERS };
+        // Among several cells, which are dealt their peers in turn, that could put most voters into one.
+        let span = if (2 * WIDTH as u32 + 1..=self.config.settings.cell_size).contains(&expected_peers) {
+            self.config.seeds.len()
+        } else {
+            VOTERS
+        };
         let is_passed_over = |place| (0..VOTERS).all(|voter| voter * span / VOTERS != place);
         let mut seeds: Vec<_> = self.config.seeds.iter().enumerate().collect();
         seeds.sort_by_cached_key(|(place, (seed, _))| {
@@ -131,6 +136,7 @@ impl Joiner {
             Settings { expected_peers, ..self.config.settings },
         );
         state.panels = Arc::new(Panels::first(Panel::of(self.config.seeds.iter().cloned())));
+        state.common.gate = format::Gate::at(self.link.net.program().newest);
         tracing::info!(?voters, "founding the cluster");
         if self.seat.begin_log(0, 0, voters, Replicated(state)).await.is_some() {
             self.link.known_roster().await;
@@ -169,7 +175,7 @@ impl Joiner {
             let address = loop {
                 let view = views.borrow_and_update().clone();
                 match view.peer(self.link.me()) {
-                    Some(me) if view.snapshot() >= joined && me.address != self.link.net.address() => {
+                    Some(me) if view.snapshot() >= joined && !self.is_this_process(me) => {
                         break Some(me.address.clone());
                     }
                     Some(me) if view.snapshot() >= joined && me.stopping && !self.departure.has_begun() => {
@@ -189,6 +195,10 @@ impl Joiner {
         }
     }
 
+    fn is_this_process(&self, listed: &records::PeerInfo) -> bool {
+        listed.address == self.link.net.address() && listed.program == Some(self.link.net.program())
+    }
+
     /// An earlier process that still leads the catalog would never get this one's `Join`, since calls to its own id stay here.
     async fn take_over_vote(&self) -> Infallible {
         loop {
@@ -205,12 +215,14 @@ impl Joiner {
     /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
     async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.link.net.address().to_owned(), self.config.domain.clone());
+        let (cell, program) = (self.config.cell, Some(self.link.net.program()));
         self.outbox
             .until_decided(Command::Join {
                 peer: self.link.me(),
                 address,
                 domain,
-                cell: self.config.cell,
+                cell,
+                program,
                 zone: self.config.zone.clone(),
             })
             .await

@@ -3,10 +3,11 @@
 //! Each part uses only those above it:
 //!
 //! - `machine` makes the records the log's state machine.
-//! - `views` holds this peer's [`View`] of its own cell, and `tokens` keeps a part of that on disk.
+//! - `views` holds this peer's [`View`] of its own cell, and `tokens` and `gate` keep parts of that on disk.
 //! - `routes` knows whom to ask: the feeders, who stand between a cell and the voters, or the voters, or the seeds.
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
+//! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
 //! - `handle` puts them together.
@@ -18,6 +19,7 @@ mod config;
 mod departure;
 mod error;
 mod feed;
+mod gate;
 mod handle;
 mod join;
 mod latest;
@@ -28,11 +30,13 @@ mod routes;
 mod steward;
 mod tokens;
 mod views;
+mod warrant;
 
 pub use config::{Config, Founding};
 pub use consensus::VOTERS;
 pub use error::CatalogError;
 pub use feed::Following;
+pub use gate::check_saved_gate;
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
@@ -42,7 +46,8 @@ pub use records::{
 };
 pub use records::{Batches, FailureZone, GroupOutline};
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
-pub use records::{Cohort, Run, StripeRef, Tally};
+pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
+pub use warrant::{Guard, Warrant};

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -37,19 +37,24 @@ pub(crate) struct Costs {
     machine: Arc<dyn Machine>,
     /// The last charged first.
     by_query: Mutex<VecDeque<(u64, Duration)>>,
+    /// Since when each piece of work that has not ended has run.
+    running: Mutex<Vec<(u64, Instant)>>,
 }
 
 impl Costs {
     pub fn on(machine: Arc<dyn Machine>) -> Arc<Costs> {
-        Arc::new(Costs { machine, by_query: Mutex::default() })
+        Arc::new(Costs { machine, by_query: Mutex::default(), running: Mutex::default() })
     }
 
-    /// Does `work`, at the cost of the current account's query.
+    /// Does `work`, at the cost of the current account's query. It must not unwind.
     pub fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
         let (began, charged) = (self.machine.thread_time(), CHARGED.get());
+        let piece = (Account::current().query, Instant::now());
+        self.running.lock().push(piece);
         let outcome = work();
+        self.running.lock().retain(|&other| other != piece);
         let spent = self.machine.thread_time().saturating_sub(began);
-        let (query, others) = (Account::current().query, CHARGED.replace(charged + spent) - charged);
+        let (query, others) = (piece.0, CHARGED.replace(charged + spent) - charged);
         let mut by_query = self.by_query.lock();
         let known = by_query.iter().position(|&(known, _)| known == query).and_then(|at| by_query.remove(at));
         by_query.truncate(MOST_QUERIES - 1);
@@ -65,9 +70,13 @@ impl Host {
         id
     }
 
-    /// For each recent query, the time of its pieces of work that have ended here.
+    /// For each recent query, the time of its work here. Pieces that still run come by themselves, and go by the clock.
     pub fn cpu_by_query(&self) -> Vec<(u64, Duration)> {
-        self.costs.by_query.lock().iter().copied().collect()
+        let ended = self.costs.by_query.lock().clone();
+        ended
+            .into_iter()
+            .chain(self.costs.running.lock().iter().map(|(query, since)| (*query, since.elapsed())))
+            .collect()
     }
 }
 

@@ -182,13 +182,13 @@ impl Host {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
         let (account, costs) = (Account::current(), self.costs.clone());
-        let work = move || account.during(|| costs.charge(work));
+        let work = move || account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))));
         // It belongs to the future, so that what it holds is freed with that, however long the queue is.
         let work = Arc::new(Mutex::new(Some(work)));
         let queued = Arc::downgrade(&work);
         let job = move || {
             if let Some(work) = queued.upgrade().and_then(|work| work.lock().take()) {
-                drop(done.send(running.during(|| catch_unwind(AssertUnwindSafe(work)))));
+                drop(done.send(running.during(work)));
             }
         };
         self.machine.run_compute(priority, Box::new(job));

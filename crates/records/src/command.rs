@@ -106,6 +106,9 @@ pub enum Command {
         domain: String,
         /// The cell that it has fragments of. If it is not listed, it goes there.
         cell: Option<CellId>,
+        /// Logs of version 22 have none.
+        #[serde(default)]
+        program: Option<format::Program>,
         /// It counts only while the catalog has none for the peer.
         #[serde(default)]
         zone: Option<crate::FailureZone>,
@@ -225,6 +228,8 @@ pub enum Command {
     NoSuchRollup {
         name: String,
     },
+
+    Upgrade(crate::UpgradeStep),
 
     /// Brings a table back from the trash, under this name.
     Undrop {
@@ -420,6 +425,11 @@ pub enum Refusal {
     ForeignProducer,
     #[error("a voter's disk is full")]
     VoterFull,
+    /// By the leader, and not by the state machine: see [`crate::Proposer`].
+    #[error("it takes an administrator's token")]
+    Forbidden,
+    #[error("a peer's binary lacks the version")]
+    PeersLackVersion,
     #[error("the cell would have under 14 peers")]
     TooFewPeers,
     #[error("another change of the same thing came in between")]

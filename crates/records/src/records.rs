@@ -60,6 +60,9 @@ pub struct PeerInfo {
     /// Its drain has ended. It gets no seat again, even if appends need one more peer, since it may be switched off at any moment.
     pub drained: bool,
     pub condition: Condition,
+    /// The one that it last started. `None` for f03f0682.
+    #[serde(default)]
+    pub program: Option<format::Program>,
     #[serde(default)]
     pub zone: Option<FailureZone>,
     /// Its process has been told to stop, and the next has yet to join. It keeps its fragments, and gives up its duties.

@@ -9,6 +9,7 @@ mod access;
 mod allocator;
 mod batches;
 mod benchmark;
+mod certificate;
 mod config;
 mod connect;
 mod daemon;
@@ -30,6 +31,7 @@ mod shell;
 mod status;
 mod stopping;
 mod supervisor;
+mod upgrade;
 mod zones;
 
 use std::io::Write;
@@ -69,6 +71,8 @@ enum Command {
     Remove(drain::Target),
     /// Restart a catalog that has lost five or more of its voters for good
     Recover(recover::Args),
+    /// Move the cluster to a new version, or back, while it runs
+    Upgrade(upgrade::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),
     /// Create, list and revoke clients' tokens
@@ -117,6 +121,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Remove(target) => drain::remove(target),
         Command::Recover(args) => recover::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),
         Command::Token(args) => access::token(args),

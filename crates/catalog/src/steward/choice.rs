@@ -166,6 +166,7 @@ mod tests {
                 draining: false,
                 drained: false,
                 condition: Default::default(),
+                program: None,
                 zone: None,
                 stopping: false,
             };

@@ -13,6 +13,7 @@ mod members;
 mod producers;
 mod tables;
 mod trace;
+mod upgrade;
 mod watch;
 
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/zones", post(members::set_zones))
         .route("/v1/batches", post(members::plan_rollout))
         .route("/v1/catalog/recover", post(members::recover))
+        .merge(upgrade::routes())
         .merge(watch::routes())
         .merge(console::routes())
         .fallback(unknown)

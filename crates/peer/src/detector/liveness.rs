@@ -146,6 +146,7 @@ mod tests {
             draining: false,
             drained: false,
             condition,
+            program: None,
             zone: None,
             stopping: false,
         };

@@ -15,6 +15,8 @@ pub struct Applicant {
     pub domain: String,
     pub cell: Option<CellId>,
     #[serde(default)]
+    pub program: Option<format::Program>,
+    #[serde(default)]
     pub zone: Option<FailureZone>,
 }
 
@@ -23,12 +25,14 @@ impl State {
         if self.common.access.is_revoked(id) {
             return Err(Refusal::Outdated);
         }
+        self.check_program(id, applicant.program)?;
         if !self.common.peers.contains_key(&id) {
             self.waiting.insert(id, applicant);
             return Ok(Outcome::Done);
         }
         self.update_peer(id, |peer| {
             (peer.address, peer.domain, peer.up) = (applicant.address, applicant.domain, true);
+            peer.program = applicant.program;
             (peer.zone, peer.stopping) = (peer.zone.take().or(applicant.zone), false);
         })
     }
@@ -100,7 +104,7 @@ impl State {
 
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
-            if let Some(Applicant { address, domain, zone, .. }) = self.waiting.remove(&id) {
+            if let Some(Applicant { address, domain, program, zone, .. }) = self.waiting.remove(&id) {
                 let (draining, drained, condition) = (false, false, Condition::Sound);
                 let peer = PeerInfo {
                     id,
@@ -111,6 +115,7 @@ impl State {
                     draining,
                     drained,
                     condition,
+                    program,
                     zone,
                     stopping: false,
                 };

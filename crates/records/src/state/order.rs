@@ -30,6 +30,7 @@ pub(super) enum Subject {
     Parts(TableId),
     Trash(Purged),
     Hold,
+    Gate,
     Zones,
 }
 
@@ -150,6 +151,7 @@ impl State {
                 Subject::Token(name.clone())
             }
             Command::SetDraining { peer, .. } | Command::Remove { peer, .. } => Subject::Peer(*peer),
+            Command::Upgrade(_) => Subject::Gate,
             Command::SetZones(_) => Subject::Zones,
             _ => return None,
         })

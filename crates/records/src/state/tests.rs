@@ -11,6 +11,7 @@ mod balance;
 mod batches;
 mod churn;
 mod domains;
+mod gate;
 mod late;
 mod log;
 mod order;
@@ -83,6 +84,7 @@ impl Script {
                 address: String::new(),
                 domain: domain(peer).to_string(),
                 cell: None,
+                program: None,
                 zone: zone(peer).map(|zone| zone.to_string().parse().unwrap()),
             });
         }

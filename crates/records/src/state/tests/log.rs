@@ -30,6 +30,7 @@ fn admitted_by_hand() -> Script {
             address: String::new(),
             domain: String::new(),
             cell: None,
+            program: None,
             zone: None,
         });
     }
