@@ -73,6 +73,16 @@ groups:
         for: 5m
         labels: {severity: info}
         annotations: {summary: "{{ $value }} peers have disks or links that stay slow"}
+      - alert: ShardcountPeersStuttering
+        expr: min(shardcount_cluster_peers_stuttering) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} peers keep standing still"}
+      - alert: ShardcountZoneNeeded
+        expr: min(shardcount_cluster_zones_needed) > 0
+        for: 1d
+        labels: {severity: info}
+        annotations: {summary: "The cluster could not do without {{ $value }} of its zones"}
       - alert: ShardcountDiskFull
         expr: min(shardcount_cluster_peers_full) > 0
         for: 1m
