@@ -45,6 +45,10 @@ impl Listener {
         ]
     }
 
+    pub fn connections(&self) -> Connections {
+        self.connections.clone()
+    }
+
     /// Never returns.
     pub async fn accept<F>(self, serve: impl Fn(TcpStream, Connection) -> F)
     where

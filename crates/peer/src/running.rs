@@ -3,10 +3,13 @@
 //! Stopping one drops its future, just as a client that hangs up does. An administrator sees and stops all, and any other
 //! token only its own, since a statement's text may name a subscriber.
 
+mod everywhere;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use host::QueryIds;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::everywhere::{CostedQuery, Listing};
 use crate::{Error, Fingerprint, Peer, Permit, Role};
 
 const SHOWN_CHARS: usize = 4096;
@@ -37,6 +41,7 @@ struct Entry {
     token: Fingerprint,
     text: Arc<str>,
     began: Instant,
+    queries: QueryIds,
     /// Dropping it stops the statement.
     _alive: oneshot::Sender<()>,
 }
@@ -88,11 +93,13 @@ impl Peer {
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
         let (is_query, digest) = (script::is_query(&text), xxh3_64(text.as_bytes()));
+        let queries = QueryIds::default();
+        let work = queries.clone().scope(work);
         self.0
             .running
             .0
             .lock()
-            .insert(number, Entry { token: permit.token, text, began: Instant::now(), _alive });
+            .insert(number, Entry { token: permit.token, text, began: Instant::now(), queries, _alive });
         let _listed = Listed(&self.0.running, number);
         let work = std::pin::pin!(work);
         let work =
@@ -106,6 +113,11 @@ impl Peer {
 
     pub async fn running_queries(&self, permit: Permit) -> Result<Vec<RunningQuery>, Error> {
         let only = self.confined_to(permit).await?;
+        Ok(self.statements_open_to(only).into_iter().map(|(statement, _)| statement).collect())
+    }
+
+    /// Each with the ids of its queries.
+    fn statements_open_to(&self, only: Option<Fingerprint>) -> Vec<(RunningQuery, Vec<u64>)> {
         let (view, entries) = (self.0.catalog.view(), self.0.running.0.lock());
         let describe = |(number, entry): (&u64, &Entry)| RunningQuery {
             id: format!("{}-{number:x}", self.id()),
@@ -113,7 +125,8 @@ impl Peer {
             elapsed_ms: entry.began.elapsed().as_millis() as u64,
             sql: entry.text.chars().take(SHOWN_CHARS).collect(),
         };
-        Ok(entries.iter().filter(|(_, entry)| entry.is_open_to(only)).map(describe).collect())
+        let open = entries.iter().filter(|(_, entry)| entry.is_open_to(only));
+        open.map(|(number, entry)| (describe((number, entry)), entry.queries.so_far())).collect()
     }
 
     /// Whether it was running, on whichever peer.

@@ -106,6 +106,7 @@ pub(crate) fn configs(count: u32, settings: Settings) -> Vec<Config> {
         seeds: seeds.clone(),
         founding: crate::Founding::AtOnce,
         domain: id.to_string(),
+        zone: None,
         credentials: None,
         cluster: 1,
         root_token: crate::fingerprint("root"),
