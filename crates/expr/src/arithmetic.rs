@@ -40,8 +40,9 @@ pub(super) fn binary(
 /// Checks once for all rows, so that the loop itself can be vectorised.
 fn cannot_wrap(how: Arithmetic, left: &Value, right: &Value) -> Option<bool> {
     let largest = |value: &Value| {
-        let (lo, hi) = span(value.array.as_primitive_opt::<Int64Type>()?.values())?;
-        lo.checked_abs().map(|lo| lo.max(hi))
+        // At most twice too great. Vectors find it several times sooner than the greatest.
+        let values = value.array.as_primitive_opt::<Int64Type>()?.values();
+        values.iter().fold(0i64, |bits, value| bits | (value ^ value >> 63)).checked_add(1)
     };
     let combine = if how == Arithmetic::Multiply { i64::checked_mul } else { i64::checked_add };
     Some(combine(largest(left)?, largest(right)?).is_some())

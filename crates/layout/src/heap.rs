@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use code::DATA;
-use pack::{Packed, Selection};
+use pack::{Packed, Ranked, Selection};
 
 use crate::texts::{IPV6, heap_len};
 use crate::zoning::Zoning;
@@ -16,6 +16,7 @@ const WORD_BYTES: usize = 7;
 const ADDRESS_BYTES: usize = 16;
 /// Zones with selected lines within so many lines are unpacked together: a small append's has only seven.
 const STRETCH: usize = 1024;
+const MOST_RESERVED: usize = 8 << 20;
 
 /// The heap lane, slice after slice, and where each zone's words end.
 pub(crate) fn deal<'a>(texts: &'a Texts, zoning: &'a Zoning) -> (Vec<i64>, Vec<u32>) {
@@ -62,14 +63,18 @@ pub(crate) fn read(
         stretches.push(zones);
     }
     symbols.low.retain_between(i64::MIN, IPV6, &mut with_bytes);
-    let mut lines = Vec::with_capacity(with_bytes.count());
-    with_bytes.ones().for_each(|line| lines.push(line));
-    let lengths = lengths(&symbols.low, &with_bytes);
+    let Some(lengths) = lengths(&symbols.low, &with_bytes) else {
+        return read_addresses(lane, high, directory, &stretches, with_bytes, selection);
+    };
+    let lines = pack::places(with_bytes.words());
 
-    let (mut heap, mut buffer, mut done) = (Vec::new(), Vec::new(), 0);
+    // Growing would copy it all again.
+    let words: usize = stretches.iter().map(|zones| directory.span(lane, zones.clone()).len()).sum();
+    let room = if selection.count() * 2 >= lines.len() { words.min(high.len()) * WORD_BYTES } else { 0 };
+    let (mut heap, mut buffer, mut done) = (Vec::with_capacity(room.min(MOST_RESERVED)), Vec::new(), 0);
     for zones in stretches {
         let end = directory.lines_before(zones.end);
-        let own = done..done + lines[done..].partition_point(|&line| line < end);
+        let own = done..done + lines[done..].partition_point(|&line| (line as usize) < end);
         let span = directory.span(lane, zones.clone());
         done = own.end;
         if span.is_empty() {
@@ -81,14 +86,9 @@ pub(crate) fn read(
         let zones = directory.line_ends(zones.clone()).into_iter().zip(ends.to_vec(zones));
         let zones = zones.map(|(lines, words)| (lines as usize, (words as usize - span.start) * WORD_BYTES));
         let bytes = high.text(span.clone(), &mut buffer);
-        match &lengths {
-            None => gather_addresses(&lines[own], zones, selection, bytes, &mut heap)?,
-            Some(lengths) => {
-                let ranges = locate(&lines[own.clone()], &lengths[own], zones, selection)?;
-                for run in ranges.chunk_by(|range, next| range.end == next.start) {
-                    heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
-                }
-            }
+        let ranges = locate(&lines[own.clone()], &lengths[own], zones, selection)?;
+        for run in ranges.chunk_by(|range, next| range.end == next.start) {
+            heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
         }
     }
     Ok(heap)
@@ -108,15 +108,15 @@ fn lengths(tags: &Packed, with_bytes: &Selection) -> Option<Vec<usize>> {
 /// Where the bytes of the selected lines are. `lines` are those of `zones` that have bytes, and `lengths` how many. Each zone
 /// is the end of its lines and of its bytes. Whether a line is selected cannot be predicted, so that is no branch.
 fn locate(
-    lines: &[usize],
+    lines: &[u32],
     lengths: &[usize],
     zones: impl Iterator<Item = (usize, usize)>,
     selection: &Selection,
 ) -> Result<Vec<Range<usize>>, Error> {
     let (mut ranges, mut found) = (vec![0..0; lines.len() + 1], 0);
-    let (mut strings, mut start) = (lines.iter().zip(lengths).peekable(), 0usize);
+    let (mut strings, mut start) = (lines.iter().map(|&line| line as usize).zip(lengths).peekable(), 0usize);
     for (line_end, zone_end) in zones {
-        while let Some((&line, &len)) = strings.next_if(|(line, _)| **line < line_end) {
+        while let Some((line, &len)) = strings.next_if(|(line, _)| *line < line_end) {
             let end = start.saturating_add(len);
             ranges[found] = std::mem::replace(&mut start, end)..end;
             found += usize::from(selection.contains(line));
@@ -130,28 +130,45 @@ fn locate(
     Ok(ranges)
 }
 
-/// Like [`locate`] for lines that all have an address, which are appended to `heap` in the same pass.
-fn gather_addresses(
-    lines: &[usize],
-    mut zones: impl Iterator<Item = (usize, usize)>,
+/// Like [`read`], where each line `with_bytes` has an address. Its rank among them then says where that is, so the lines
+/// that are not selected cost nothing.
+fn read_addresses(
+    lane: Lane,
+    high: &Packed,
+    directory: &Directory,
+    stretches: &[Range<usize>],
+    with_bytes: Selection,
     selection: &Selection,
-    bytes: &[u8],
-    heap: &mut Vec<u8>,
-) -> Result<(), Error> {
-    let before = heap.len();
-    heap.resize(before + lines.len() * ADDRESS_BYTES, 0);
-    let (kept, mut found) = (heap[before..].as_chunks_mut::<ADDRESS_BYTES>().0, 0);
-    let (mut line_end, mut zone_end, mut rest) = (0, 0, &bytes[..0]);
-    for &line in lines {
-        while line >= line_end {
-            let start = zone_end;
-            (line_end, zone_end) = zones.next().ok_or(Error::Malformed)?;
-            rest = bytes.get(start..zone_end).ok_or(Error::Malformed)?;
+) -> Result<Vec<u8>, Error> {
+    let mut wanted = with_bytes.clone();
+    wanted.and(selection);
+    let (wanted, ranks) = (pack::places(wanted.words()), Ranked::new(with_bytes));
+    let ends = directory.heap_ends(lane.column).ok_or(Error::Malformed)?;
+    let (mut addresses, mut buffer) = (Vec::<[u8; ADDRESS_BYTES]>::with_capacity(wanted.len()), Vec::new());
+    for zones in stretches {
+        let (rest, end) = (&wanted[addresses.len()..], directory.lines_before(zones.end));
+        let lines = &rest[..rest.partition_point(|&line| (line as usize) < end)];
+        let Some((&first, &last)) = lines.first().zip(lines.last()) else { continue };
+        let span =
+            directory.span(lane, directory.zone_at(first as usize)..directory.zone_at(last as usize) + 1);
+        if span.end > high.len() {
+            return Err(Error::Malformed);
         }
-        let (address, others) = rest.split_first_chunk().ok_or(Error::Malformed)?;
-        (kept[found], rest) = (*address, others);
-        found += usize::from(selection.contains(line));
+        let bytes = high.text(span.clone(), &mut buffer);
+        let bytes_before = |zone: usize| (ends.before(zone) as usize - span.start) * WORD_BYTES;
+        let (mut zone_end, mut before_zone, mut of_zone) = (0, 0, &[][..]);
+        for line in lines.iter().map(|&line| line as usize) {
+            if line >= zone_end {
+                let zone = directory.zone_at(line);
+                (before_zone, zone_end) =
+                    (ranks.before(directory.lines_before(zone)), directory.lines_before(zone + 1));
+                of_zone = bytes[bytes_before(zone)..bytes_before(zone + 1)].as_chunks().0;
+            }
+            let Some(address) = of_zone.get(ranks.before(line) - before_zone) else {
+                return Err(Error::Malformed);
+            };
+            addresses.push(*address);
+        }
     }
-    heap.truncate(before + found * ADDRESS_BYTES);
-    Ok(())
+    Ok(addresses.into_flattened())
 }

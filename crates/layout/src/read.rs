@@ -66,11 +66,7 @@ impl Values {
             if directory.lines() < selection.len() {
                 return Err(Error::Malformed);
             }
-            let ((bases, ends), mut start) = (directory.runs_by_start(selection, 1), 0);
-            for (base, end) in bases.into_iter().zip(ends) {
-                let own = &mut values[std::mem::replace(&mut start, end as usize)..end as usize];
-                own.iter_mut().for_each(|value| *value = value.wrapping_add(base.unwrap_or(0)));
-            }
+            directory.add_starts(selection, &mut values);
         }
         Ok(Values::Words { values, nulls })
     }

@@ -84,6 +84,7 @@ impl<'a> TextKey<'a> {
 }
 
 /// How many bytes of the heap a tag owns.
+#[inline]
 pub(crate) fn heap_len(tag: i64) -> usize {
     // No branch: addresses of both kinds come in no order.
     std::hint::select_unpredictable(tag == IPV6, 16, (-1 - tag).max(0) as usize)

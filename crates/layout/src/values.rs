@@ -61,12 +61,13 @@ impl Values {
 
     /// A bit for each row: whether it is in `lo..=hi`, and not NULL.
     pub fn between(&self, lo: i64, hi: i64) -> Vec<u64> {
-        let words = self.words();
-        let mut bits = BooleanBuffer::collect_bool(words.len(), |row| (lo..=hi).contains(&words[row]));
+        let mut bits = pack::bits_where(self.words(), |word| (lo <= word) & (word <= hi));
         if let Some(nulls) = self.nulls() {
-            bits &= nulls.inner();
+            bits.iter_mut()
+                .zip(nulls.inner().bit_chunks().iter_padded())
+                .for_each(|(bits, valid)| *bits &= valid);
         }
-        bits.bit_chunks().iter_padded().collect()
+        bits
     }
 
     /// About the memory that it takes.

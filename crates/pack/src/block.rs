@@ -318,6 +318,12 @@ impl Ranks {
 fn keep_only(words: &[u64], room: &mut Room) {
     let mut kept = 0;
     for (index, &word) in (0..BLOCK_WORDS).zip(words).filter(|(_, word)| **word != 0) {
+        if word == u64::MAX {
+            let all: [u32; 64] = *room[index * 64..].first_chunk().expect("it is within the block");
+            room[kept..][..64].copy_from_slice(&all);
+            kept += 64;
+            continue;
+        }
         for (step, bits) in word.to_le_bytes().into_iter().enumerate() {
             let eight = *room[index * 64 + step * 8..].first_chunk().expect("it is within the block");
             room[kept % BLOCK..][..8].copy_from_slice(&squeeze(eight, bits));

@@ -56,6 +56,9 @@ impl Dictionary {
         let (common, shift) = (&self.shifts[..self.common], self.shifts[self.common]);
         let least = shift.wrapping_add(self.common as i64);
         let lo = lo.max(least);
+        if hi < lo {
+            return Some((0, -1));
+        }
         let within = |&(code, shift): &(i64, &i64)| (lo..=hi).contains(&code.wrapping_add(*shift));
         match (0..).zip(common).find(within) {
             // A common value has no other code.

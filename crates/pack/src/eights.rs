@@ -1,9 +1,9 @@
 //! Steps on eight numbers at once, which the compiler does not find for itself.
 
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
-pub use self::avx2::{at_most, squeeze, unpacker, weave};
+pub use self::avx2::{at_most, signs, squeeze, unpacker, weave};
 #[cfg(not(all(target_arch = "x86_64", target_feature = "avx2")))]
-pub use self::portable::{at_most, squeeze, unpacker, weave};
+pub use self::portable::{at_most, signs, squeeze, unpacker, weave};
 
 /// Eight numbers, and a base to add to each.
 pub type Side = ([u32; 8], u32);
@@ -36,6 +36,11 @@ mod portable {
     /// A bit for each number: whether it is at most `span` above `first`, wrapping around.
     pub fn at_most(numbers: [u32; 8], first: u32, span: u32) -> u8 {
         (0..).zip(numbers).fold(0, |bits, (bit, n)| bits | u8::from(n.wrapping_sub(first) <= span) << bit)
+    }
+
+    /// A bit for each negative flag.
+    pub fn signs(flags: [i8; 32]) -> u32 {
+        flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u32::from(flag < 0))
     }
 
     /// Unpacks numbers of 1 to 32 bits.
@@ -102,6 +107,11 @@ mod avx2 {
         move_mask_m256(cast_to_m256_from_m256i(inside)) as u8
     }
 
+    #[inline(always)]
+    pub fn signs(flags: [i8; 32]) -> u32 {
+        move_mask_i8_m256i(flags.into()) as u32
+    }
+
     /// Each number lies in two neighbouring words of the first eight. One that ends in the first shifts the second away.
     #[inline(always)]
     pub fn unpacker(width: usize) -> impl Fn(&Stretch) -> [u32; 8] {
@@ -124,6 +134,7 @@ proptest::proptest! {
     #[test]
     fn the_portable_versions_agree(set: Side, clear: Side, bits: u8, bytes: Stretch, width in 1..=32usize) {
         assert_eq!(portable::weave(set, clear, bits), weave(set, clear, bits));
+        assert_eq!(portable::signs(bytes.map(u8::cast_signed)), signs(bytes.map(u8::cast_signed)));
         let kept = ..bits.count_ones() as usize;
         assert_eq!(portable::squeeze(set.0, bits)[kept], squeeze(set.0, bits)[kept]);
         assert_eq!(portable::at_most(set.0, set.1, clear.1), at_most(set.0, set.1, clear.1));

@@ -36,6 +36,7 @@ impl Selection {
         Selection { count: count_ones(&words), words, len }
     }
 
+    #[inline]
     pub fn words(&self) -> &[u64] {
         &self.words
     }
@@ -47,6 +48,7 @@ impl Selection {
     }
 
     /// The number of lines, selected or not.
+    #[inline]
     pub fn len(&self) -> usize {
         self.len
     }

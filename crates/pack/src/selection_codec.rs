@@ -4,7 +4,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::selection::{count_ones, ones};
+use crate::places::places;
+use crate::selection::count_ones;
 use crate::varint::{self, Cursor};
 use crate::{MAX_LEN, Malformed, Selection};
 
@@ -29,10 +30,11 @@ fn encode(selection: &Selection) -> Vec<u8> {
         return out;
     }
     out.push(form);
-    ones(marks).fold(0, |previous, mark| {
-        varint::put(&mut out, (mark - previous) as u64);
-        mark
-    });
+    let marks = places(marks);
+    let gaps = marks.iter().skip(1).zip(&marks).map(|(mark, previous)| mark - previous);
+    out.reserve(marks.len() * 2);
+    marks.first().into_iter().for_each(|&first| varint::put(&mut out, first.into()));
+    gaps.for_each(|gap| varint::put(&mut out, gap.into()));
     out
 }
 

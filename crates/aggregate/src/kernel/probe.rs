@@ -314,12 +314,5 @@ fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted:
 }
 
 fn mark(bits: &mut [u64], tags: &[i64], test: impl Fn(i64) -> bool) {
-    let word = |tags: &[i64]| {
-        tags.iter().enumerate().fold(0, |word, (bit, &tag)| word | u64::from(test(tag)) << bit)
-    };
-    let (whole, rest) = tags.as_chunks::<64>();
-    bits.iter_mut().zip(whole).for_each(|(bits, tags)| *bits |= word(tags));
-    if let Some(last) = bits.get_mut(whole.len()) {
-        *last |= word(rest);
-    }
+    bits.iter_mut().zip(pack::bits_where(tags, test)).for_each(|(bits, more)| *bits |= more);
 }

@@ -52,12 +52,10 @@ pub(crate) fn mix(word: u64) -> u64 {
     word ^ (word >> 31)
 }
 
-/// Where `keep` holds. The tests make a word of bits with no branch, and only the set bits cost more.
+/// Where `keep` holds. The tests make bits, and the bits places, with no branch.
 #[inline]
 pub(crate) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
-    let mut kept = Vec::new();
-    each_where(values, keep, |index| kept.push(index as u32));
-    kept
+    pack::places(&pack::bits_where(values, keep))
 }
 
 /// Visits the [`indices`] in order.
@@ -72,6 +70,9 @@ pub(crate) fn each_where<T: Copy>(values: &[T], keep: impl Fn(T) -> bool, mut vi
         }
     };
     let (whole, rest) = values.as_chunks::<64>();
-    (0..).step_by(64).zip(whole).for_each(|(first, values)| visit_all(first, bits(values)));
+    (0..)
+        .step_by(64)
+        .zip(whole)
+        .for_each(|(first, values)| visit_all(first, pack::word_where(|at| keep(values[at]))));
     visit_all(whole.len() * 64, bits(rest));
 }

@@ -14,6 +14,11 @@ use crate::wire::Record;
 
 const VALUE_BITS: u32 = 40;
 const SUM_BITS: u32 = 64 - (64 - VALUE_BITS) / 2;
+/// Among so few groups, a row would often wait for the one before to be added to the same cell.
+const FEW_GROUPS: usize = 64;
+const COPIES: usize = 4;
+/// No copy of a cell can fill with these.
+const ROWS_AT_ONCE: usize = COPIES << (63 - SUM_BITS);
 const BIAS: i64 = 1 << (VALUE_BITS - 1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,12 +68,21 @@ impl Running {
         if values.iter().fold(0, |bits, value| bits | value.wrapping_add(BIAS)) >> VALUE_BITS != 0 {
             return false;
         }
-        let cells = &mut self.cells[..];
-        for (&group, &value) in groups.iter().zip(values) {
-            let (cell, one) = (&mut cells[group as usize], Short::join([value, 1]));
-            match cell.0.checked_add(one.0) {
+        let (are_few, cells) = (self.len() <= FEW_GROUPS.min(values.len() / 16), &mut self.cells[..]);
+        let mut add = |group: u32, more: Short| {
+            let cell = &mut cells[group as usize];
+            match cell.0.checked_add(more.0) {
                 Some(sum) => cell.0 = sum,
-                None => spill(&mut self.spilled, group, total_of(std::mem::replace(cell, one))),
+                None => spill(&mut self.spilled, group, total_of(std::mem::replace(cell, more))),
+            }
+        };
+        if !are_few {
+            groups.iter().zip(values).for_each(|(&group, &value)| add(group, Short::join([value, 1])));
+            return true;
+        }
+        for (groups, values) in groups.chunks(ROWS_AT_ONCE).zip(values.chunks(ROWS_AT_ONCE)) {
+            for (group, copies) in (0..).zip(&sums_of_few(groups, values)) {
+                copies.iter().filter(|&&copy| copy != 0).for_each(|&copy| add(group, Short(copy)));
             }
         }
         true
@@ -116,6 +130,21 @@ impl Running {
     }
 }
 
+/// Neighbouring rows go to different copies of their group's cell.
+#[inline(never)]
+fn sums_of_few(groups: &[u32], values: &[i64]) -> [[u64; COPIES]; FEW_GROUPS] {
+    let mut cells = [[0; COPIES]; FEW_GROUPS];
+    let mut add = |groups: &[u32], values: &[i64]| {
+        for (copy, (&group, &value)) in (0..COPIES).zip(groups.iter().zip(values)) {
+            cells[group as usize % FEW_GROUPS][copy] += Short::join([value, 1]).0;
+        }
+    };
+    let (groups, values) = (groups.as_chunks::<COPIES>(), values.as_chunks::<COPIES>());
+    groups.0.iter().zip(values.0).for_each(|(groups, values)| add(groups, values));
+    add(groups.1, values.1);
+    cells
+}
+
 #[inline]
 fn total_of(cell: Short) -> Total {
     let [sum, count] = cell.split();
@@ -154,6 +183,20 @@ mod tests {
             assert_eq!(running.occupied(), [1]);
             running.keep(&[1]);
             assert_eq!((running.len(), running.total(0).sum()), (1, i128::from(value) * 9000));
+        }
+    }
+
+    #[test]
+    fn long_batches_of_few_groups_lose_nothing() {
+        for value in [BIAS - 1, -BIAS, -1] {
+            let (mut running, groups) =
+                (Running::default(), Vec::from_iter((0..40_003).map(|row| row / 39_000 * 63)));
+            running.resize(FEW_GROUPS);
+            assert!(running.add(&groups, &vec![value; groups.len()]));
+            assert_eq!(running.occupied(), [0, 63]);
+            for (total, rows) in [(running.total(0), 39_000), (running.total(63), 1003)] {
+                assert_eq!((total.sum(), total.count), (i128::from(value) * i128::from(rows), rows));
+            }
         }
     }
 

@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use code::{DATA, Slice};
-use pack::Selection;
+use pack::{Ranked, Selection};
 
-use super::{Directory, HOUR, Zone};
+use super::{Directory, HOUR, MINUTE, Zone};
 use crate::ColumnId;
 use crate::summary::hull;
 
@@ -17,17 +17,21 @@ use crate::summary::hull;
 const STRAY_HOUR: usize = 64;
 /// All strays together take no more than one line in so many.
 const ALL_STRAYS: usize = 8;
+/// Among fewer zones, a line's is searched for.
+pub(super) const MANY_ZONES: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lookups {
     filled: Box<[OnceLock<Selection>; DATA]>,
     periods: OnceLock<Periods>,
+    first_lines: OnceLock<Box<Ranked>>,
 }
 
 impl Lookups {
     pub fn forget(&mut self) {
         self.filled.fill(OnceLock::new());
         self.periods.take();
+        self.first_lines.take();
     }
 }
 
@@ -95,8 +99,42 @@ impl Directory {
     }
 
     /// The number of the zone that has this line.
+    #[inline]
     pub(crate) fn zone_at(&self, line: usize) -> usize {
+        if self.len() >= MANY_ZONES {
+            return self.first_lines().before(line + 1) - 1;
+        }
         self.line_ends.partition_point(0..self.len() - 1, |end| end as usize <= line)
+    }
+
+    /// The first line of each zone.
+    #[inline]
+    pub(super) fn first_lines(&self) -> &Ranked {
+        self.lookups.first_lines.get_or_init(|| {
+            let mut lines = Selection::none(self.lines());
+            (0..self.len()).for_each(|zone| lines.set(self.lines_before(zone)));
+            Box::new(Ranked::new(lines))
+        })
+    }
+
+    /// The lines of these zones in which `slice` has a row. It costs the same however many they are.
+    pub fn lines_of(&self, zones: &Selection, slice: Slice) -> Selection {
+        let mut lines = self.first_lines().runs(zones);
+        lines.and(self.filled(slice));
+        lines
+    }
+
+    /// A bit for each zone: whether its [`Directory::time`] overlaps this span.
+    pub fn zones_during(&self, (lo, hi): (i64, i64)) -> Selection {
+        let bits = (lo <= hi).then(|| self.minutes.overlapping(lo.div_euclid(MINUTE), hi.div_euclid(MINUTE)));
+        Selection::from_words(bits.unwrap_or_default(), self.len())
+    }
+
+    /// A bit for each zone: whether this span holds all of its [`Directory::time`].
+    pub fn zones_within(&self, (lo, hi): (i64, i64)) -> Selection {
+        let first = lo.checked_sub(1).map_or(i64::MIN, |before| before.div_euclid(MINUTE) + 1);
+        let last = hi.checked_add(1).map_or(i64::MAX, |after| after.div_euclid(MINUTE) - 1);
+        Selection::from_words(self.minutes.within(first, last), self.len())
     }
 
     /// The lines in which `slice` has a row.

@@ -32,6 +32,7 @@ impl Default for Offsets {
 struct Nothing;
 
 impl From<Nothing> for i64 {
+    #[inline]
     fn from(_: Nothing) -> i64 {
         0
     }
@@ -95,16 +96,26 @@ impl Narrow {
         (0..self.len()).map(|place| self.get(place))
     }
 
-    /// Fills `values` with those from `start` on.
-    #[inline]
-    pub fn decode(&self, start: usize, values: &mut [i64]) {
-        let places = start..start + values.len();
-        at_any_width!(&self.offsets, |offsets| {
-            values
-                .iter_mut()
-                .zip(&offsets[places])
-                .for_each(|(value, &offset)| *value = plus(self.first, offset))
-        })
+    /// The values at these places.
+    pub fn take(&self, places: &[u32]) -> Vec<i64> {
+        at_any_width!(&self.offsets, |offsets| places
+            .iter()
+            .map(|&place| plus(self.first, offsets[place as usize]))
+            .collect())
+    }
+
+    /// Whether a few such offsets add up within 32 bits, and their values within 64.
+    fn is_short(&self) -> bool {
+        !matches!(self.offsets, Offsets::Four(_) | Offsets::Eight(_)) && self.first.unsigned_abs() < 1 << 60
+    }
+
+    /// The offsets from the first value, if it [is short](Self::is_short), with zeros up to a multiple of 64.
+    fn short_offsets(&self) -> Vec<i32> {
+        let mut short = Vec::with_capacity(self.len().next_multiple_of(64));
+        at_any_width!(&self.offsets, |offsets| short
+            .extend(offsets.iter().map(|&offset| plus(0, offset) as i32)));
+        short.resize(self.len().next_multiple_of(64), 0);
+        short
     }
 
     pub fn to_vec(&self, places: Range<usize>) -> Vec<i64> {
@@ -201,19 +212,53 @@ impl Spans {
         spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start)).collect()
     }
 
+    /// The same for zones that are listed.
+    #[inline]
+    pub fn starts_at(&self, zones: &[u32]) -> impl Iterator<Item = Option<i64>> + use<> {
+        let spans = self.starts.take(zones).into_iter().zip(self.widths.take(zones));
+        spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start))
+    }
+
     /// A bit for each zone: whether its range overlaps `lo..=hi`.
     pub fn overlapping(&self, lo: i64, hi: i64) -> Vec<u64> {
-        let (len, mut starts, mut widths) = (self.starts.len(), [0; 64], [0; 64]);
-        let word = |first: usize| {
-            let count = (len - first).min(64);
-            self.starts.decode(first, &mut starts[..count]);
-            self.widths.decode(first, &mut widths[..count]);
-            let overlaps =
-                |(&start, &width): (&i64, &i64)| start.max(lo) <= start.wrapping_add(width).min(hi);
-            let bits = starts[..count].iter().zip(&widths).map(overlaps).map(u64::from);
-            bits.enumerate().fold(0, |word, (place, bit)| word | bit << place)
+        if lo <= hi { self.having((i64::MIN, hi), (lo, i64::MAX)) } else { Vec::new() }
+    }
+
+    /// A bit for each zone: whether it has a range, and that is within `lo..=hi`.
+    pub fn within(&self, lo: i64, hi: i64) -> Vec<u64> {
+        self.having((lo, i64::MAX), (i64::MIN, hi))
+    }
+
+    /// A bit for each zone whose range has one of these starts, and one of these ends.
+    fn having(&self, starts: (i64, i64), ends: (i64, i64)) -> Vec<u64> {
+        fn holds<T: PartialOrd>((lo, hi): (T, T), value: T) -> bool {
+            (lo <= value) & (value <= hi)
+        }
+        let len = self.starts.len();
+        if !self.starts.is_short() || !self.widths.is_short() {
+            let spans =
+                Vec::from_iter(self.starts.to_vec(0..len).into_iter().zip(self.widths.to_vec(0..len)));
+            return pack::bits_where(&spans, |(start, width)| {
+                let end = start.wrapping_add(width);
+                holds(starts, start) & holds(ends, end) & (start <= end)
+            });
+        }
+        let offset = |value: i64, first: i64| {
+            value.saturating_sub(first).clamp(i32::MIN.into(), i32::MAX.into()) as i32
         };
-        (0..len).step_by(64).map(word).collect()
+        let offsets = |(lo, hi), first| (offset(lo, first), offset(hi, first));
+        let (starts, ends) =
+            (offsets(starts, self.starts.first), offsets(ends, self.starts.first + self.widths.first));
+        let no_width = offset(0, self.widths.first);
+        let (own_starts, own_widths) = (self.starts.short_offsets(), self.widths.short_offsets());
+        let mut words = Vec::with_capacity(len.div_ceil(64));
+        for (start, width) in own_starts.as_chunks::<64>().0.iter().zip(own_widths.as_chunks::<64>().0) {
+            let word = pack::word_where(|at| {
+                holds(starts, start[at]) & holds(ends, start[at] + width[at]) & (width[at] >= no_width)
+            });
+            words.push(word & u64::MAX >> (words.len() * 64 + 64).saturating_sub(len));
+        }
+        words
     }
 
     pub fn push(&mut self, range: Option<(i64, i64)>) {
@@ -255,6 +300,30 @@ mod tests {
                 assert_eq!(narrow.byte_len() - size_of::<Narrow>(), bytes * values.len());
             }
             assert_eq!(narrow.prefix(3), values[..3].iter().copied().collect());
+        }
+    }
+
+    #[test]
+    fn spans_are_judged_alike_at_every_width() {
+        for (first, step) in
+            [(0, 1), (-70, 300), (29_000_000, 1), (5, 1 << 20), (i64::MAX - 200, 1), (i64::MIN, 1)]
+        {
+            let range = |zone: i64| {
+                (first != 0 || zone % 9 > 0).then(|| (first + zone * step, first + (zone + zone % 5) * step))
+            };
+            let spans = Spans::of((0..100).map(range));
+            let bounds = [i64::MIN, first, first + 30 * step, first + 77 * step, i64::MAX];
+            for (lo, hi) in bounds.into_iter().flat_map(|lo| bounds.map(|hi| (lo, hi))) {
+                let zones = |bits: Vec<u64>| Vec::from_iter(pack::places(&bits).into_iter().map(i64::from));
+                let those = |test: &dyn Fn((i64, i64)) -> bool| {
+                    Vec::from_iter((0..100).filter(|&zone| range(zone).is_some_and(test)))
+                };
+                assert_eq!(
+                    zones(spans.overlapping(lo, hi)),
+                    those(&|(start, end)| start.max(lo) <= end.min(hi))
+                );
+                assert_eq!(zones(spans.within(lo, hi)), those(&|(start, end)| lo <= start && end <= hi));
+            }
         }
     }
 

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
 
+/// Judging all of a stripe's zones at once costs as much as so many looks at one, and another for every so many zones.
+const FEW_LOOKS: usize = 48;
+const ZONES_TO_A_LOOK: usize = 16;
+
 /// Microseconds, ends included.
 pub(crate) type Span = (i64, i64);
 
@@ -216,13 +220,32 @@ impl Share {
                 .for_each(|zone| lines.set_range(zone.lines_of(slice)));
             return lines;
         }
+        let all_at_once = |looks: usize| {
+            if looks < FEW_LOOKS + directory.len() / ZONES_TO_A_LOOK {
+                return None;
+            }
+            let mut zones = self.wanted_by_time(stripe, directory, wanted)?;
+            if !ruled_out.is_empty() {
+                zones.and_not(&ruled_out);
+            }
+            zones.clear_range(0..directory.hidden_zones());
+            zones.clear_range(visible..directory.len());
+            Some(Selection::from_words(directory.lines_of(&zones, slice).words().to_vec(), len))
+        };
+        if let Some(lines) = all_at_once(directory.periods().count()) {
+            return lines;
+        }
         let periods = directory.periods().map(|period| (self.verdict(stripe, &period, wanted), period.zones));
         let periods: Vec<_> = periods.collect();
         let count = |kind| {
             periods.iter().filter(move |(verdict, _)| *verdict == Some(kind)).map(|(_, zones)| zones.len())
         };
         // Start from what most zones are, and visit only the others.
-        let most_are_wanted = count(true).sum::<usize>() > count(false).sum();
+        let [taken, left]: [usize; 2] = [true, false].map(|kind| count(kind).sum());
+        if let Some(lines) = all_at_once(directory.len() - taken.max(left)) {
+            return lines;
+        }
+        let most_are_wanted = taken > left;
         if most_are_wanted {
             lines = Selection::from_words(directory.filled(slice).words().to_vec(), len);
             lines.clear_range(directory.lines_before(visible)..len);
@@ -254,6 +277,32 @@ impl Share {
         }
         lines.clear_range(0..directory.lines_before(directory.hidden_zones().min(zones)));
         lines
+    }
+
+    /// A bit for each zone: whether [`Share::reach`] is `wanted`, if other bounds settle the filter. `None` if that takes
+    /// more than comparing its times with the window's.
+    fn wanted_by_time(&self, stripe: usize, directory: &Directory, wanted: &[Reach]) -> Option<Selection> {
+        let (window, hole) = (self.bounds.time?, self.cuts[stripe].hole);
+        let wants_whole = match self.coded.filter(|_| hole.is_none()) {
+            _ if wanted == [Reach::Edge] => false,
+            None => wanted.contains(&Reach::Inside),
+            Some(Grain::Whole) => wanted.contains(&Reach::Coded),
+            Some(Grain::Hour) => return None,
+        };
+        let mut zones = directory.zones_during(window);
+        hole.into_iter().for_each(|hole| zones.and_not(&directory.zones_within(hole)));
+        let whole = || {
+            let mut whole = directory.zones_within(window);
+            hole.into_iter().for_each(|hole| whole.and_not(&directory.zones_during(hole)));
+            whole
+        };
+        if !wants_whole {
+            zones.and_not(&whole());
+        }
+        if !wanted.contains(&Reach::Edge) {
+            zones.and(&whole());
+        }
+        Some(zones)
     }
 
     /// A bit for each zone: whether its bounds on an index column leave it no row.

@@ -206,18 +206,9 @@ impl Passes {
 
     /// A bit for each of the next `rows`.
     pub fn next(&mut self, rows: usize) -> Result<Vec<u64>> {
-        let (whole, rest) = self.pooled.0[self.told..].get(..rows).ok_or(Error::Mismatch)?.as_chunks::<64>();
+        let (pools, is_read) =
+            (self.pooled.0[self.told..].get(..rows).ok_or(Error::Mismatch)?, &*self.is_read);
         self.told += rows;
-        let is_read = &*self.is_read;
-        let bits = |pools: &[u16; 64]| {
-            // The product has the low bit of each of eight bytes in its top byte.
-            let gather =
-                |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-            let flags = pools.map(|pool| is_read[usize::from(pool)]);
-            u64::from_le_bytes(std::array::from_fn(|byte| gather(flags.as_chunks().0[byte])))
-        };
-        let last =
-            bits(&std::array::from_fn(|row| rest.get(row).copied().unwrap_or(0))) & ((1 << rest.len()) - 1);
-        Ok(whole.iter().map(bits).chain([last]).collect())
+        Ok(pack::bits_where(pools, |pool| is_read[usize::from(pool)] != 0))
     }
 }

@@ -1,0 +1,118 @@
+//! From tests to bits, and from bits to places and ranks, with no branch for each value.
+
+use crate::Selection;
+use crate::eights::{signs, squeeze};
+use crate::selection::{count_ones, ones};
+
+/// With fewer set bits than this in a word, on average, each is found by itself.
+const FEW_IN_A_WORD: usize = 3;
+
+/// A bit for each of 64 places. A byte for each comes first, which vectorises whatever the test's width.
+#[inline(always)]
+pub fn word_where(test: impl Fn(usize) -> bool) -> u64 {
+    let mut flags = [[0; 32]; 2];
+    for (place, flag) in flags.as_flattened_mut().iter_mut().enumerate() {
+        *flag = -i8::from(test(place));
+    }
+    u64::from(signs(flags[0])) | u64::from(signs(flags[1])) << 32
+}
+
+/// A bit for each value.
+#[inline]
+pub fn bits_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> Vec<u64> {
+    let (whole, rest) = values.as_chunks::<64>();
+    let mut words = Vec::with_capacity(whole.len() + 1);
+    for values in whole {
+        words.push(word_where(|place| test(values[place])));
+    }
+    if !rest.is_empty() {
+        words.push(rest.iter().rev().fold(0, |word, &value| word << 1 | u64::from(test(value))));
+    }
+    words
+}
+
+/// Where the set bits are, in order.
+pub fn places(words: &[u64]) -> Vec<u32> {
+    let skipped = words.iter().position(|&word| word != 0).unwrap_or(words.len());
+    let (words, first) = (&words[skipped..], skipped as u32 * 64);
+    let count = count_ones(words);
+    let (mut places, mut filled) = (vec![0; count + 72], 0);
+    if count < words.len() * FEW_IN_A_WORD {
+        ones(words).for_each(|place| (places[filled], filled) = (first + place as u32, filled + 1));
+    } else {
+        let mut eight: [u32; 8] = std::array::from_fn(|place| first + place as u32);
+        for word in words {
+            let room: &mut [u32; 72] = places[filled..].first_chunk_mut().expect("there is slack");
+            let mut found = 0;
+            for bits in word.to_le_bytes() {
+                room[found % 64..][..8].copy_from_slice(&squeeze(eight, bits));
+                found += bits.count_ones() as usize;
+                eight.iter_mut().for_each(|place| *place += 8);
+            }
+            filled += found;
+        }
+    }
+    places.truncate(count);
+    places
+}
+
+/// A selection that tells at once how many of its lines come before any other.
+#[derive(Clone, Debug)]
+pub struct Ranked {
+    lines: Selection,
+    before_word: Vec<u32>,
+}
+
+impl Ranked {
+    pub fn new(lines: Selection) -> Ranked {
+        let mut count = 0;
+        let before = |word: &u64| {
+            count += word.count_ones();
+            count - word.count_ones()
+        };
+        Ranked { before_word: lines.words().iter().map(before).collect(), lines }
+    }
+
+    /// How many lines before this one are selected.
+    #[inline]
+    pub fn before(&self, line: usize) -> usize {
+        match self.before_word.get(line / 64).zip(self.lines.words().get(line / 64)) {
+            Some((before, word)) => (before + (word & ((1 << (line % 64)) - 1)).count_ones()) as usize,
+            None => self.lines.count(),
+        }
+    }
+
+    /// Takes each selected line to begin a run, which lasts until the next. Returns the lines of the `chosen` runs.
+    pub fn runs(&self, chosen: &Selection) -> Selection {
+        let mut last = 0;
+        let change = |&word: &u64| word ^ (word << 1 | std::mem::replace(&mut last, word) >> 63);
+        let mut changes = self.lines.clone();
+        changes.narrow(&Vec::from_iter(chosen.words().iter().map(change)));
+        // A line is chosen if there have been an odd number of changes up to it.
+        let mut is_on = 0;
+        let fill = |&word: &u64| {
+            let filled = (0..6).fold(word, |word, step| word ^ word << (1 << step)) ^ is_on;
+            is_on = (filled as i64 >> 63) as u64;
+            filled
+        };
+        Selection::from_words(changes.words().iter().map(fill).collect(), changes.len())
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn they_agree_with_plain_loops(draws in proptest::collection::vec((0..40u8, proptest::bool::ANY), 0..700), under in 0..41u8) {
+        let plain = Vec::from_iter((0..draws.len() as u32).filter(|&line| draws[line as usize].0 < under));
+        let bits = bits_where(&draws, |(draw, _)| draw < under);
+        assert_eq!(places(&bits), plain);
+        let (ranked, mut chosen) = (Ranked::new(Selection::from_words(bits, draws.len())), Selection::none(plain.len()));
+        (0..plain.len()).filter(|&run| draws[run].1).for_each(|run| chosen.set(run));
+        let runs = ranked.runs(&chosen);
+        for line in 0..draws.len() {
+            let begun = plain.partition_point(|&first| first as usize <= line);
+            assert_eq!(ranked.before(line + 1), begun);
+            assert_eq!(runs.contains(line), begun > 0 && chosen.contains(begun - 1));
+        }
+    }
+}
