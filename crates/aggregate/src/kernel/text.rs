@@ -47,6 +47,9 @@ impl Speller {
         namer: &mut impl Namer,
     ) -> Result<Words<'static>> {
         let (tags, known, first_ipv4) = (texts.tags(), &mut self.known, *FIRST_IPV4);
+        if let Some(values) = addresses(texts, namer) {
+            return Ok(Words::dense(values));
+        }
         let (lo, hi) = span(tags).unwrap_or_default();
         let mut heap = Heap::default();
         for tag in known.len() as i64..=hi.min(labels.len() as i64) {
@@ -61,22 +64,33 @@ impl Speller {
         }
         let mut values: Vec<i64> = tags.iter().map(|tag| tag.wrapping_sub(first_ipv4)).collect();
         let mut named = indices(tags, |tag| tag < first_ipv4);
-        let addresses = texts.heap().as_chunks().0;
-        // The usual column of addresses: every row that is not IPv4 is IPv6, so the heap can be taken whole.
-        if lo == IPV6.tag() && addresses.len() == named.len() {
-            heap = Heap::of_records(addresses.iter().map(marked));
+        for &row in named.iter().filter(|&&row| tags[row as usize] >= 0) {
+            values[row as usize] = *known.get(tags[row as usize] as usize).ok_or(Error::Mismatch)?;
+        }
+        named.retain(|&row| tags[row as usize] < 0);
+        if named.iter().all(|&row| tags[row as usize] == IPV6.tag()) {
+            heap = Heap::of_records(texts.heap().as_chunks().0.iter().map(marked).collect());
         } else {
-            for &row in named.iter().filter(|&&row| tags[row as usize] >= 0) {
-                values[row as usize] = *known.get(tags[row as usize] as usize).ok_or(Error::Mismatch)?;
-            }
-            named.retain(|&row| tags[row as usize] < 0);
-            for &row in &named {
-                unless_label(stored(texts, row as usize), &mut heap);
-            }
+            named.iter().for_each(|&row| _ = unless_label(stored(texts, row as usize), &mut heap));
         }
         named.iter().zip(namer.names(&heap)).for_each(|(&row, name)| values[row as usize] = name);
         Ok(Words { values: values.into(), nulls })
     }
+}
+
+/// The words of the usual column of addresses, in which every row that is not IPv4 is IPv6. So none is NULL.
+fn addresses(texts: &Texts, namer: &mut impl Namer) -> Option<Vec<i64>> {
+    if (0..*FIRST_IPV4).contains(&texts.tag_bits()) || texts.nulls().is_some() {
+        return None;
+    }
+    let (tags, first_ipv4) = (texts.tags(), *FIRST_IPV4);
+    let named = indices(tags, |tag| tag < first_ipv4);
+    named.iter().all(|&row| tags[row as usize] == IPV6.tag()).then(|| {
+        let mut values = Vec::from_iter(tags.iter().map(|tag| tag.wrapping_sub(first_ipv4)));
+        let names = namer.names_of_records(texts.heap().as_chunks().0.iter().map(marked).collect());
+        named.iter().zip(names).for_each(|(&row, name)| values[row as usize] = name);
+        values
+    })
 }
 
 /// The word for this text, which may name a new entry of `heap`.

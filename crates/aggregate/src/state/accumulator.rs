@@ -74,19 +74,8 @@ impl<'a, T: Copy + Default> Rows<'a, T> {
 
 fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -> Cow<'a, [T]> {
     let Some(nulls) = nulls else { return Cow::Borrowed(values) };
-    // Each value is written, and passed over if it is NULL. A loop over the set bits would end where nobody can predict.
-    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count() + 64], 0);
-    for (bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
-        let room: &mut [T; 64] = kept[len..].first_chunk_mut().expect("there is slack");
-        let mut filled = 0;
-        for (bit, &value) in values.iter().enumerate() {
-            room[filled % 64] = value;
-            filled += (bits >> bit & 1) as usize;
-        }
-        len += filled;
-    }
-    kept.truncate(len);
-    kept.into()
+    let valid = pack::places(&Vec::from_iter(nulls.inner().bit_chunks().iter_padded()));
+    valid.iter().map(|&row| values[row as usize]).collect()
 }
 
 /// The rows of one batch in which a column is not NULL. Several measures of that column in a row share them.

@@ -76,8 +76,13 @@ impl HyperLogLog {
         let mut later = Vec::new();
         let mut dense: [Option<&mut [u8; REGISTERS]>; FEW_SKETCHES] = [const { None }; _];
         for (group, sketch) in sketches.iter_mut().enumerate() {
-            if let Self::Dense(registers) = sketch {
-                dense[group] = registers.first_chunk_mut();
+            match sketch {
+                Self::Dense(registers) => dense[group] = registers.first_chunk_mut(),
+                // It will probably fill, and growing step by step would take as long as the filling.
+                Self::Sparse(marks) if marks.len() > MOST_MARKS / 16 => {
+                    marks.reserve(MOST_MARKS.saturating_sub(marks.len()), place)
+                }
+                Self::Sparse(_) => {}
             }
         }
         // Behind each hash's long chain of steps, few registers would be fetched at once.
@@ -107,9 +112,11 @@ impl HyperLogLog {
     #[inline(never)]
     fn mark_sparse(&mut self, mark: u32) {
         if let Self::Sparse(marks) = self {
-            marks.entry(place(&mark), |&known| known == mark, place).or_insert(mark);
-            if marks.len() > MOST_MARKS {
+            if marks.len() < MOST_MARKS {
+                marks.entry(place(&mark), |&known| known == mark, place).or_insert(mark);
+            } else if marks.find(place(&mark), |&known| known == mark).is_none() {
                 self.replace(Self::Dense(vec![0; REGISTERS]));
+                self.mark(mark);
             }
         }
     }

@@ -28,8 +28,7 @@ pub(crate) struct Heap {
 
 impl Heap {
     /// Of entries that all have one length.
-    pub fn of_records<const N: usize>(records: impl Iterator<Item = [u8; N]>) -> Self {
-        let records: Vec<[u8; N]> = records.collect();
+    pub fn of_records<const N: usize>(records: Vec<[u8; N]>) -> Self {
         Self {
             ends: (1..records.len() + 1).map(|count| (count * N) as u64).collect(),
             bytes: records.into_flattened(),
@@ -98,6 +97,10 @@ impl Heap {
 /// Gives words to the entries of a heap. Equal entries get equal words, in every call.
 pub(crate) trait Namer {
     fn names(&mut self, entries: &Heap) -> Vec<i64>;
+
+    fn names_of_records(&mut self, addresses: Vec<[u8; ADDRESS_BYTES]>) -> Vec<i64> {
+        self.names(&Heap::of_records(addresses))
+    }
 }
 
 /// For sketches, which never need the value back.
@@ -113,6 +116,11 @@ impl Hasher {
 impl Namer for Hasher {
     fn names(&mut self, entries: &Heap) -> Vec<i64> {
         entries.iter().map(Self::name).collect()
+    }
+
+    /// With their length known, the hash is a few instructions and no call.
+    fn names_of_records(&mut self, addresses: Vec<[u8; ADDRESS_BYTES]>) -> Vec<i64> {
+        addresses.iter().map(|address| Self::name(address)).collect()
     }
 }
 
