@@ -27,10 +27,10 @@ const PRESENCE_BYTES: u64 = 16 << 20;
 const STRAY_BYTES: u64 = 12 << 20;
 
 #[derive(Clone)]
-pub struct AsGiven;
+struct AsGiven;
 
-impl<K, T> Weighter<K, (T, usize)> for AsGiven {
-    fn weight(&self, _: &K, (_, weight): &(T, usize)) -> u64 {
+impl<T> Weighter<Generation, (T, usize)> for AsGiven {
+    fn weight(&self, _: &Generation, (_, weight): &(T, usize)) -> u64 {
         (*weight).max(1) as u64
     }
 }
@@ -87,7 +87,6 @@ pub struct Caches {
     pub joined: Arc<Bounded<Mutex<Joined>>>,
     pub presences: Arc<Bounded<Surveys>>,
     pub strays: Arc<Bounded<Strays>>,
-    pub lanes: Option<Cache<(Generation, Lane), (pack::Packed, usize), AsGiven>>,
 }
 
 impl Caches {
@@ -99,8 +98,6 @@ impl Caches {
             joined: Bounded::within(memory, JOINED_BYTES),
             presences: Bounded::within(memory, PRESENCE_BYTES),
             strays: Bounded::within(memory, STRAY_BYTES),
-            lanes: (std::env::var("LANE_MIB").ok().and_then(|mib| mib.parse::<u64>().ok()))
-                .map(|mib| Cache::with_weighter(4096, mib << 20, AsGiven)),
         }
     }
 

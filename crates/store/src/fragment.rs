@@ -97,13 +97,11 @@ impl Fragment {
     pub fn lane(&self, lane: Lane) -> Result<Packed> {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| joined.lane(lane, self.zones())),
-            Source::Sealed(sealed) => {
-                match self.shared.read(sealed, |file| self.shared.kept_lane(sealed, file, lane, None))? {
-                    Some(symbols) => Ok(symbols),
-                    None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
-                    None => Ok(Packed::zeros(sealed.extent.lines)),
-                }
-            }
+            Source::Sealed(sealed) => match self.shared.read(sealed, |file| file.lane(lane, None))? {
+                Some(symbols) => Ok(symbols),
+                None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
+                None => Ok(Packed::zeros(sealed.extent.lines)),
+            },
         }
     }
 
@@ -262,26 +260,6 @@ impl Shared {
         } else if why == FragmentError::Undecodable {
             self.stop_for(stripe);
         }
-    }
-
-    pub(crate) fn kept_lane(
-        &self,
-        sealed: &Sealed,
-        file: &SealedFile,
-        lane: Lane,
-        lines: Option<&Selection>,
-    ) -> Result<Option<Packed>> {
-        let Some(cache) = &self.caches.lanes else { return file.lane(lane, lines) };
-        if let Some((kept, _)) = cache.get(&(sealed.generation, lane)) {
-            return Ok(Some(kept));
-        }
-        if lines.is_some_and(|lines| lines.count() < 64) {
-            return file.lane(lane, lines);
-        }
-        Ok(file.lane(lane, None)?.inspect(|read| {
-            let inflated = if lane.part == Part::High && lines.is_none() { read.len() * 7 } else { 0 };
-            cache.insert((sealed.generation, lane), (read.clone(), read.byte_len() + inflated + 4096));
-        }))
     }
 
     pub(crate) fn stop_for(&self, stripe: StripeId) {

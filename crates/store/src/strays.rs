@@ -46,10 +46,7 @@ impl Shared {
         let strays = are_few.then(|| self.strays(sealed)).transpose()?;
         let Some(strays) = strays.filter(|strays| strays.lines.covers(lines)) else {
             return self.read(sealed, |file| {
-                lanes
-                    .iter()
-                    .map(|&lane| Ok(self.kept_lane(sealed, file, lane, Some(lines))?.unwrap_or_default()))
-                    .collect()
+                lanes.iter().map(|&lane| Ok(file.lane(lane, Some(lines))?.unwrap_or_default())).collect()
             });
         };
         let keep = |lane| {
