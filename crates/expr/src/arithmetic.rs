@@ -10,8 +10,6 @@ use crate::evaluate::Value;
 use crate::words::{Words, span};
 use crate::{Arithmetic, Error, Result, ValueType, cast};
 
-const FEW_BUCKETS: u64 = 32;
-
 pub(super) fn binary(
     how: Arithmetic,
     ty: ValueType,
@@ -101,26 +99,44 @@ pub(super) fn floor(times: &ArrayRef, width: i64, origin: i64) -> Result<ArrayRe
     let times =
         times.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| width > 0).ok_or(Error::Mismatch)?;
     let floor_of = |time: i64| time.checked_sub((time.rem_euclid(width) - origin).rem_euclid(width));
-    // Rows are in order only of their hours. Among many narrow buckets, each is best divided without a branch.
-    if let Some((lo, hi)) = span(times.values())
-        && hi.abs_diff(lo) / FEW_BUCKETS > width as u64
-        && let Some(first) = floor_of(lo)
-    {
-        let floor = |time: &i64| time.wrapping_sub_unsigned(time.abs_diff(first) % width as u64);
-        let words =
-            Words { values: times.values().iter().map(floor).collect(), nulls: times.nulls().cloned() };
-        return words.into_array(ValueType::Timestamp);
-    }
-    let (mut start, mut overflowed) = (origin, false);
-    let floored = times.values().iter().enumerate().map(|(row, &time)| {
-        if time < start || time.abs_diff(start) >= width as u64 {
-            match floor_of(time) {
-                Some(floor) => start = floor,
-                None => overflowed |= times.is_valid(row),
-            }
+    let (lo, hi) = span(times.values()).unwrap_or_default();
+    let values = match floor_of(lo) {
+        Some(first) if hi.abs_diff(first) < width as u64 => vec![first; times.len()],
+        // Rows are in no fine order, so there is no branch. A product with the reciprocal is the quotient, or one less.
+        Some(first) => {
+            let (width, reciprocal) = (width as u64, u128::from(u64::MAX / width as u64));
+            let floor = move |time: &i64| {
+                let since = time.wrapping_sub(first) as u64;
+                let rest = since - ((u128::from(since) * reciprocal) >> 64) as u64 * width;
+                time.wrapping_sub_unsigned(rest.min(rest.wrapping_sub(width)))
+            };
+            times.values().iter().map(floor).collect()
         }
-        start
-    });
-    let words = Words { values: floored.collect(), nulls: times.nulls().cloned() };
-    if overflowed { Err(Error::Overflow) } else { words.into_array(ValueType::Timestamp) }
+        None => {
+            let floors = times.iter().map(|time| time.map_or(Some(0), floor_of));
+            floors.collect::<Option<_>>().ok_or(Error::Overflow)?
+        }
+    };
+    Words { values: values.into(), nulls: times.nulls().cloned() }.into_array(ValueType::Timestamp)
+}
+
+#[cfg(test)]
+#[test]
+fn times_are_floored_as_division_would() {
+    let near = |time: i64| (-3..=3).map(move |step| time.saturating_add(step));
+    for (width, origin) in [(1, 0), (7, 3), (300_000_000, 0), (1 << 40, 5), (i64::MAX, 0)] {
+        for ends in [[0, 0], [-width, width], [width / 2, i64::MAX], [i64::MIN, i64::MAX]] {
+            let times = Vec::from_iter(ends.into_iter().flat_map(near));
+            let divided = |&time: &i64| {
+                time.checked_sub((i128::from(time) - i128::from(origin)).rem_euclid(width.into()) as i64)
+            };
+            let expected: Option<Vec<i64>> = times.iter().map(divided).collect();
+            let floored =
+                floor(&Words::dense(times).into_array(ValueType::Timestamp).unwrap(), width, origin);
+            assert_eq!(
+                floored.ok().map(|array| Words::of_array(&array).unwrap().values.into_owned()),
+                expected
+            );
+        }
+    }
 }

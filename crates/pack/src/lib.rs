@@ -12,7 +12,6 @@ mod eights;
 mod frame;
 mod framed;
 mod growing;
-mod inflate;
 mod outline;
 mod packed;
 mod places;

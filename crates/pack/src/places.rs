@@ -7,12 +7,16 @@ use crate::selection::{count_ones, ones};
 /// With fewer set bits than this in a word, on average, each is found by itself.
 const FEW_IN_A_WORD: usize = 3;
 
-/// A bit for each of 64 places. A byte for each comes first, which vectorises whatever the test's width.
+/// A bit for each value. For narrow values, and a simple test, it is quickest to make a byte for each first. For whole words
+/// the compiler does that one at a time, and shifting is four times as quick.
 #[inline(always)]
-pub fn word_where(test: impl Fn(usize) -> bool) -> u64 {
+pub fn word_where<T: Copy>(values: &[T; 64], test: impl Fn(T) -> bool) -> u64 {
+    if size_of::<T>() > 4 {
+        return (0..).zip(&values[..]).fold(0, |word, (bit, &value)| word | u64::from(test(value)) << bit);
+    }
     let mut flags = [[0; 32]; 2];
     for (place, flag) in flags.as_flattened_mut().iter_mut().enumerate() {
-        *flag = -i8::from(test(place));
+        *flag = -i8::from(test(values[place]));
     }
     u64::from(signs(flags[0])) | u64::from(signs(flags[1])) << 32
 }
@@ -23,7 +27,7 @@ pub fn bits_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> Vec<u64> {
     let (whole, rest) = values.as_chunks::<64>();
     let mut words = Vec::with_capacity(whole.len() + 1);
     for values in whole {
-        words.push(word_where(|place| test(values[place])));
+        words.push(word_where(values, &test));
     }
     if !rest.is_empty() {
         words.push(rest.iter().rev().fold(0, |word, &value| word << 1 | u64::from(test(value))));

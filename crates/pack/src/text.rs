@@ -33,7 +33,11 @@ impl Text {
         if len * WORD > deflated.len() * MAX_RATIO {
             return Err(Malformed);
         }
-        crate::inflate::inflate(deflated, len * WORD).map(|text| Text(text.into())).ok_or(Malformed)
+        let mut text = vec![0; len * WORD + 1];
+        match lz4_flex::block::decompress_into(deflated, &mut text) {
+            Ok(inflated) if inflated == len * WORD => Ok(Text(text.into())),
+            _ => Err(Malformed),
+        }
     }
 
     #[inline]

@@ -73,6 +73,6 @@ pub(crate) fn each_where<T: Copy>(values: &[T], keep: impl Fn(T) -> bool, mut vi
     (0..)
         .step_by(64)
         .zip(whole)
-        .for_each(|(first, values)| visit_all(first, pack::word_where(|at| keep(values[at]))));
+        .for_each(|(first, values)| visit_all(first, pack::word_where(values, &keep)));
     visit_all(whole.len() * 64, bits(rest));
 }

@@ -109,15 +109,6 @@ impl Narrow {
         !matches!(self.offsets, Offsets::Four(_) | Offsets::Eight(_)) && self.first.unsigned_abs() < 1 << 60
     }
 
-    /// The offsets from the first value, if it [is short](Self::is_short), with zeros up to a multiple of 64.
-    fn short_offsets(&self) -> Vec<i32> {
-        let mut short = Vec::with_capacity(self.len().next_multiple_of(64));
-        at_any_width!(&self.offsets, |offsets| short
-            .extend(offsets.iter().map(|&offset| plus(0, offset) as i32)));
-        short.resize(self.len().next_multiple_of(64), 0);
-        short
-    }
-
     pub fn to_vec(&self, places: Range<usize>) -> Vec<i64> {
         at_any_width!(&self.offsets, |offsets| offsets[places]
             .iter()
@@ -231,34 +222,37 @@ impl Spans {
 
     /// A bit for each zone whose range has one of these starts, and one of these ends.
     fn having(&self, starts: (i64, i64), ends: (i64, i64)) -> Vec<u64> {
-        fn holds<T: PartialOrd>((lo, hi): (T, T), value: T) -> bool {
-            (lo <= value) & (value <= hi)
-        }
-        let len = self.starts.len();
         if !self.starts.is_short() || !self.widths.is_short() {
+            let (all, holds) =
+                (0..self.starts.len(), |(lo, hi): (i64, i64), value| (lo <= value) & (value <= hi));
             let spans =
-                Vec::from_iter(self.starts.to_vec(0..len).into_iter().zip(self.widths.to_vec(0..len)));
+                Vec::from_iter(self.starts.to_vec(all.clone()).into_iter().zip(self.widths.to_vec(all)));
             return pack::bits_where(&spans, |(start, width)| {
                 let end = start.wrapping_add(width);
                 holds(starts, start) & holds(ends, end) & (start <= end)
             });
         }
-        let offset = |value: i64, first: i64| {
-            value.saturating_sub(first).clamp(i32::MIN.into(), i32::MAX.into()) as i32
-        };
+        // Beyond every sum of two short offsets.
+        const FAR: i64 = 1 << 20;
+        let offset = |value: i64, first: i64| value.saturating_sub(first).clamp(-FAR, FAR) as i32;
         let offsets = |(lo, hi), first| (offset(lo, first), offset(hi, first));
         let (starts, ends) =
             (offsets(starts, self.starts.first), offsets(ends, self.starts.first + self.widths.first));
         let no_width = offset(0, self.widths.first);
-        let (own_starts, own_widths) = (self.starts.short_offsets(), self.widths.short_offsets());
-        let mut words = Vec::with_capacity(len.div_ceil(64));
-        for (start, width) in own_starts.as_chunks::<64>().0.iter().zip(own_widths.as_chunks::<64>().0) {
-            let word = pack::word_where(|at| {
-                holds(starts, start[at]) & holds(ends, start[at] + width[at]) & (width[at] >= no_width)
-            });
-            words.push(word & u64::MAX >> (words.len() * 64 + 64).saturating_sub(len));
-        }
-        words
+        // Negative just if some bound is missed. Comparisons would not vectorise.
+        let margin = move |start: i32, width: i32| {
+            let end = start + width;
+            (start - starts.0) | (starts.1 - start) | (end - ends.0) | (ends.1 - end) | (width - no_width)
+        };
+        let margins: Vec<i32> = at_any_width!(&self.starts.offsets, |starts| {
+            at_any_width!(&self.widths.offsets, |widths| {
+                let spans = starts.iter().zip(widths);
+                spans
+                    .map(move |(&start, &width)| margin(plus(0, start) as i32, plus(0, width) as i32))
+                    .collect()
+            })
+        });
+        pack::bits_where(&margins, |margin| margin >= 0)
     }
 
     pub fn push(&mut self, range: Option<(i64, i64)>) {

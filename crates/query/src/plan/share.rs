@@ -14,7 +14,7 @@ use crate::error::{Failure, unable};
 
 /// Judging all of a stripe's zones at once costs as much as so many looks at one, and another for every so many zones.
 const FEW_LOOKS: usize = 48;
-const ZONES_TO_A_LOOK: usize = 16;
+const ZONES_TO_A_LOOK: usize = 32;
 
 /// Microseconds, ends included.
 pub(crate) type Span = (i64, i64);
