@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Link, SeatConfig, VOTERS, marks};
+use futures::FutureExt;
 use host::Host;
 use layout::Snapshot;
 use net::{Net, PeerId};
-use records::{Access, CellId, Command, Outcome, Proposal, View};
+use records::{Access, CellId, Command, Outcome, Proposal, Receipt, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
 use crate::feed::{Feed, Following};
+use crate::gate::GateFile;
 use crate::join::Joiner;
 use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
@@ -22,6 +24,7 @@ use crate::routes::Routes;
 use crate::steward::{Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
+use crate::warrant::{Courier, Guard, Warrant};
 use crate::{CatalogError, Config};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -38,11 +41,13 @@ struct Parts {
     seat: Arc<Seat>,
     views: Arc<Views>,
     tokens: Arc<TokenFile>,
+    gate: Arc<GateFile>,
     routes: Arc<Routes>,
     arbiters: Arc<Arbiters>,
     reader: Arc<Reader>,
     feed: Arc<Feed>,
     outbox: Arc<Outbox>,
+    courier: Arc<Courier>,
     recovery: Arc<Recovery>,
 }
 
@@ -62,12 +67,19 @@ impl Catalog {
         };
         let (seat, orders) = Seat::new(link.clone(), seat_config);
         let tokens = Arc::new(TokenFile::open(host, views.clone()).await?);
+        let gate = Arc::new(GateFile::open(link.clone(), views.clone()).await?);
         let routes = Arc::new(Routes::new(config.clone(), link.clone(), seat.clone(), views.clone()));
         let arbiters = Arc::new(Arbiters::open(link.clone(), seat.clone(), routes.clone()).await?);
         let reader =
             Arc::new(Reader { link: link.clone(), routes: routes.clone(), arbiters: arbiters.clone() });
         let feed = Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone()));
         let (outbox, proposals) = Outbox::new(link.clone(), seat.clone(), views.clone(), routes.clone());
+        let courier = Arc::new(Courier {
+            link: link.clone(),
+            seat: seat.clone(),
+            routes: routes.clone(),
+            outbox: outbox.clone(),
+        });
         let steward = Arc::new(Steward {
             link: link.clone(),
             routes: routes.clone(),
@@ -91,6 +103,7 @@ impl Catalog {
             reader: reader.clone(),
             outbox: outbox.clone(),
             tokens: tokens.clone(),
+            gate: gate.clone(),
             note: Default::default(),
             note_wanted: Default::default(),
             recovering: Default::default(),
@@ -105,20 +118,24 @@ impl Catalog {
         feed.start();
         routes.start();
         outbox.start(proposals);
+        courier.start();
         joiner.start();
         reader.start();
         link.spawn(tokens.clone().keep());
+        link.spawn(gate.clone().keep());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
             seat,
             views,
             tokens,
+            gate,
             routes,
             arbiters,
             reader,
             feed,
             outbox,
+            courier,
             recovery,
         })))
     }
@@ -211,6 +228,13 @@ impl Catalog {
         self.0.recovery.await_note().await;
     }
 
+    /// Returns once this peer's disk has the gate as of `snapshot`, or a later one. `hint` is a peer that has that view.
+    pub async fn note_gate(&self, snapshot: Snapshot, hint: PeerId) -> Result<(), CatalogError> {
+        self.view_at(snapshot, Some(hint)).await?;
+        _ = self.0.gate.saved.subscribe().wait_for(|saved| *saved == Some(self.view().gate())).await;
+        Ok(())
+    }
+
     /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.
     pub async fn tokens_after_recovery(&self) -> Result<Access, RecoverError> {
         self.0.recovery.tokens_after_recovery().await
@@ -268,7 +292,7 @@ impl Catalog {
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };
-        self.submit(Proposal::new(id, born, command)).await
+        self.await_verdict(self.0.outbox.send(Proposal::new(id, born, command))?.map(Result::ok)).await
     }
 
     /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as
@@ -277,15 +301,27 @@ impl Catalog {
         &self,
         asked: Snapshot,
         command: Command,
+        warrant: Warrant,
     ) -> Result<(Snapshot, Outcome), CatalogError> {
         self.0.views.check_unforked()?;
-        self.submit(Proposal::new(self.0.link.host.random(), asked, command)).await
+        let proposal = Proposal::new(self.0.link.host.random(), asked, command);
+        self.await_verdict(
+            Box::pin(self.0.courier.deliver(proposal, warrant, self.view().snapshot())).map(Some),
+        )
+        .await
     }
 
-    async fn submit(&self, proposal: Proposal) -> Result<(Snapshot, Outcome), CatalogError> {
-        let reply = self.0.outbox.send(proposal)?;
+    /// Has `guard` judge the proposals that reach this peer as the leader. Call it once, before anything is awaited after the start.
+    pub fn set_guard(&self, guard: impl Guard + 'static) {
+        assert!(self.0.outbox.guard.0.set(Box::new(guard)).is_ok(), "a catalog has one guard");
+    }
+
+    async fn await_verdict(
+        &self,
+        reply: impl Future<Output = Option<Receipt>>,
+    ) -> Result<(Snapshot, Outcome), CatalogError> {
         match self.0.link.within(PROPOSAL_LIMIT, reply).await? {
-            Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
+            Some((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),
         }
     }

@@ -27,7 +27,7 @@ pub enum Error {
     )]
     ForeignProducer,
     /// Holds the table's name.
-    #[error("there is no table {0}; create it first")]
+    #[error("there is no table {0}; {advice}", advice = sql::advice_for_unknown_table(.0))]
     UnknownTable(String),
     #[error("the trash has no table {0}; /v1/status lists what it has")]
     NotInTrash(String),
@@ -47,6 +47,10 @@ pub enum Error {
         "this producer has committed sequence {latest}, and this is no retry of that append, so nothing was stored; send new rows under a later sequence"
     )]
     StaleSequence { latest: u64 },
+    #[error(
+        "the producer has a later generation and nothing was stored; stop, since another run has taken over"
+    )]
+    StaleGeneration,
     #[error(
         "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers"
     )]
@@ -100,6 +104,20 @@ pub enum Error {
 }
 
 impl Error {
+    /// Its message for the client that sent this statement. A query has changed nothing, however it ended.
+    pub fn message_for(&self, statement: &str) -> String {
+        let is_query = script::is_query(statement);
+        match self {
+            Self::Timeout if is_query => {
+                "the time ran out; ask about fewer rows, or raise statement_timeout (timeout_ms over HTTP)"
+                    .into()
+            }
+            Self::NoQuorum if is_query => "the catalog cannot be reached; send the query again".into(),
+            Self::Killed if is_query => "somebody killed this query; ask before you send it again".into(),
+            _ => self.to_string(),
+        }
+    }
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::BadRequest(_) => "bad_request",
@@ -115,6 +133,7 @@ impl Error {
             | Self::ListForgotten { .. } => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::Recovered => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
+            Self::StaleGeneration => "stale_generation",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
             Self::Overloaded | Self::Overtaken | Self::MayBeLate | Self::MayBeForDroppedTable => "overloaded",

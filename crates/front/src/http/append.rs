@@ -1,6 +1,7 @@
 //! `POST /v1/tables/TABLE/rows`.
 
 use std::panic::resume_unwind;
+use std::str::FromStr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Ack, Admission, Arrival, Envelope, Error, Permit, Role};
+use peer::{Ack, Admission, Arrival, Envelope, Error, Generation, Note, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -21,9 +22,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
+use super::producers::checked_name;
 use super::{Bearer, Front, SentAfter};
 use crate::FREE_BYTES;
-use crate::body::{self, BodyError, Compression, Flaw, Format, MAX_BODY_BYTES, parquet};
+use crate::body::{
+    self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
+};
 use crate::connections::{Connection, Stage};
 
 /// Text this short is read in about the time that handing it to another thread would take.
@@ -35,8 +39,6 @@ const FREE_ROOM: usize = 512 << 10;
 const USUAL_ROOM: usize = 4;
 /// Those that need more are read again with so many times as much.
 const ROOM_STEP: usize = 4;
-/// The catalog keeps every producer's name.
-const MAX_PRODUCER_BYTES: usize = 200;
 /// After this long, a client may have given up and sent its rows elsewhere, though no hang-up has arrived.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -46,8 +48,12 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
+    generation: Option<u64>,
+    note: Option<String>,
     table_id: Option<u64>,
     recovered_at: Option<u64>,
+    epoch: Option<String>,
+    ignore: Option<String>,
 }
 
 enum Content {
@@ -71,7 +77,13 @@ pub async fn append(
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
-    let recovered_at = parameters.recovered_at;
+    let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
+    let (epoch, ignored) = (parsed(&parameters.epoch)?, parsed(&parameters.ignore)?.unwrap_or_default());
+    // The same bytes are other rows if they are read otherwise.
+    let how_read = [&parameters.epoch, &parameters.ignore]
+        .into_iter()
+        .flatten()
+        .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -93,12 +105,19 @@ pub async fn append(
         let _held = (share, turn);
         let envelope = Envelope {
             permit: Some(permit),
-            body: if producer.is_some() { Some(digest(&front, bytes.clone()).await) } else { None },
+            body: if producer.is_some() {
+                Some(digest(&front, bytes.clone()).await ^ how_read)
+            } else {
+                None
+            },
             producer,
+            generation,
             last_recovery: recovered_at,
             sent_after: table_id.is_none().then_some(sent_after),
         };
-        Append { permit, format, bytes, envelope }.deliver(&front, admission, table, sender).await
+        Append { permit, format, epoch, ignored, bytes, envelope }
+            .deliver(&front, admission, table, sender)
+            .await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     let mut reply = json!({"snapshot": ack.snapshot.0, "rows": ack.rows});
@@ -106,6 +125,10 @@ pub async fn append(
         reply["expired"] = ack.expired.into();
     }
     Ok(Json(reply))
+}
+
+fn parsed<T: FromStr<Err = String>>(parameter: &Option<String>) -> Result<Option<T>, Refusal> {
+    parameter.as_deref().map(str::parse).transpose().map_err(Refusal::bad_request)
 }
 
 /// The catalog stores it, so the function must never change.
@@ -120,6 +143,8 @@ async fn digest(front: &Front, body: Bytes) -> u64 {
 struct Append {
     permit: Permit,
     format: Format,
+    epoch: Option<Epoch>,
+    ignored: Ignored,
     bytes: Bytes,
     envelope: Envelope,
 }
@@ -188,14 +213,15 @@ impl Append {
     }
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, bytes, envelope } = self;
+        let Self { permit, format, epoch, ignored, bytes, envelope } = self;
+        let reading = Reading { schema: table.schema.arrow(), epoch, ignored };
         let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {
             // A short Arrow stream may take long all the same.
             let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && share.is_none();
-            let (bytes, schema) = (bytes.clone(), table.schema.arrow());
-            let decode = move || body::decode_within(format, &bytes, &schema, room);
+            let (bytes, reading) = (bytes.clone(), reading.clone());
+            let decode = move || body::decode_within(format, &bytes, &reading, room);
             match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
                 Err(BodyError::NeedsRoom) => room = room.saturating_mul(ROOM_STEP),
                 rows => break rows?,
@@ -228,17 +254,24 @@ impl Parameters {
     fn producer(self) -> Result<Option<(String, u64)>, Refusal> {
         match (self.producer, self.sequence) {
             (None, None) => Ok(None),
-            // Bytes that are not UTF-8 have all become this one character by now, which would merge names.
-            (Some(name), _) if name.contains(char::REPLACEMENT_CHARACTER) => {
-                Err(Refusal::bad_request("give the producer's name in UTF-8, and without U+FFFD"))
-            }
-            (Some(name), Some(sequence)) if (1..=MAX_PRODUCER_BYTES).contains(&name.len()) => {
-                Ok(Some((name, sequence)))
-            }
-            _ => Err(Refusal::bad_request(format!(
-                "give both a producer of 1 to {MAX_PRODUCER_BYTES} bytes and a sequence, or neither"
-            ))),
+            (Some(name), Some(sequence)) => Ok(Some((checked_name(name)?, sequence))),
+            _ => Err(Refusal::bad_request("give both a producer and a sequence, or neither")),
         }
+    }
+
+    fn generation(&self) -> Result<Option<Generation>, Refusal> {
+        if self.generation.is_none() && self.note.is_none() {
+            return Ok(None);
+        }
+        let (Some(_), Some(number)) = (&self.producer, self.generation) else {
+            return Err(Refusal::bad_request("a note needs a generation, and a generation needs a producer"));
+        };
+        let too_long =
+            || Refusal::bad_request(format!("give a note of up to {} bytes, without NUL", Note::MOST_BYTES));
+        Ok(Some(Generation {
+            number,
+            note: Note::new(self.note.as_deref().unwrap_or_default()).ok_or_else(too_long)?,
+        }))
     }
 }
 
