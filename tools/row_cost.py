@@ -55,9 +55,13 @@ class Peers:
     def __init__(self, path: Path) -> None:
         self.about = json.loads(path.read_text())
         self.pids: list[int] = [peer["pid"] for peer in self.about["peers"]]
-        before = self.seconds()
+        # A second in which some peer seals a stripe would be subtracted from every query.
+        self.idle = min(self.cores_in_use() for _ in range(5))
+
+    def cores_in_use(self) -> float:
+        seconds, began = self.seconds(), time.monotonic()
         time.sleep(1)
-        self.idle = self.seconds() - before
+        return (self.seconds() - seconds) / (time.monotonic() - began)
 
     def seconds(self) -> float:
         return sum(map(cpu_seconds, self.pids))
