@@ -1,7 +1,7 @@
 # Code that runs once: a fixed address and huge pages
 
 **The problem.** 1,260 peers took 8 to 9 of their 12 cores, and missed every target for waits. [The last profile](cost-of-a-call.md) had found nothing to remove.
-**The decision.** Link the release build at a fixed address (`crates/shardcount/build.rs`), and have the supervisor of many peers put the program's file into huge pages (`huge_pages.rs`).
+**The decision.** The supervisor of many peers puts the program's file into huge pages (`huge_pages.rs`). A fixed address gains as much again, and is the build switch `fixed-address`, which is off.
 
 ## How we knew
 
@@ -34,8 +34,8 @@ Three or four clusters of 280 peers ran side by side, on cores of their own, wit
 
 ## What it costs
 
-With a fixed address, an attacker who finds a bug in unsafe code knows where ours is. The libraries, the heap and the stacks are still at random places. A switch runs one peer and gains only the 4 MiB, so the profile `ship` is left as it was.
+With a fixed address, an attacker who finds a bug in unsafe code knows where ours is. The libraries, the heap and the stacks are still at random places. We first made it the default of all builds but `ship`. But people deploy `--release` too, and a switch runs one peer and gains only the 4 MiB.
 **So this gain is the benchmark's and the developer's, and not a real fleet's.** Two ways to have both were not built. Forking peers from one process without `exec` would keep one random address for each machine, but a peer's command line and its restart
 would no longer be its own. `personality(ADDR_NO_RANDOMIZE)` in the supervisor would also fix the libraries' addresses, and leave the 4 MiB.
 
-Huge pages keep some 160 MiB of the file in memory, once for the machine, and each peer's `VmRSS` counts them. So they are asked for only from 8 peers to a core. That takes a kernel and a file system with large folios. Elsewhere the advice fails, and nothing is lost.
+Huge pages need the program at a multiple of 2 MiB, which takes 9 bits from the randomness of its address. `ship` is left without. They keep some 160 MiB of the file in memory, once for the machine, and each peer's `VmRSS` counts them. So they are asked for only from 8 peers to a core. That takes a kernel and a file system with large folios. Elsewhere the advice fails, and nothing is lost.

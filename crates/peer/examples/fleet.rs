@@ -173,8 +173,11 @@ async fn commit(rate: u64, file: &str) {
             let catalog = catalog.clone();
             tokio::spawn(async move {
                 let outcome = catalog.propose(Command::Commit(commit)).await;
-                OUTCOMES[usize::from(!matches!(outcome, Ok((_, Outcome::Committed { .. }))))]
-                    .fetch_add(1, Relaxed);
+                let has_failed = !matches!(outcome, Ok((_, Outcome::Committed { .. })));
+                let earlier = OUTCOMES[usize::from(has_failed)].fetch_add(1, Relaxed);
+                if has_failed && (earlier + 1).is_power_of_two() {
+                    eprintln!("failure {}, of commit {number}: {outcome:?}", earlier + 1);
+                }
             });
         }
     }
