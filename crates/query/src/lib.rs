@@ -83,6 +83,10 @@ pub struct Options {
     // See journal/cost-of-a-stripe.md.
     /// How many stripes a relay takes at a time.
     pub wave: Option<NonZeroU16>,
+    // Off by default, when a step may fetch 2.6 million lines and 128 MiB. Set it to test on few rows that a larger one
+    // is asked in chunks. It gains nothing. See journal/what-a-slow-query-waits-for.md.
+    /// Divides the limits on what one step fetches.
+    pub fetch_divisor: Option<NonZeroU16>,
 }
 
 impl Options {

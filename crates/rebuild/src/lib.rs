@@ -42,7 +42,7 @@ use store::{Fragment, FragmentError, Store};
 pub use scan::Scan;
 pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
-pub use slice::{Opened, SliceData};
+pub use slice::{Fetching, Opened, SliceData};
 
 /// How many batches a peer rebuilds at once: see [`turns`].
 const BATCHES_AT_ONCE: usize = 2;

@@ -26,8 +26,6 @@ pub(crate) const BATCH_STRIPES: usize = 64;
 pub(crate) const BATCH_SYMBOLS: usize = 1 << 16;
 /// A stand-in has so many batches under way: those that it rebuilds, and one for each helper.
 const BATCHES_WITH_HELP: usize = BATCHES_AT_ONCE + layout::PARITY - 1;
-/// The most that one call may bring here.
-const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
 const BATCH_ROOM: usize = 8 << 20;
 /// A search is long if it looks at one line in so many.
@@ -47,17 +45,26 @@ pub struct SliceData {
     summaries: Arc<Summaries>,
 }
 
+/// How a step's columns are to be fetched.
+#[derive(Clone, Copy)]
+pub struct Fetching {
+    /// These members are asked last.
+    pub avoid: SlotSet,
+    /// With one, rebuilding takes its turn among the scans.
+    pub claim: Option<flow::Claim>,
+    /// More is [`ReadError::TooLarge`].
+    pub most_bytes: usize,
+}
+
 impl Reader {
-    /// Gets `rows` of `columns`, with one selection for each stripe. Members in `avoid` are asked last.
-    /// With a `claim`, rebuilding takes its turn among the scans.
+    /// Gets `rows` of `columns`, with one selection for each stripe.
     pub async fn slice(
         &self,
         scan: &Scan,
         slice: Slice,
         columns: &[ColumnId],
         rows: &[Selection],
-        avoid: SlotSet,
-        claim: Option<flow::Claim>,
+        Fetching { avoid, claim, most_bytes }: Fetching,
     ) -> Result<SliceData> {
         let context = self.context(scan, None).await?;
         let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(columns)?);
@@ -104,7 +111,7 @@ impl Reader {
                 bytes += shown.iter().map(byte_len).sum::<usize>();
                 fetched.extend(batch.columns.iter().map(|&column| (stripe, column)).zip(shown));
             }
-            if bytes > MOST_BYTES {
+            if bytes > most_bytes {
                 return Err(ReadError::TooLarge);
             }
             self.host.memory().room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM).await?;

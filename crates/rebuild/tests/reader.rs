@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Outcome;
-use layout::{Slice, Slot, SlotSet};
+use layout::{Slice, Slot};
 use net::Request;
 use parking_lot::Mutex;
 use rig::{Question, Rig};
@@ -148,7 +148,7 @@ async fn a_blind_family_is_refused_unless_every_family_is_named() {
     let columns: Vec<_> = rig.table.schema.ids().collect();
     let reader = &rig.member(blind).reader;
     let data =
-        reader.slice(&rig.scan, Slice(0), &columns, &question.rows, SlotSet::EMPTY, None).await.unwrap();
+        reader.slice(&rig.scan, Slice(0), &columns, &question.rows, question.fetching()).await.unwrap();
     assert_eq!(data.values(0, question.column, &question.rows[0]).unwrap().len(), question.rows[0].count());
 }
 

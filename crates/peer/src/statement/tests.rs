@@ -1,5 +1,7 @@
 //! Queries on whole peers in one process, some of which answer pings and get no work done.
 
+mod stand_ins;
+
 use std::num::NonZeroU16;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

@@ -10,7 +10,7 @@ use host::Priority;
 use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, StripeId, Table, Zone};
 use net::PeerId;
 use pack::Selection;
-use rebuild::{Local, ReadError};
+use rebuild::{Fetching, Local, ReadError};
 use tokio::time::timeout;
 
 use super::pace::Pace;
@@ -23,6 +23,8 @@ use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
 
+/// The most that one step may bring here.
+const MOST_FETCHED_BYTES: usize = 128 << 20;
 /// A step of fewer rows and stripes than these is tried on the I/O thread.
 const FEW_ROWS: usize = 16_384;
 pub(super) const FEW_STRIPES: usize = 64;
@@ -205,14 +207,16 @@ impl Portion {
         work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
         let families = self.needs(&table).families_of(columns.iter().copied());
+        let fetch_divisor = self.origin.options.fetch_divisor.map_or(1, |divisor| divisor.get().into());
         if !families.is_empty() && !self.is_awaited_from(node.net.me(), &table, families) {
-            crate::memory::to_fetch(&rows)?;
+            crate::memory::to_fetch(&rows, fetch_divisor)?;
         }
         let avoid = self.avoid_for(&table, families);
         let found = count(&rows);
         let claim = matches!(self.priority(found), Priority::Scan(_)).then_some(self.origin.claim);
+        let how = Fetching { avoid, claim, most_bytes: MOST_FETCHED_BYTES / fetch_divisor };
         let fetching = Timed::begin(self, "fetch", node.net.me());
-        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, claim).await;
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, how).await;
         drop(fetching);
         let _timed = Timed::begin(self, "scan", node.net.me());
         let data = data.map_err(|error| self.failure(node, error))?;

@@ -10,7 +10,7 @@ use layout::*;
 use net::identity::Authority;
 use net::{Net, PeerId};
 use pack::Selection;
-use shardcount_rebuild::{ReadError, Reader, Scan, SliceData};
+use shardcount_rebuild::{Fetching, ReadError, Reader, Scan, SliceData};
 use store::{Staged, Store};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -226,13 +226,17 @@ pub struct Question {
 }
 
 impl Question {
+    pub fn fetching(&self) -> Fetching {
+        Fetching { avoid: self.avoid, claim: None, most_bytes: usize::MAX }
+    }
+
     /// Also says how many bytes the asker's own calls moved.
     pub async fn ask(&self, node: &Node) -> Result<(SliceData, u64), ReadError> {
         static QUERIES: AtomicU64 = AtomicU64::new(1);
         let ask = async {
             let data = node
                 .reader
-                .slice(&self.scan, self.slice, &[self.column], &self.rows, self.avoid, None)
+                .slice(&self.scan, self.slice, &[self.column], &self.rows, self.fetching())
                 .await?;
             Ok((data, node.net.with_ledger(|ledger| ledger.called)))
         };
