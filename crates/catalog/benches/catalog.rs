@@ -137,6 +137,7 @@ async fn fleet() {
         domain: format!("m{}", id / 36),
         cell: None,
         program: None,
+        zone: None,
     };
     join_all((PEERS..9000).map(|id| peer.propose(join(id)))).await;
     eventually(async || (peer.catalog.view().peers().len() == 9000).then_some(())).await;

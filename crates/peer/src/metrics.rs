@@ -1,5 +1,6 @@
 //! A peer's own figures, and the whole cluster's, as Prometheus text.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use format::{Gate, Version};
@@ -11,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::upgrade::VersionStatus;
-use crate::{Error, Peer, Status};
+use crate::{Error, Peer, Status, Whereabouts};
 
 type Source = Box<dyn Fn(&mut Registry) + Send + Sync>;
 
@@ -148,6 +149,12 @@ impl Status {
             ("peers_down", "Peers that do not answer", peers.down.len()),
             ("peers_full", "Peers whose disks are full or failing", peers.full.len()),
             ("peers_slow", "Peers whose disks or links stay slow", peers.slow.len()),
+            ("peers_stuttering", "Peers that keep standing still", peers.stuttering.len()),
+            (
+                "zones_needed",
+                "Zones without which queries or appends would fail",
+                self.zones.iter().filter(|zone| !zone.can_be_lost).count(),
+            ),
             ("stripes", "All stripes", stripes.total),
             ("stripes_degraded", "Stripes that could not survive four more losses", stripes.degraded),
             ("stripes_unreadable", "Stripes with fewer than ten fragments within reach", stripes.unreadable),
@@ -179,6 +186,25 @@ impl Status {
         let VersionStatus { active, floor, ref binaries } = self.versions;
         let binaries = binaries.iter().map(|it| (it.release.clone(), it.version, it.count));
         register_versions(&mut registry, Gate { active, floor }, binaries);
+        let troubled = Family::<[(&str, String); 3], Gauge>::default();
+        let troubles = [
+            ("down", &peers.down),
+            ("full", &peers.full),
+            ("slow", &peers.slow),
+            ("stuttering", &peers.stuttering),
+        ];
+        for (trouble, ids) in troubles {
+            let ids = BTreeSet::from_iter(ids);
+            for Whereabouts { id, address, .. } in
+                self.whereabouts.iter().filter(|peer| ids.contains(&peer.id))
+            {
+                let address = address.replace(|it: char| !it.is_ascii_graphic() || "\"\\".contains(it), "?");
+                troubled
+                    .get_or_create(&[("peer", id.clone()), ("address", address), ("trouble", trouble.into())])
+                    .set(1);
+            }
+        }
+        registry.register("peer_in_trouble", "1 for each peer that status names, with its address", troubled);
         encode(&registry)
     }
 }

@@ -12,6 +12,7 @@ use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::{Ledger, PeerId, Request};
 use pack::{Packed, Selection};
+use rebuild::Encoded;
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
@@ -103,7 +104,7 @@ pub(crate) struct Dealt {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Census {
     pub table: TableId,
-    pub lists: Vec<Arc<StripeList>>,
+    pub lists: Vec<Encoded<StripeList>>,
 }
 
 /// Some stripes of one group, in a byte or two each. Nothing is decoded from them, so they need not be named in full.
@@ -111,21 +112,31 @@ pub(crate) struct Census {
 pub(crate) struct StripeList {
     pub group: GroupId,
     pub snapshot: Snapshot,
-    /// Each id less the one before it.
-    gaps: Vec<u64>,
+    /// Each id less the one before it, in postcard.
+    gaps: Vec<u8>,
+    #[serde(skip)]
+    last: u64,
 }
 
 impl StripeList {
-    pub fn new(group: GroupId, snapshot: Snapshot, ids: impl Iterator<Item = StripeId>) -> Self {
-        let mut last = 0;
-        let gaps = ids.map(|id| id.0.wrapping_sub(std::mem::replace(&mut last, id.0))).collect();
-        Self { group, snapshot, gaps }
+    pub fn of(group: GroupId) -> Self {
+        Self { group, snapshot: Snapshot::default(), gaps: Vec::new(), last: 0 }
+    }
+
+    /// Members need that `snapshot` to name the stripe.
+    pub fn push(&mut self, id: StripeId, snapshot: Snapshot) {
+        let gap = id.0.wrapping_sub(std::mem::replace(&mut self.last, id.0));
+        postcard::to_io(&gap, &mut self.gaps).expect("a vector takes any number");
+        self.snapshot = snapshot.max(self.snapshot);
     }
 
     pub fn ids(&self) -> impl Iterator<Item = StripeId> {
-        self.gaps.iter().scan(0u64, |last, &gap| {
-            *last = last.wrapping_add(gap);
-            Some(StripeId(*last))
+        let (mut rest, mut last) = (&self.gaps[..], 0u64);
+        std::iter::from_fn(move || {
+            let gap;
+            (gap, rest) = postcard::take_from_bytes(rest).ok()?;
+            last = last.wrapping_add(gap);
+            Some(StripeId(last))
         })
     }
 }
@@ -134,7 +145,7 @@ impl StripeList {
 /// member has the stripes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sum {
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub lanes: Vec<Lane>,
 }
 
@@ -177,7 +188,7 @@ pub(crate) struct Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Portion {
     pub origin: Origin,
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub slice: Slice,
     /// See [`crate::plan::Needs::hourly`].
     pub hourly: bool,

@@ -32,7 +32,7 @@ pub const TOKEN: &str = "simulated";
 pub const IDLE_STEP: Millis = 4;
 
 pub struct Site {
-    config: Config,
+    pub config: Config,
     pub disk: Disk,
     pub process: Option<Process>,
 }
@@ -55,7 +55,7 @@ pub struct World {
 }
 
 /// Everything is hurried, so that a few seconds see stripes sealed, peers given up and fragments deleted.
-fn settings(dice: &Dice, peers: u32) -> Settings {
+pub fn settings(dice: &Dice, peers: u32) -> Settings {
     let catalog = catalog::Settings {
         expected_peers: peers,
         cell_size: 15,
@@ -115,6 +115,7 @@ impl World {
                 seeds: (0..14).map(|seed| (PeerId(seed), seed.to_string())).collect(),
                 founding: peer::Founding::AtOnce,
                 domain: id.to_string(),
+                zone: None,
                 credentials: None,
                 root_token: peer::fingerprint(TOKEN),
                 root_verifier,

@@ -171,6 +171,8 @@ mod tests {
                 drained: false,
                 condition,
                 program: None,
+                zone: None,
+                stopping: false,
             }
         };
         let peers = Vec::from_iter((0..14).map(peer));

@@ -7,13 +7,16 @@
 mod holders;
 mod lacking;
 mod map;
+mod rollout;
+mod stutter;
 mod trash;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Condition, Hold, Stripe, View, seniority};
+use catalog::{CellId, Condition, FailureZone, GroupOutline, Hold, PeerInfo, Stripe, View, seniority};
 use futures::future::join_all;
 use layout::{PARITY, SlotSet, Snapshot, WIDTH};
 use net::{PeerId, Request};
@@ -24,6 +27,8 @@ use tokio::time::timeout;
 pub(crate) use self::lacking::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
+pub use self::rollout::Rollout;
+pub(crate) use self::stutter::Ticks;
 use crate::{Error, Peer};
 
 /// How long a peer has to answer, and how long one that asks others may be silent.
@@ -39,6 +44,10 @@ pub struct Status {
     pub cells: usize,
     pub groups: usize,
     pub peers: PeerCounts,
+    /// Those that the operator has named.
+    pub zones: Vec<zones::ZoneStatus>,
+    /// Where the peers are that `peers` names.
+    pub whereabouts: Vec<Whereabouts>,
     pub stripes: StripeCounts,
     pub rollups: RollupStatus,
     pub catalog: CatalogStatus,
@@ -71,11 +80,32 @@ pub struct PeerCounts {
     pub up: usize,
     /// Those that did not answer.
     pub down: Vec<String>,
+    /// Those that were told to stop, and have not started again.
+    pub stopped: Vec<String>,
     pub draining: Vec<String>,
     /// Those whose disks are full or failing.
     pub full: Vec<String>,
     /// Those whose fragments go to others because their disks or links stay slow.
     pub slow: Vec<String>,
+    /// Those that answer, but have kept standing still in the last 20 s.
+    pub stuttering: Vec<String>,
+}
+
+/// How an operator finds a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub id: String,
+    /// At which other peers reach it.
+    pub address: String,
+    pub domain: String,
+    pub zone: Option<FailureZone>,
+}
+
+impl Whereabouts {
+    fn of(peer: &PeerInfo) -> Whereabouts {
+        let PeerInfo { id, address, domain, zone, .. } = peer.clone();
+        Whereabouts { id: id.to_string(), address, domain, zone }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,8 +150,11 @@ pub(crate) struct Survey {
     pub silent: Vec<PeerId>,
     /// Those that once had a slot which an unreadable stripe lacks, and for how many stripes.
     pub sought: BTreeMap<PeerId, usize>,
+    /// Those that have not said that they have all their fragments. The silent are among them.
+    unsound: Vec<PeerId>,
+    stuttering: Vec<PeerId>,
     outgrown: Vec<PeerId>,
-    groups: usize,
+    groups: Vec<GroupOutline>,
     pub stripes: StripeCounts,
     pending_rollups: usize,
     repairs: Repairs,
@@ -185,10 +218,16 @@ impl Peer {
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
         (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());
-        let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
+        let (groups, pending_rollups) = (view.group_outlines(), view.pending_rollups());
         Survey {
             silent,
             sought,
+            unsound: view
+                .peers_of(view.cell())
+                .map(|peer| peer.id)
+                .filter(|&id| !holders.is_sound(id))
+                .collect(),
+            stuttering: holders.stuttering(),
             outgrown: holders.outgrown().collect(),
             groups,
             stripes,
@@ -198,21 +237,25 @@ impl Peer {
         }
     }
 
+    /// Who may ask the peers of another cell for this one. The detector comes first, since it is connected to all the others.
+    pub(crate) fn spokesmen(&self, view: &View, cell: CellId) -> Vec<PeerId> {
+        let mut peers: Vec<_> = view.peers_of(cell).collect();
+        peers.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
+        peers.iter().take(RELAYS_TRIED).map(|peer| peer.id).collect()
+    }
+
     pub(crate) async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
         if cell == view.cell() {
             return Ok(self.survey(view).await);
         }
-        // The detector comes first, since it is connected to all the others.
-        let mut relays: Vec<_> = view.peers_of(cell).collect();
-        relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
-        for relay in relays.iter().take(RELAYS_TRIED) {
-            let call = self.0.net.call(relay.id, SurveyCell(cell, view.snapshot()));
+        for relay in self.spokesmen(view, cell) {
+            let call = self.0.net.call(relay, SurveyCell(cell, view.snapshot()));
             tokio::select! {
                 biased;
                 reply = timeout(holders::LONG_PATIENCE + RELAY_PATIENCE, call) => if let Ok(Ok(Some(survey))) = reply {
                     return Ok(survey);
                 },
-                () = self.0.net.stays_silent(relay.id, RELAY_PATIENCE) => {}
+                () = self.0.net.stays_silent(relay, RELAY_PATIENCE) => {}
             }
         }
         Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
@@ -241,10 +284,10 @@ impl Peer {
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
         let complete = robust && spare;
-        for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
+        for Survey { silent, stuttering, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
-            all.groups += groups;
+            all.stuttering.extend(stuttering);
             all.stripes.total += stripes.total;
             all.stripes.degraded += if complete { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
@@ -256,21 +299,27 @@ impl Peer {
         if fresh.is_none() && all.stripes.total == 0 {
             return Err(Error::NoQuorum);
         }
-        let names = |wanted: fn(&catalog::PeerInfo) -> bool| {
+        let names = |wanted: fn(&PeerInfo) -> bool| {
             view.peers().filter(|peer| wanted(peer)).map(|peer| peer.id.to_string()).collect()
         };
+        let troubled = BTreeSet::from_iter(all.silent.iter().chain(&all.stuttering));
+        let is_named = |peer: &&PeerInfo| troubled.contains(&peer.id) || !peer.is_willing() || peer.stopping;
         let status = Status {
             snapshot: view.snapshot().0,
             cell: view.cell().0,
             cells: view.cells().len(),
-            groups: all.groups,
+            groups: surveys.iter().map(|survey| survey.groups.len()).sum(),
+            zones: zones::list(&view, &surveys, &catalog.voters()),
+            whereabouts: view.peers().filter(is_named).map(Whereabouts::of).collect(),
             peers: PeerCounts {
                 total: view.peers().len(),
                 up,
                 down: all.silent.iter().map(PeerId::to_string).collect(),
+                stopped: names(|peer| peer.stopping),
                 draining: names(|peer| peer.draining),
                 full: names(|peer| peer.is_full()),
                 slow: names(|peer| peer.condition == Condition::Slow),
+                stuttering: all.stuttering.iter().map(PeerId::to_string).collect(),
             },
             stripes: all.stripes,
             rollups: RollupStatus {

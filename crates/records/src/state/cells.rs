@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
-use crate::{CellId, Condition, Outcome, PeerInfo, Refusal};
+use crate::{CellId, Condition, FailureZone, Outcome, PeerInfo, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Applicant {
@@ -16,6 +16,8 @@ pub struct Applicant {
     pub cell: Option<CellId>,
     #[serde(default)]
     pub program: Option<format::Program>,
+    #[serde(default)]
+    pub zone: Option<FailureZone>,
 }
 
 impl State {
@@ -31,7 +33,17 @@ impl State {
         self.update_peer(id, |peer| {
             (peer.address, peer.domain, peer.up) = (applicant.address, applicant.domain, true);
             peer.program = applicant.program;
+            (peer.zone, peer.stopping) = (peer.zone.take().or(applicant.zone), false);
         })
+    }
+
+    pub(super) fn set_zones(&mut self, zones: Vec<(FailureZone, Vec<PeerId>)>) -> Decision {
+        for (zone, peers) in zones {
+            for id in peers {
+                _ = self.update_peer(id, |peer| peer.zone = Some(zone.clone()));
+            }
+        }
+        Ok(Outcome::Done)
     }
 
     pub(super) fn set_draining(&mut self, id: PeerId, draining: bool) -> Decision {
@@ -92,10 +104,21 @@ impl State {
 
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
-            if let Some(Applicant { address, domain, program, .. }) = self.waiting.remove(&id) {
+            if let Some(Applicant { address, domain, program, zone, .. }) = self.waiting.remove(&id) {
                 let (draining, drained, condition) = (false, false, Condition::Sound);
-                let peer =
-                    PeerInfo { id, address, cell, domain, up: true, draining, drained, condition, program };
+                let peer = PeerInfo {
+                    id,
+                    address,
+                    cell,
+                    domain,
+                    up: true,
+                    draining,
+                    drained,
+                    condition,
+                    program,
+                    zone,
+                    stopping: false,
+                };
                 self.change_common(CommonChange::Peer(Arc::new(peer)));
             }
         }
