@@ -114,6 +114,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Rebuilding a slice](rebuilding.md)
 - [Keeping what a stand-in is sent](stash.md)
 - [Searching a lost slice](searching-a-lost-slice.md)
+- [What a real cell's slowest queries wait for](what-a-slow-query-waits-for.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
