@@ -32,7 +32,29 @@ fn tuned(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     // What the kernel has taken can no longer be overtaken, so it gets little more than it can send.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(128 << 10).ok();
+    #[cfg(target_os = "linux")]
+    cap_pace(&stream);
     Ok(Box::new(Calling(stream)))
+}
+
+/// BBR never finds the speed of a connection that has only short bursts, and sends each at several times the most that it has
+/// seen. Some are then lost, and a whole query waits for TCP's timeouts. See journal/what-a-slow-query-waits-for.md.
+///
+/// Other algorithms are left alone. A cap would make them pace too, by round trips that delayed acknowledgements inflate.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "none of socket2, nix and rustix wraps this option")]
+fn cap_pace(stream: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};
+
+    if socket2::SockRef::from(stream).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        // About what one core can take in and use.
+        let bytes_a_second: u32 = 200_000_000;
+        let (value, len) = ((&raw const bytes_a_second).cast(), size_of_val(&bytes_a_second) as _);
+        // SAFETY: the socket is open, and the kernel reads `len` bytes of a live value. If it fails, nothing is capped.
+        unsafe { setsockopt(stream.as_raw_fd(), SOL_SOCKET, SO_MAX_PACING_RATE, value, len) };
+    }
 }
 
 /// A socket on which what is written is soon answered.
