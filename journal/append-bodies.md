@@ -63,3 +63,6 @@ Shippers send `"ts": 1799391600.25` and keys of their own, and one of either ref
 `ignore=*` has traps that a list of names lacks, since a plain reading of CSV is tried first. With it, the header `a;b` is one unknown name, and so is a title, and every row would have been NULL.
 So a header or an object with only ignored names is refused, which sends CSV on to its second reading. A name that is a column's but for its padding is never ignored, for the same reason.
 A listed name is ignored even if the table has that column, so a field that a sender withholds is not stored after an `ADD COLUMN`.
+
+On 14 peers of a busy machine, 300,000 lines of JSON with epoch times and one ignored object took 0.45 to 0.50 s over HTTP and 0.36 to 0.41 s by `load`. With RFC 3339 and nothing to ignore they took 0.36 to 0.39 and 0.30 to 0.32.
+100 lines took about 15 ms and 70 ms either way. That is three runs each.

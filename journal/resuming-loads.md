@@ -40,6 +40,8 @@ A resumed load sends exactly what is missing, where it sent up to eight chunks a
 
 One read is left, of the table's closed times. It now serves all chunks that can go without a wait, so none is checked against an older reading than before.
 
+With 0.1 s added to each request, 30 appends took 2.0 to 2.1 s, against 14.6 s for c29f7d28 (14 peers on a busy machine, three runs each). A load of one row took 77 ms at the median of five, against 60, which is within their spread.
+
 ## Setting bad rows aside
 
 Taking bad rows out before cutting would move every later row into another chunk, and a load that stopped at a bad row could not be resumed with `--bad-rows`.

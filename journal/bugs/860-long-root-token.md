@@ -1,6 +1,6 @@
 # 860. A peer's file gave away a founding token of over 64 bytes
 
-**Fixed,** for new clusters. An older one must revoke `root`.
+**Fixed.** A cluster that was founded earlier with such a token must revoke `root`, since its files have given it away already.
 
 Every peer's file has the SHA-256 of the founding token. SCRAM derives its keys by HMAC with the token as the key, and HMAC replaces a key of over 64 bytes by its SHA-256.
 So for such a token the fingerprint was as good as the token at the PostgreSQL port, and whoever read one peer's file could log in as the administrator.

@@ -1,6 +1,6 @@
 """A datagram that the network delivers twice is stored once. Equal flows of an exporter that numbers nothing are all stored."""
 import pytest
-from datagrams import FLOW, data, ethernet, flows, message, raw_header, sflow, template, udp, version_5
+from datagrams import FLOW, data, ethernet, flows, ip, message, raw_header, sflow, template, udp, version_5
 
 from listening import Listener
 
@@ -14,7 +14,8 @@ from listening import Listener
 def test_only_an_exporter_that_counts_has_duplicates(cluster, protocol, datagram):
     listener = Listener(cluster, protocol, allow=["127.0.0.0/24"])
     for host, numbers in enumerate([[70, 70, 71, 72, 71, 70, 73, 73], [70, 71], [0, 0, 0]], 1):
-        listener.send(*map(datagram, numbers), source=f"127.0.0.{host}")
+        of_its_own_agent = (datagram(n).replace(ip("203.0.113.9"), ip(f"203.0.113.{host}")) for n in numbers)
+        listener.send(*of_its_own_agent, source=f"127.0.0.{host}")
     assert listener.settled() == {"received": 9, "stored": 9, "duplicate": 4}
     assert listener.rows("SELECT count(*) FROM t GROUP BY exporter ORDER BY exporter") == [[4], [2], [3]]
 
