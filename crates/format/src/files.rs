@@ -44,6 +44,10 @@ pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
     }
 }
 
+pub fn version(disk: &dyn Disk, name: &str) -> Option<host::Version> {
+    disk.version(&path(name))
+}
+
 /// Removes a file for good, if it is there.
 pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     match disk.remove(&path(name)) {

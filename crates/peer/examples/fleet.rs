@@ -54,7 +54,8 @@ fn open(file: &str) -> (Host, shardcount_peer::Config) {
 /// The append of this number, as a switch would send it to one of its cell's homes.
 fn append(number: u64, tables: &[TableId], homes: &[GroupId], born: Snapshot) -> Commit {
     let random = |salt| Digest(salt).mix(number).0;
-    let switch = random(0) % (CELLS.len() as u64 * u64::from(PEERS_IN_A_CELL));
+    // In turn, since a real switch sends no append before its last is acknowledged.
+    let switch = number % (CELLS.len() as u64 * u64::from(PEERS_IN_A_CELL));
     let home = switch as usize % CELLS.len() * HOMES_IN_USE + random(1) as usize % HOMES_IN_USE;
     let table = random(2) as usize % 2;
     let rows = if table == 0 { 30 + random(3) % 70 } else { 1 + random(3) % 5 };

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::files;
 use futures::{Stream, TryStreamExt};
@@ -13,6 +14,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::ids::log_id;
 use super::image::{Checkpoint, Storage};
@@ -20,6 +22,9 @@ use super::saved::Saved;
 use super::stored::CHECKPOINT;
 use super::{LogId, Membership, Types};
 use crate::{Link, StateMachine};
+
+/// A voter with a backlog of entries must go on answering, or it is given up just when it is busiest.
+const LONGEST_TURN: Duration = Duration::from_millis(5);
 
 pub struct Replica<S: StateMachine> {
     applied: Mutex<(Checkpoint<S>, S::History)>,
@@ -170,7 +175,12 @@ impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
     where
         E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut turn_began = Instant::now();
         while let Some((entry, responder)) = entries.try_next().await? {
+            if turn_began.elapsed() > LONGEST_TURN {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
             let (checkpoint, history) = &mut *self.replica.applied.lock();
             let receipts = checkpoint.apply(entry)?;
             let snapshot = Snapshot(checkpoint.last.index);

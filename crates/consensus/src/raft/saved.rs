@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use format::files::{self, CHUNK_BYTES, Written};
-use host::{Disk, File};
+use host::{Disk, File, Version};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -50,6 +51,8 @@ pub(crate) struct Saved {
     first_patch_bytes: Option<u64>,
     /// By how much all patches together were larger than the first. A new base would have saved that.
     excess: u64,
+    /// The versions at which the base and the patch were last read and found as they were left.
+    found_sound: Arc<[Mutex<Option<Version>>; 2]>,
 }
 
 /// Where a base has which bytes.
@@ -162,13 +165,20 @@ impl Saved {
         let (_, patch) = files::replace_in_chunks(disk, PATCH.name, pieces, make_room)?;
         let first = self.first_patch_bytes.unwrap_or(patch.len);
         let excess = self.excess + patch.len.saturating_sub(first);
-        Ok(Saved { patch: Some(patch), first_patch_bytes: Some(first), excess, ..self.clone() })
+        let found_sound = Arc::new([Mutex::new(*self.found_sound[0].lock()), Mutex::default()]);
+        Ok(Saved { patch: Some(patch), first_patch_bytes: Some(first), excess, found_sound, ..self.clone() })
     }
 
-    /// Whether a file is not as it was left. It reads all of them.
+    /// Whether a file is not as it was left. A large one is read again only once its version has changed. That read would
+    /// come from the kernel's cache, so rot is left to [`Saved::is_worth_keeping`].
     pub fn is_lost(&self, disk: &dyn Disk) -> bool {
-        self.base.is_lost(disk, CHECKPOINT)
-            || self.patch.as_ref().is_some_and(|it| it.is_lost(disk, PATCH.name))
+        let written = once((CHECKPOINT, &self.base)).chain(self.patch.iter().map(|it| (PATCH.name, it)));
+        written.zip(&*self.found_sound).any(|((name, written), found_sound)| {
+            let version = (written.len >= LEAST_BASE).then(|| files::version(disk, name)).flatten();
+            let is_known = version.is_some() && version == *found_sound.lock();
+            let note = |&is_sound: &bool| *found_sound.lock() = version.filter(|_| is_sound);
+            !is_known && files::has_changed(disk, name, |file| written.begins(file).inspect(note))
+        })
     }
 
     /// Whether the base is large and can be read from the device, so that it is better patched than written anew.
@@ -318,6 +328,23 @@ mod tests {
             assert_eq!(Checkpoint::<Tape>::peek(&disk)?.map(|last| last.index), Some(round));
         }
         assert!(bases == 2 && bytes < 30 * saved.base.len / 6, "{bases} bases and {bytes} bytes");
+        Ok(())
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "a real file has no version until its clock has moved on")]
+    fn a_large_base_that_is_no_longer_read_is_still_missed_when_it_changes() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (disk, base) = (LocalDisk::new(dir.path()), dir.path().join("catalog").join(CHECKPOINT));
+        let saved = Saved::default().replace(&disk, &checkpoint(1, text(0..300_000)))?;
+        while files::version(&disk, CHECKPOINT).is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        assert!(!saved.is_lost(&disk) && saved.found_sound[0].lock().is_some());
+        let mut bytes = fs::read(&base)?;
+        bytes[1 << 20] ^= 1;
+        fs::write(&base, bytes)?;
+        assert!(saved.is_lost(&disk) && saved.found_sound[0].lock().is_none());
         Ok(())
     }
 
