@@ -30,7 +30,8 @@ In the model (`state/tests/batches.rs`):
 
 Twenty is not proven. A plan goes past it sooner than break a limit, and none that we made did.
 
-A plan goes stale, since votes move and groups are formed. We thought of a command that says yes or no to a batch, but a no can last for ever. So the same command plans again for just that batch, and may split it.
+A plan goes stale, since votes move and groups are formed. We thought of a command that says yes or no to a batch, but a no can last for ever. So the same command plans again.
+Our first loop did that for just the next batch. Under load on 84 peers it often split off a single peer, for a round of its own. Planning again for *all who are left*, and taking the first batch, lets such a peer go with a later one.
 
 ## Stopping
 

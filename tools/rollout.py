@@ -15,6 +15,7 @@ import signal
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -23,7 +24,7 @@ from cluster import Cluster, eventually
 from crowd import WARM_UP, Crowd
 
 DEV_FLAGS = "--stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 900 --stash-mib 1".split()
-ZONES, LONGEST_MS = 12, 5000
+ZONES, LONGEST_MS, REBALANCE_AFTER = 12, 5000, 12
 
 
 class Operator:
@@ -43,16 +44,32 @@ class Operator:
 
         eventually(is_at_rest, "a whole cluster in which nothing moves", every=2)
 
+    def await_even_shares(self) -> None:
+        """A load leaves some rebalancing to do, which begins only after a while. It must not be counted against a restart."""
+        while True:
+            self.await_rest()
+            before = self.fragments()
+            time.sleep(REBALANCE_AFTER)
+            print(f"{(copied := self.copies_since(before))} fragments were copied with nothing going on", flush=True)
+            if not copied:
+                return
+
     def batches(self, only: list[int]) -> list[list[int]]:
         said = self.cluster.command("batches", "--wait", "--json", *(f"p{peer}" for peer in only))
         return [[int(peer["id"][1:]) for peer in batch] for batch in json.JSONDecoder().raw_decode(said)[0]["batches"]]
 
+    def calm(self) -> None:
+        """To compare with."""
+        time.sleep(self.arguments.zone_seconds)
+
     def rollout(self) -> None:
-        plan = self.batches([])
-        print(f"{len(plan)} batches of {[len(batch) for batch in plan]}")
-        for planned in plan:
-            for batch in self.batches(planned):
-                self.restart(batch)
+        left, sizes = self.cluster.healthy(), []
+        while left:
+            batch, *later = self.batches(left)
+            self.restart(batch)
+            left = [peer for peers in later for peer in peers]
+            sizes.append(len(batch))
+        print(f"{len(sizes)} batches of {sizes}")
 
     def restart(self, batch: list[int]) -> None:
         began, ends = time.monotonic(), [Path(f"/proc/{self.cluster.peers[peer]['pid']}/exe") for peer in batch]
@@ -87,6 +104,10 @@ class Operator:
     def fragments(self) -> set[Path]:
         return {file for peer in self.cluster.peers for file in Path(peer["dir"]).glob("fragments/[0-9]*")}
 
+    def copies_since(self, before: set[Path]) -> int:
+        stripes = {name for name, count in Counter(file.name for file in before).items() if count >= 14}
+        return sum(file.name in stripes for file in self.fragments() - before)
+
     def under_load(self, step: Callable[[], None], seconds: int) -> bool:
         print(f"\n== {step.__name__}", flush=True)
         self.await_rest()
@@ -100,8 +121,7 @@ class Operator:
             run.kill()
             raise
         took, report = time.monotonic() - began, self.crowd.report(run)
-        stripes, queries = {file.name for file in before}, report["queries"]
-        copied = sum(file.name in stripes for file in self.fragments() - before)
+        copied, queries = self.copies_since(before), report["queries"]
         failed = sum(query["verdict"] not in ("right", "unlucky") for query in queries + report["closing_counts"])
         longest = [max(query["ended_ms"] for query in queries), report["appends"]["waits"]["max"] or float("inf")]
         is_covered = took + WARM_UP < seconds
@@ -115,7 +135,7 @@ class Operator:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=lambda path: Path(path).resolve())
-    parser.add_argument("steps", nargs="+", choices=["rollout", "zone-off", "zone-frozen"])
+    parser.add_argument("steps", nargs="+", choices=["calm", "rollout", "zone-off", "zone-frozen"])
     parser.add_argument("--peers", type=int, default=1000)
     parser.add_argument("--rate", type=int, default=20_000, help="queries an hour")
     parser.add_argument("--seconds", type=int, default=240, help="of load, within which a rollout must end")
@@ -136,6 +156,7 @@ def main() -> None:
                 operator.name_zones()
             if not (directory / "bench.ledger").exists():
                 operator.crowd.load()
+                operator.await_even_shares()
             passed = [operator.under_load(getattr(operator, step.replace("-", "_")), seconds.get(step, arguments.zone_seconds + 20))
                       for step in arguments.steps]
     sys.exit(not all(passed))

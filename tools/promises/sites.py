@@ -17,7 +17,7 @@ from workload import Client, Producer
 from audit.history import field, outcome
 
 ZONE, ROLLOUT = "93 a zone can be lost", "94 rollouts"
-ZONES, PEERS_A_ZONE, LONGEST_PAUSE = 12, 5, 5
+ZONES, PEERS_A_ZONE, LONGEST_PAUSE, MOST_BATCHES = 12, 5, 5, 20
 
 
 def zone_of(peer: str) -> str:
@@ -106,15 +106,16 @@ def stop(n: Nemesis, batch: list[str]) -> None:
 def rollout(n: Nemesis) -> None:
     """All peers are stopped and started in the batches that the cluster names. Beside every fourth batch, two more peers are killed."""
     n.rest(8, 10)
-    plan = batches(n, [])
-    n.expect(ROLLOUT, "whether 20 batches have each peer once", len(plan) <= 20 and sorted(itertools.chain(*plan)) == sorted(n.everyone()), True)
-    for count, planned in enumerate(plan):
-        while planned:
-            batch = batches(n, planned)[0]
-            unlucky = n.some(2 if count % 4 == 0 else 0, but=batch)
-            with unnoticed(n, ROLLOUT, batch + unlucky):
-                stop(n, batch)
-                n.kill(unlucky)
-                n.rest(1, 3)
-                n.mend()
-            planned = [peer for peer in planned if peer not in batch]
+    left = n.everyone()
+    for count in range(MOST_BATCHES):
+        if not left:
+            break
+        batch = batches(n, left)[0]
+        unlucky = n.some(2 if count % 4 == 0 else 0, but=batch)
+        with unnoticed(n, ROLLOUT, batch + unlucky):
+            stop(n, batch)
+            n.kill(unlucky)
+            n.rest(1, 3)
+            n.mend()
+        left = [peer for peer in left if peer not in batch]
+    n.expect(ROLLOUT, f"the peers that are left after {MOST_BATCHES} batches", left, [])
