@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::everywhere::{CostedQuery, Listing};
 use crate::{Error, Fingerprint, Peer, Permit, Role};
@@ -83,7 +84,7 @@ impl Request for Kill {
 }
 
 impl Peer {
-    /// Lists a statement for as long as `work` runs. A query is stopped in its first moments if there are too many.
+    /// Lists a statement for as long as `work` runs. A query waits or is refused if there are too many.
     pub(crate) async fn killable<T>(
         &self,
         permit: Permit,
@@ -91,7 +92,8 @@ impl Peer {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
-        let (is_query, queries) = (script::is_query(&text), QueryIds::default());
+        let (is_query, digest) = (script::is_query(&text), xxh3_64(text.as_bytes()));
+        let queries = QueryIds::default();
         let work = queries.clone().scope(work);
         self.0
             .running
@@ -99,11 +101,13 @@ impl Peer {
             .lock()
             .insert(number, Entry { token: permit.token, text, began: Instant::now(), queries, _alive });
         let _listed = Listed(&self.0.running, number);
+        let work = std::pin::pin!(work);
+        let work =
+            async { if is_query { self.when_there_is_room(number, digest, work).await } else { work.await } };
         tokio::select! {
             biased;
             outcome = work => outcome,
             _ = killed => Err(Error::Killed),
-            true = self.is_too_crowded(), if is_query => Err(Error::Overloaded),
         }
     }
 

@@ -121,6 +121,8 @@ impl Reader {
             excepted: false,
             avoid,
             purpose: errand.purpose,
+            behind: 0,
+            claim: None,
         };
         match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
             Some(Shown::Lanes(symbols)) => Ok(symbols),

@@ -19,6 +19,7 @@ mod drag;
 mod drain;
 mod forget;
 mod found;
+mod huge_pages;
 mod init;
 mod inventory;
 mod invitation;
