@@ -6,6 +6,9 @@ import signal
 import time
 from pathlib import Path
 
+import psycopg
+import pytest
+
 from cluster import PATIENCE, eventually
 from installation import Tally, install  # noqa: F401
 
@@ -88,4 +91,18 @@ def test_a_request_that_has_begun_is_answered_after_the_port_has_closed(install)
     reply = link.getresponse()
     assert (json.load(reply)["rows"], reply.getheader("Connection")) == ([[7]], "close")
     link.close()
+    assert cluster.restarted.pop(peer).wait(PATIENCE) == 0
+
+
+def test_a_busy_postgres_session_does_not_hold_up_a_stop(install):
+    cluster = install(15)
+    [peer] = cluster.most_dispensable(1)
+    host, port = cluster.peers[peer]["postgres"].split(":")
+    with psycopg.connect(host=host, port=port, user="admin", dbname="shardcount", password=cluster.token, autocommit=True) as link:
+        cluster.signal(peer, signal.SIGTERM)
+        with pytest.raises(psycopg.OperationalError):
+            while cluster.listens(peer):
+                link.execute("SELECT 1")
+            link.execute("SELECT 1")
+            link.execute("SELECT 1")
     assert cluster.restarted.pop(peer).wait(PATIENCE) == 0

@@ -109,6 +109,7 @@ impl PeerFile {
             let mut content: Value = serde_json::from_slice(&fs::read(path)?)?;
             drop_nulls(&mut content);
             ensure!(content["version"] == VERSION, "its version is {}, not {VERSION}", content["version"]);
+            content["peer"]["zone"].as_str().map(str::parse::<FailureZone>).transpose()?;
             Ok(serde_json::from_value(content)?)
         };
         read().with_context(|| format!("cannot read {}", path.display()))

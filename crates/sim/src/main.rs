@@ -66,7 +66,7 @@ struct Args {
     /// Instead, have `recover` give up voters that are only cut off, and ask them.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "days"])]
     give_up: bool,
-    // Off by default, since its clusters are large and a seed takes ten times as long. Turn it on after a change to placement, to the
+    // Off by default, since its clusters are large and a seed takes over twice as long. Turn it on after a change to placement, to the
     // choice of voters or to failover: only it has five peers out and still demands every answer. See journal/zones.md.
     /// Instead, take zones out one at a time, and restart all peers in batches.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "give_up", "days"])]

@@ -17,6 +17,7 @@ use crate::world::{Design, Millis, World, settings};
 
 /// More than a stripe can lose, and the first zone has as many of the first voters.
 const PEERS_A_ZONE: u32 = 5;
+const MOST_BATCHES: usize = 20;
 const LONGEST_PAUSE: Millis = 5000;
 
 fn zone_of(peer: PeerId) -> String {
@@ -83,12 +84,16 @@ impl World {
     }
 
     async fn roll_out(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
-        for planned in self.batches(&[]).await? {
-            for batch in self.batches(&planned).await? {
-                nemesis.restart_in_order(&batch).await;
+        let mut left = Vec::from_iter(self.peers());
+        for _ in 0..MOST_BATCHES {
+            let batch = self.batches(&left).await?.remove(0);
+            nemesis.restart_in_order(&batch).await;
+            left.retain(|peer| !batch.contains(peer));
+            if left.is_empty() {
+                return Ok(());
             }
         }
-        Ok(())
+        Err(format!("{left:?} are left after {MOST_BATCHES} batches"))
     }
 
     async fn batches(&self, only: &[PeerId]) -> Result<Vec<Vec<PeerId>>, String> {

@@ -108,6 +108,9 @@ impl<'a> Session<'a> {
             if matches!(tag, b'S' | b'Q' | b'F') {
                 is_skipping = false;
                 self.ready().await?;
+                if self.wire.connection.is_last_request() && !self.state.is_in_transaction() {
+                    return refuse(state::ADMIN_SHUTDOWN, "this peer is stopping; connect to another");
+                }
             }
         }
     }

@@ -47,6 +47,10 @@ impl Planner {
     }
 
     pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
+        // Rebalancing waits for the end of a rollout, in which the cell has enough to do.
+        if view.peers_of(view.cell()).any(|peer| peer.stopping && !leaving.contains(&peer.id)) {
+            self.uneven = None;
+        }
         let mut commands = self.close_stripes(view, now);
         commands.extend(self.retire_groups(view, &spared(view, leaving), now));
         commands
