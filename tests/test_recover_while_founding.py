@@ -18,10 +18,13 @@ def test_a_cluster_that_is_recovered_before_it_has_cells_comes_up(binary, tmp_pa
         eventually(lambda: "leading the catalog" in logs(), "a leader")
         started = cluster.healthy()
         cluster.kill(*started)
-        cluster.restart(*started[1:6], empty=True, wait=False)
-        cluster.restart(started[0], *started[6:], wait=False)
+        founding = next(line for line in logs().splitlines() if "founding the cluster" in line)
+        voters = [peer for peer in started if f'"{cluster.machines[peer]}:' in founding]
+        emptied = voters[1:6]
+        cluster.restart(*emptied, empty=True, wait=False)
+        cluster.restart(*(peer for peer in started if peer not in emptied), wait=False)
         eventually(lambda: all(map(cluster.listens, started)), "all to listen")
-        eventually(lambda: cluster.request("/v1/catalog/recover", "{}", peer=7), "a recovery")
+        eventually(lambda: cluster.request("/v1/catalog/recover", "{}", peer=voters[7]), "a recovery")
         cluster.restart(28, 29, wait=False)
         tally = Tally(cluster)
         tally.add()
