@@ -4,7 +4,7 @@
     tools/rollout.py target/release/shardcount rollout zone-off zone-frozen      # 1,000 peers: 12 cores and 18 GB of memory
     tools/rollout.py target/release/shardcount rollout --peers 210 --seconds 100
 
-The cluster is that of crowd.py, with the usual grace period, and each twelfth of its peers is a zone. Each step is one run of
+The cluster is that of crowd.py, with the usual grace period and larger stripes, and each twelfth of its peers is a zone. Each step is one run of
 `bench`, which checks every answer. It fails if a query fails, a wait is over 5 s, a fragment from before the step is copied, or the
 step outlasts the load.
 """
@@ -23,7 +23,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 from cluster import Cluster, eventually
 from crowd import WARM_UP, Crowd
 
-DEV_FLAGS = "--stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 900 --stash-mib 1".split()
+# With these stripes a cell gets no further home for 8 minutes of appends. One would set off rebalancing, which counts as copying here.
+DEV_FLAGS = "--stripe-rows 33000 --scrub-seconds 86400 --grace-seconds 900 --stash-mib 1".split()
 ZONES, LONGEST_MS, REBALANCE_AFTER = 12, 5000, 12
 
 
