@@ -104,6 +104,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What a short query costs](short-queries.md)
 - [A cheap dashboard in a real cell](cheap-dashboards.md)
 - [The ends of a window](ends-of-a-window.md)
+- [A dashboard waits for its relay's core](a-relays-core.md)
 - [Few round trips](round-trips.md)
 - [The CPU of a dashboard](small-steps.md)
 - [What a stripe costs a query](cost-of-a-stripe.md)

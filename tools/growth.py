@@ -12,7 +12,6 @@ first's, and a peer is killed for good, to time the repair. A stripe takes 14 bl
 import argparse
 import itertools
 import json
-import math
 import multiprocessing
 import os
 import random
@@ -27,12 +26,15 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
-from cluster import Cluster, eventually
+from cluster import PATIENCE, Cluster, eventually
 
 ROWS, START, DAY, STRIPES_A_DAY = 20, 1_600_041_600, 86_400, 600
 # An append waits for the catalog's next entry, so it takes many at once to keep the cores busy.
 PROCESSES, WRITERS_EACH = len(os.sched_getaffinity(0)) // 4 + 1, 48
 GRACE_SECONDS = 10
+# Uneven loads are left for 10 s, and then evened out in batches.
+QUIET_SECONDS = 13
+YOUNG = 2000
 TABLE = ("CREATE TABLE {} (ts TIMESTAMP NOT NULL, app INT NOT NULL, dst INT NOT NULL, bytes BIGINT NOT NULL, port INT NOT NULL,"
          " FAMILY a (app, bytes), FAMILY b (dst), FAMILY c (ts, port))")
 ROLLUPS = ["count(*), sum(bytes) FROM t GROUP BY 1", "app, sum(bytes) FROM t GROUP BY 1, 2", "port, count(*) FROM t GROUP BY 1, 2"]
@@ -104,6 +106,13 @@ class Growth:
         eventually(lambda: self.cluster.append(table, body, producer=producer, sequence=sequence, peer=peer), "an acknowledgement")
 
     def grow(self, stripes: int) -> None:
+        """A young cell forms its homes as it grows. If appends outran that, thousands of stripes would have to move."""
+        while self.stripes < min(stripes, YOUNG):
+            self.write(min(stripes, self.stripes + 10 + self.stripes // 12))
+            time.sleep(1)
+        self.write(stripes)
+
+    def write(self, stripes: int) -> None:
         context = multiprocessing.get_context("fork")
         taken = context.Value("q", self.stripes)
 
@@ -130,19 +139,25 @@ class Growth:
                     print(f"{taken.value} of {stripes} stripes", file=sys.stderr)
         assert not any(process.exitcode for process in processes), "a writer gave up"
         self.stripes = stripes
-        self.settle()
 
-    def settle(self) -> None:
-        left = [math.inf]
+    def settle(self, quiet: float) -> None:
+        """Until all is sealed and rolled up, and no stripe has moved for so many seconds."""
+        busy = changed = time.monotonic()
+        snapshot = None
+        while True:
+            status = eventually(lambda: self.cluster.status(peer=self.root), "a status")
+            if status["snapshot"] != snapshot:
+                snapshot, changed = status["snapshot"], time.monotonic()
+            if status["stripes"]["unsealed"] + status["stripes"]["moving"] + status["rollups"]["pending"]:
+                busy = time.monotonic()
+            elif time.monotonic() - busy >= quiet:
+                return
+            assert time.monotonic() - changed < PATIENCE, f"the cluster is stuck: {status}"
+            time.sleep(0.5 if quiet else 2)
 
-        def has_less_left() -> bool:
-            status = self.cluster.status(peer=self.root)
-            left.append(status["stripes"]["unsealed"] + status["stripes"]["moving"] + status["rollups"]["pending"])
-            return left[-1] < min(left[:-1])
-
-        while left[-1]:
-            eventually(has_less_left, "more stripes to be sealed and rolled up", every=2)
-            time.sleep(min(left[-1], 1))
+    def add_a_day(self) -> None:
+        self.write(self.stripes + STRIPES_A_DAY)
+        self.settle(0)
 
     def trickle(self, appends: int) -> None:
         """Appends of one row, one after another, to a table of their own."""
@@ -198,11 +213,12 @@ class Growth:
 
     def measure(self, stripes: int) -> Figures:
         self.grow(stripes - STRIPES_A_DAY)
-        time.sleep(3)
+        self.settle(QUIET_SECONDS)
         self.idle_cores = 0
         self.idle_cores = self.cost(lambda: time.sleep(10), 10) / 1000
         figures: Figures = {"stripes": stripes, "idle_percent_a_peer": round(self.idle_cores / len(self.cluster.peers) * 100, 3)}
-        figures["stripe_cpu_ms"] = self.cost(lambda: self.grow(stripes), STRIPES_A_DAY)
+        figures["stripe_cpu_ms"] = self.cost(self.add_a_day, STRIPES_A_DAY)
+        self.settle(QUIET_SECONDS)
         self.cluster.ask(TABLE.format("small"))
         figures["append_cpu_ms"] = self.cost(lambda: self.trickle(100), 100)
         self.cluster.ask("DROP TABLE small PURGE")

@@ -28,7 +28,7 @@ pub(crate) struct Sought<'a> {
     pub wave: usize,
     window: Option<Span>,
     only_untimed: bool,
-    /// One in every `stride` of them, which is all while they are few.
+    /// One in every `stride` of them, which is all if they are no more than a wave.
     sample: Vec<Wanted>,
     stride: usize,
     stretches: Vec<Stretch>,
@@ -51,13 +51,13 @@ impl<'a> Sought<'a> {
         let mut lists = Lists::default();
         let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, only_untimed));
         for (place, stripe) in (Box::new(all) as Stripes<Wanted>).enumerate() {
-            if place % STRETCH == 0 {
+            if place % STRETCH.min(wave) == 0 {
                 stretches.push(Stretch { run: stripe.name.id.into(), time: None });
             }
             let stretch = stretches.last_mut().expect("one has begun");
             (stretch.run.last, stretch.time) = (stripe.name.id, hull(stretch.time, stripe.summary.time));
             lists.add(&stripe);
-            if place == WAVE * stride {
+            if place == wave * stride {
                 (sample, stride) = (sample.into_iter().step_by(2).collect(), stride * 2);
             }
             if place & (stride - 1) == 0 {
@@ -82,7 +82,7 @@ impl<'a> Sought<'a> {
         is_needless: impl Fn(&Stretch) -> bool + Send + 's,
     ) -> Stripes<'s, Cow<'s, Wanted>> {
         if self.stride == 1 {
-            let stretches = self.stretches.iter().zip(self.sample.chunks(STRETCH));
+            let stretches = self.stretches.iter().zip(self.sample.chunks(STRETCH.min(self.wave)));
             let needed = stretches.filter(move |(stretch, _)| !is_needless(stretch));
             return Box::new(needed.flat_map(|(_, stripes)| stripes).map(Cow::Borrowed));
         }

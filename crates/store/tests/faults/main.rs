@@ -1,5 +1,6 @@
 //! The store under restarts, power loss, damage and a failing disk.
 
+mod copies;
 mod disk;
 mod fuzz;
 mod given_up;
