@@ -25,9 +25,46 @@ A step now counts each stripe as 128 rows when it asks whether it is small. Thou
 All that a stripe under a rollup cost was that 14 members looked it up in their views and stores. A member now keeps the ids of the sealed fragments that it has found, and forgets them all when its store loses any, or after `recover`.
 So the answer is what a full look would give. **Its gain was not measured,** and can be at most the dashboard's 4.5 µs. Asking the store by id alone would have been simpler, but would not see a fragment with another name than the catalog's.
 
-## What is left: the scans
+## What was left then: the scans
 
 Our guess was that names and look-ups were their cost. They are a sixth or less. The rest is a read for each lane of each slice, at about 2 µs each, and past 2,048 files a peer opens and parses each again for every step, which is the step from 125 to 200 µs.
 For a full stripe, whose rows take a millisecond or more, that is a tenth or less, so it was left. The cures are in the store: one read for a small file's lanes, and a cache of descriptors that is weighed in bytes.
 
 Gaps save a byte of each name here. They should save five in any cell but the first, whose ids are short anyway. Most of a name is its digest.
+
+## Again, with folded stripes
+
+14 peers with 20,000 stripes of 20 rows each, on three cores of a full machine. Both versions read the same files, and every answer was checked. CPU of all peers in µs for each stripe: the first query after a start, and the median of the next three.
+The filter was asked before the last query, and warmed its caches.
+
+| | dashboard | filter | keys and sums in two families |
+| --- | --- | --- | --- |
+| c29f7d28 | 53, 2.0 | 245, 117 | 308, 243 |
+| with the four changes below | 23, 1.1 | 191, 41 | 89, 65 |
+
+They were built together. Each one's part is from the profile before, of the root and one other peer.
+
+- **The relay looked up every stripe of every task twice a second** ([a-relays-core.md](a-relays-core.md)). That was 29% of the last query, and 12% of the filter.
+- **Copies of tiny files.** Opening, reading and parsing a file again was half of each scan. Once descriptors run short, a file of up to 3 KiB is kept in memory, within 40 MiB. Rot in such a file is then found by the scrub, or once the copy has gone.
+  Keeping all tiny files would hide rot from queries where there is nothing to gain. **This does nothing for full stripes.** A peer with a year of those still opens each for every step, at about 10 µs.
+- **One pass over the stripes.** Past one wave, a dashboard decoded each four times: to list them, for the census, to choose a rollup, and for the rest. The first pass now keeps the census's lists at a byte or two each, a sample by which to choose,
+  and the times of each 128, by which the rest passes over what the rollup has. The census is one call for any span. The root's CPU fell from 21 to 10 ms.
+- **A cold census** looks each stripe up once and not twice, and gives way after each 1,024.
+
+A census by a digest of each volume would save the last pass. It was not built: that pass is about 150 ms for 300,000 stripes.
+
+### Growth
+
+`tools/growth.py` with 28 peers, on 12 cores that builds shared. Two runs from 4,000 to 40,000 stripes, as multiples of the CPU at 4,000. The aim is 1.25.
+
+| a stripe | an append | idling | a status | of the last day: dashboard | filter | two families |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.90, 0.92 | **3.57**, 1.02 | **1.37, 1.66** | 0.98, 1.10 | 1.04, 0.77 | 0.78, 0.74 | 0.74, 0.63 |
+
+- The 3.57 was one sample of 100 appends. Two more runs under a profiler did not repeat it, and its cause is unknown. The tool now takes five samples, and prints them all.
+- **Idling misses the aim.** It went from 0.2% of a core to 0.27 and 0.37%. At 30,000 stripes a quarter of it was voters reading their catalog's files back, to see that nobody has changed them.
+- Over all 40,000 stripes, with 140 peers, the first dashboard took 231 ms and later ones about 55. The filter took 696 and 420 ms, and the last query 779 and 877.
+  **Twice that one took about 4 s.** Loads were probably being evened out then, as they were in a like run, and tasks fail when their stripes move. The tool now waits for that to end.
+- A move of a folded stripe has every peer of the cell write its volume anew. Repair cost 14 ms of CPU for each fragment with 28 peers, and 86 with 140.
+
+None of these runs had 300,000 stripes.

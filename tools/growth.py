@@ -2,7 +2,7 @@
 """Grows a cluster of real peers to so many stripes, and prints what the same work costs at each size.
 
     tools/growth.py target/release/shardcount /dev/shm/growth --stripes 3000,30000                # 6 minutes of CPU, 2 GB
-    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # an hour of CPU, 17 GB
+    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # 80 minutes of CPU, 17 GB
 
 Each append is one stripe of 20 rows, and a day has the same number at every size. So whatever an append, idling, a query of
 the last day or a status costs more at a later size is the price of older stripes. Each query is also asked over all the stripes, from
@@ -22,6 +22,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -159,9 +160,9 @@ class Growth:
         self.write(self.stripes + STRIPES_A_DAY)
         self.settle(0)
 
-    def trickle(self, appends: int) -> None:
-        """Appends of one row, one after another, to a table of their own."""
-        for number in range(appends):
+    def trickle(self, first: int) -> None:
+        """A hundred appends of one row, one after another, to a table of their own."""
+        for number in range(first, first + 100):
             self.send("small", "trickle", number, 1)
 
     def ask(self, name: str, times: int) -> Figures:
@@ -220,7 +221,8 @@ class Growth:
         figures["stripe_cpu_ms"] = self.cost(self.add_a_day, STRIPES_A_DAY)
         self.settle(QUIET_SECONDS)
         self.cluster.ask(TABLE.format("small"))
-        figures["append_cpu_ms"] = self.cost(lambda: self.trickle(100), 100)
+        figures["appends_cpu_ms"] = [self.cost(partial(self.trickle, first), 100) for first in range(0, 500, 100)]
+        figures["append_cpu_ms"] = statistics.median(figures["appends_cpu_ms"])
         self.cluster.ask("DROP TABLE small PURGE")
         time.sleep(3)
         for name in QUERIES:
