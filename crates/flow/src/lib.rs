@@ -19,6 +19,7 @@ mod estimate;
 mod hedge;
 mod lag;
 mod queue;
+mod shares;
 mod timetable;
 mod timing;
 
@@ -28,6 +29,7 @@ pub use estimate::{Estimate, Estimates, Usual};
 pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
 pub use lag::{CellLag, Lag};
 pub use queue::{Claim, Load, Priority, Queue, Tier};
+pub use shares::TokenTag;
 pub use timetable::Timetable;
 pub use timing::Backoff;
 

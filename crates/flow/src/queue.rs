@@ -3,6 +3,7 @@
 //! Scans run in order of when their queries are *due*: when the query began, plus a multiple of its cost. So the least
 //! work goes first, every peer takes the same queries in the same order, and none is starved, since a query that has
 //! waited long enough is due before any newcomer. A query that proves costlier than it claimed falls back as it runs.
+//! So does one that must give way to other tokens' queries: see `shares`.
 //!
 //! The queue has no bound of its own. Every job has a caller waiting for it, and a query is refused while the peers'
 //! queues are long ([`Load::admits`]).
@@ -12,10 +13,14 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use crate::shares::Shares;
+
 /// A query is due after this many times its cost. So a long one gets at least one part in so many of a busy core.
 const SLACK: u32 = 12;
 /// A cost that proves too low by this factor is raised by it. Smaller steps would have like queries take turns, and all end late.
 const RAISE: u32 = 4;
+/// A query that gives way is due so much later.
+const GIVING_WAY: Duration = Duration::from_secs(10);
 /// For how long what a query has spent is remembered between its jobs.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -87,6 +92,7 @@ pub struct Queue<T> {
     /// By tier: all but the scans.
     plain: [Jobs<T>; Tier::ALL.len()],
     scans: BTreeMap<u64, Account<T>>,
+    shares: Shares,
 }
 
 struct Account<T> {
@@ -94,22 +100,38 @@ struct Account<T> {
     cost: Duration,
     spent: Duration,
     used: Instant,
+    gives_way: bool,
     jobs: Jobs<T>,
 }
 
 impl<T> Account<T> {
     fn due(&self) -> Instant {
-        self.began + self.cost * SLACK
+        self.began + self.cost * SLACK + GIVING_WAY * u32::from(self.gives_way)
     }
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self { plain: Default::default(), scans: BTreeMap::new() }
+        Self { plain: Default::default(), scans: BTreeMap::new(), shares: Shares::default() }
     }
 }
 
 impl<T> Queue<T> {
+    /// The priority with which to push a job of this query. If the query gives way, even its short work counts as a scan.
+    pub fn priority_for(&self, query: u64, wanted: Priority) -> Priority {
+        match wanted {
+            Priority::Urgent if self.shares.gives_way(query, Duration::ZERO) => {
+                Priority::Scan(Claim { query, ..Claim::default() })
+            }
+            wanted => wanted,
+        }
+    }
+
+    /// Notes that a job of this query, other than a scan, has run for `spent`.
+    pub fn charge_short(&mut self, query: u64, spent: Duration, now: Instant) {
+        self.shares.charge(query, spent, now);
+    }
+
     pub fn push(&mut self, priority: Priority, job: T, now: Instant) {
         let Priority::Scan(Claim { query, age, cost }) = priority else {
             return self.plain[priority.tier() as usize].push_back((now, job));
@@ -120,9 +142,10 @@ impl<T> Queue<T> {
             cost: cost.clamp(Duration::from_millis(1), Duration::from_secs(u32::MAX.into())),
             spent: Duration::ZERO,
             used: now,
+            gives_way: false,
             jobs: Jobs::new(),
         });
-        account.used = now;
+        (account.used, account.gives_way) = (now, self.shares.gives_way(query, cost));
         account.jobs.push_back((now, job));
     }
 
@@ -145,11 +168,13 @@ impl<T> Queue<T> {
 
     /// Notes that a scan has run for `spent` more. Says whether other work should now go before it.
     pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) -> bool {
+        self.shares.charge(query, spent, now);
         let due = self.scans.get_mut(&query).map_or(now, |account| {
             (account.spent, account.used) = (account.spent + spent, now);
             while account.cost * RAISE < account.spent {
                 account.cost *= RAISE;
             }
+            account.gives_way = self.shares.gives_way(query, account.cost);
             account.due()
         });
         !self.plain[Tier::Long as usize].is_empty() || self.first_scan().is_some_and(|(_, first)| first < due)
@@ -205,6 +230,21 @@ mod tests {
         assert_eq!(queue.pop(Tier::Long), Some(((), Some(1))));
         assert!(!queue.charge(1, ms(150), now + ms(150)));
         assert!(queue.charge(1, ms(30), now + ms(180)));
+    }
+
+    #[test]
+    fn a_busy_tokens_old_query_and_its_short_steps_go_after_another_tokens_scan() {
+        let [analyst, viewer] = [1, 2].map(|token| crate::TokenTag(token).query_id(0));
+        let (mut queue, now) = (Queue::default(), epoch() + ms(10_000));
+        queue.charge_short(analyst, ms(900), now - ms(200));
+        queue.charge_short(analyst, ms(100), now - ms(100));
+        assert_eq!(queue.priority_for(analyst, Priority::Urgent), Priority::Urgent);
+        queue.charge_short(viewer, ms(1), now);
+        queue.push(scan(analyst, 5_000, 20), "old", now);
+        queue.push(queue.priority_for(analyst, Priority::Urgent), "its merge", now);
+        queue.push(scan(viewer, 0, 50), "panel", now);
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop(Tier::Long)).map(|(job, _)| job).collect();
+        assert_eq!(order, ["panel", "old", "its merge"]);
     }
 
     /// One core, in steps of a millisecond. Returns how long each admitted query took, and how many were refused.

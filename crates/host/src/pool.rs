@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use flow::{Priority, Queue, Tier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::Job;
 use crate::throttle::Throttle;
+use crate::{Account, Job};
 
 const TIERS: usize = Tier::ALL.len();
 /// By tier. When the machine is full, the threads that answer pings and appends must still run at once, also
@@ -46,7 +46,8 @@ struct Shared {
 /// The arrays are indexed by tier.
 #[derive(Default)]
 struct State {
-    queue: Queue<Job>,
+    /// Each job with its query.
+    queue: Queue<(Job, u64)>,
     running: [usize; TIERS],
     threads: [usize; TIERS],
     /// The time up to which background work, or repair, has had its share.
@@ -134,7 +135,9 @@ impl Pool {
 
     pub(crate) fn run(&self, priority: Priority, job: Job) {
         let mut state = self.0.state.lock();
-        state.queue.push(priority, job, Instant::now());
+        let query = Account::current().query;
+        let priority = state.queue.priority_for(query, priority);
+        state.queue.push(priority, (job, query), Instant::now());
         self.0.hire(&mut state, priority.tier());
         self.0.wake(&state);
     }
@@ -181,7 +184,7 @@ impl Shared {
     }
 
     fn run_next(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, tier: Tier, depth: usize) {
-        let (job, query) = state.queue.pop(tier).expect("the caller has seen a job");
+        let ((job, owner), query) = state.queue.pop(tier).expect("the caller has seen a job");
         self.wake(state);
         let began = Instant::now();
         SCAN.set(query.map(|query| Scan { pool: self.clone(), query, charged_to: began, depth }));
@@ -190,6 +193,8 @@ impl Shared {
             state.queue.charge(scan.query, scan.charged_to.elapsed(), Instant::now());
         } else if matches!(tier, Tier::Background | Tier::Repair) {
             state.charge(tier, began);
+        } else {
+            state.queue.charge_short(owner, began.elapsed(), Instant::now());
         }
     }
 

@@ -58,6 +58,10 @@ impl Permit {
         if self.role == needed || self.role == Role::Admin { Ok(()) } else { Err(Error::Forbidden) }
     }
 
+    pub(crate) fn tag(self) -> flow::TokenTag {
+        flow::TokenTag(u16::from_le_bytes([self.token.0[0], self.token.0[1]]).max(1))
+    }
+
     pub(crate) fn asked_at(self, at: Snapshot) -> Asked {
         Asked { at, secret: self.secret }
     }

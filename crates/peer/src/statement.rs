@@ -124,7 +124,8 @@ async fn output_of<F: Future>(mut future: Pin<&mut MaybeDone<F>>) -> F::Output {
 
 impl Peer {
     /// Dropping the future stops the query on every peer.
-    pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
+    pub async fn sql(&self, permit: Permit, text: &str, mut options: Options) -> Result<Answer, Error> {
+        options.routing.token = permit.tag();
         let (start, text) = (Instant::now(), Arc::<str>::from(text));
         let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options, start));
         let answer =

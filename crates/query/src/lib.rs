@@ -75,6 +75,9 @@ pub struct Options {
     pub screen: Option<bool>,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
+    /// Of the client that asks. It travels in the query's id.
+    #[serde(skip)]
+    pub token: flow::TokenTag,
     // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
     // 6,985 bytes, not 6,955. Turn it on to see who did the work. It gains no speed. See journal/console.md.
     /// The report names the peers that took part. Other queries are spared those bytes.
@@ -198,6 +201,6 @@ impl Engine {
                 (Err(Halt::Failed(error)), None) => Ok(Err(error)),
             }
         };
-        crowd.run(host.memory(), || host.random(), attempt).await?
+        crowd.run(host.memory(), || options.token.query_id(host.random()), attempt).await?
     }
 }

@@ -239,7 +239,10 @@ impl Chain<'_> {
         job: &Arc<Job>,
         stripes: &[StripeRef<'_>],
     ) -> Result<Result<Reply, Vec<StripeId>>, Failure> {
-        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
+        let claim = flow::Claim {
+            query: flow::TokenTag::default().query_id(self.node.host.random()),
+            ..<_>::default()
+        };
         let options = Options { no_rollups: true, background: true, ..Options::default() };
         let round = Round {
             origin: Origin { claim, round: 0, options },

@@ -1,0 +1,112 @@
+//! Which queries should give way to those of other tokens.
+//!
+//! The [`Queue`](crate::Queue) lets short steps and merges go ahead of all scans, and old queries ahead of new ones. A heavy query
+//! has many such steps and soon is old, so a few sessions of one client can keep everybody's dashboards waiting. Here a query
+//! gives way if it is heavy, its token has lately had much of this peer, and another token has had little.
+//! With only one token nothing ever does.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// A token's use fades by a factor of e in this time.
+const FADING: Duration = Duration::from_secs(2);
+/// A tenth of a core.
+const MUCH: Duration = Duration::from_millis(200);
+/// Of one peer's time. A dashboard's panel takes a few milliseconds, and goes first however many its token asks for.
+const HEAVY: Duration = Duration::from_millis(10);
+/// For how long a token counts as one that may ask again.
+const PRESENT: Duration = Duration::from_mins(10);
+/// The tokens are compared so often, which makes a job's cost independent of their number.
+const REVIEW: Duration = Duration::from_millis(50);
+const TAG_SHIFT: u32 = 48;
+
+/// Stands for a client's token, in the top bits of its queries' ids. So every peer knows it with no byte more on the wire.
+/// The default is for work that no client has asked for. Two tokens with one tag merely count as one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TokenTag(pub u16);
+
+impl TokenTag {
+    pub fn query_id(self, random: u64) -> u64 {
+        u64::from(self.0) << TAG_SHIFT | random >> (u64::BITS - TAG_SHIFT)
+    }
+
+    fn of(query: u64) -> Option<TokenTag> {
+        Some(TokenTag((query >> TAG_SHIFT) as u16)).filter(|&tag| tag != TokenTag::default())
+    }
+}
+
+struct Use {
+    time: Duration,
+    last: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Shares {
+    tokens: BTreeMap<TokenTag, Use>,
+    queries: BTreeMap<u64, Use>,
+    reviewed: Option<Instant>,
+    /// The heavy queries of a token that has used so much give way.
+    threshold: Option<Duration>,
+}
+
+impl Shares {
+    pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) {
+        let Some(token) = TokenTag::of(query) else { return };
+        let none = || Use { time: Duration::ZERO, last: now };
+        for used in
+            [self.tokens.entry(token).or_insert_with(none), self.queries.entry(query).or_insert_with(none)]
+        {
+            *used = Use { time: used.time + spent, last: now };
+        }
+        let since = now - *self.reviewed.get_or_insert(now);
+        if since >= REVIEW {
+            self.review(since, now);
+        }
+    }
+
+    fn review(&mut self, since: Duration, now: Instant) {
+        self.queries.retain(|_, used| now - used.last < FADING);
+        self.tokens.retain(|_, used| now - used.last < PRESENT);
+        let left = (-since.div_duration_f64(FADING)).exp();
+        self.tokens.values_mut().for_each(|used| used.time = used.time.mul_f64(left));
+        let times = || self.tokens.values().map(|used| used.time);
+        let much = MUCH.max(times().max().unwrap_or_default() / 2);
+        (self.threshold, self.reviewed) = (times().any(|time| time < much).then_some(much), Some(now));
+    }
+
+    /// `cost` is what the query is expected to take here.
+    pub fn gives_way(&self, query: u64, cost: Duration) -> bool {
+        let token = TokenTag::of(query).and_then(|token| self.tokens.get(&token));
+        token.zip(self.threshold).is_some_and(|(used, much)| used.time >= much)
+            && self.queries.get(&query).map_or(cost, |used| used.time.max(cost)) >= HEAVY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{epoch, ms};
+
+    /// Each token takes so many milliseconds in every hundred, for queries of that size. Says whose last query gives way.
+    fn giving_way<const N: usize>(tokens: [(u64, u64); N]) -> [bool; N] {
+        let (mut shares, mut last) = (Shares::default(), [0; N]);
+        for tick in 0..10_000 {
+            for (token, (_, size)) in
+                tokens.into_iter().enumerate().filter(|(_, (share, _))| tick % 100 < *share)
+            {
+                last[token] = TokenTag(token as u16 + 1).query_id((tick / size) << 16);
+                shares.charge(last[token], ms(1), epoch() + ms(tick));
+            }
+        }
+        last.map(|query| shares.gives_way(query, Duration::ZERO))
+    }
+
+    #[test]
+    fn only_the_heavy_queries_of_a_busy_token_give_way_and_only_to_a_lighter_token() {
+        assert_eq!(giving_way([(90, 500), (2, 2)]), [true, false]);
+        assert_eq!(giving_way([(45, 500), (45, 500), (2, 500)]), [true, true, false]);
+        assert_eq!(giving_way([(90, 500)]), [false]);
+        assert_eq!(giving_way([(45, 500), (45, 500)]), [false, false]);
+        assert_eq!(giving_way([(90, 4), (2, 500)]), [false, false]);
+    }
+}
