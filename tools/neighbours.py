@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Measures how much one token's heavy queries slow another token's dashboards, on the benchmark's tables.
 
-    tools/neighbours.py target/release/shardcount -- --cpu-percent 50
+    tools/neighbours.py target/release/shardcount -- --threads 1
 
 Each dashboard has twelve panels, which it asks at once. Spells alone and beside the heavy sessions take turns, and every answer must
-equal the first. Give each peer a core, or cap it with --cpu-percent. Otherwise the kernel shares the cores among peers, which no peer can steer.
+equal the first. Give each peer a core, since no peer can steer how the kernel shares one. With --cpu-percent a dashboard alone runs on what its idle peers have saved up.
 """
 import argparse
 import statistics
@@ -24,7 +24,7 @@ from cluster import Cluster, Refused
 PANELS = 12
 DASHBOARDS = {
     "from rollups": [f"SELECT date_trunc('{unit}', ts), {key}, sum(bytes) FROM traffic GROUP BY 1, 2 ORDER BY 1, 2"
-                     for unit in ("hour", "day", "week", "month") for key in ("region", "app", "direction")],
+                     for unit in ("day", "week", "month", "year") for key in ("region", "app", "direction")],
     "by scans": [f"SELECT {key}, {measure} FROM traffic GROUP BY 1 ORDER BY 1"
                  for key in ("region", "app", "protocol", "port") for measure in ("max(bytes)", "sum(drops)", "avg(rtt_us)")],
 }
@@ -97,6 +97,7 @@ def main() -> None:
         subprocess.run([cluster.binary, "bench", "--cluster", cluster.directory / "cluster.json", "--rows", args.rows, "--small-rows", "0",
                         "--queries", "0"], check=True, capture_output=True)
         trial = Trial(cluster)
+        assert all("coded" in cluster.ask(sql)["stats"]["routes"] for sql in DASHBOARDS["from rollups"])
         for heavy in args.heavy:
             trial.spell("alone", 0, args.seconds / 3)
             trial.spell(heavy, args.sessions, args.seconds)

@@ -3,7 +3,7 @@
 //! Scans run in order of when their queries are *due*: when the query began, plus a multiple of its cost. So the least
 //! work goes first, every peer takes the same queries in the same order, and none is starved, since a query that has
 //! waited long enough is due before any newcomer. A query that proves costlier than it claimed falls back as it runs.
-//! So does one that must give way to other tokens' queries: see `shares`.
+//! So do all the queries of a busy token: see `shares`.
 //!
 //! The queue has no bound of its own. Every job has a caller waiting for it, and a query is refused while the peers'
 //! queues are long ([`Load::admits`]).
@@ -19,7 +19,7 @@ use crate::shares::Shares;
 const SLACK: u32 = 12;
 /// A cost that proves too low by this factor is raised by it. Smaller steps would have like queries take turns, and all end late.
 const RAISE: u32 = 4;
-/// A query that gives way is due so much later.
+/// A busy token's queries are due so much later.
 const GIVING_WAY: Duration = Duration::from_secs(10);
 /// For how long what a query has spent is remembered between its jobs.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -100,13 +100,12 @@ struct Account<T> {
     cost: Duration,
     spent: Duration,
     used: Instant,
-    gives_way: bool,
     jobs: Jobs<T>,
 }
 
 impl<T> Account<T> {
-    fn due(&self) -> Instant {
-        self.began + self.cost * SLACK + GIVING_WAY * u32::from(self.gives_way)
+    fn due(&self, gives_way: bool) -> Instant {
+        self.began + self.cost * SLACK + GIVING_WAY * u32::from(gives_way)
     }
 }
 
@@ -117,14 +116,23 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    /// The priority with which to push a job of this query. If the query gives way, even its short work counts as a scan.
+    /// The priority with which to push a job of this query. Even the short work of a busy token's heavy query counts as a scan.
     pub fn priority_for(&self, query: u64, wanted: Priority) -> Priority {
         match wanted {
-            Priority::Urgent if self.shares.gives_way(query, Duration::ZERO) => {
+            Priority::Urgent if self.gives_way(query) && self.shares.is_heavy(query) => {
                 Priority::Scan(Claim { query, ..Claim::default() })
             }
             wanted => wanted,
         }
+    }
+
+    pub fn gives_way(&self, query: u64) -> bool {
+        self.shares.is_of_a_busy_token(query)
+    }
+
+    /// Whether the scan that is due first is one to which others may have to give way.
+    pub fn is_next_scan_favoured(&self) -> bool {
+        self.first_scan().is_some_and(|(query, _)| !self.gives_way(query))
     }
 
     /// Notes that a job of this query, other than a scan, has run for `spent`.
@@ -142,10 +150,9 @@ impl<T> Queue<T> {
             cost: cost.clamp(Duration::from_millis(1), Duration::from_secs(u32::MAX.into())),
             spent: Duration::ZERO,
             used: now,
-            gives_way: false,
             jobs: Jobs::new(),
         });
-        (account.used, account.gives_way) = (now, self.shares.gives_way(query, cost));
+        account.used = now;
         account.jobs.push_back((now, job));
     }
 
@@ -153,12 +160,15 @@ impl<T> Queue<T> {
     pub fn pop(&mut self, tier: Tier) -> Option<(T, Option<u64>)> {
         match self.plain[tier as usize].pop_front() {
             Some((_, job)) => Some((job, None)),
-            None if tier == Tier::Long => {
-                let (query, _) = self.first_scan()?;
-                self.scans.get_mut(&query)?.jobs.pop_front().map(|(_, job)| (job, Some(query)))
-            }
+            None if tier == Tier::Long => self.pop_scan_of(|_| true).map(|(job, query)| (job, Some(query))),
             None => None,
         }
+    }
+
+    /// The next scan of any `wanted` query, with that query.
+    pub fn pop_scan_of(&mut self, wanted: impl Fn(u64) -> bool) -> Option<(T, u64)> {
+        let (query, _) = self.first_scan_of(wanted)?;
+        self.scans.get_mut(&query)?.jobs.pop_front().map(|(_, job)| (job, query))
     }
 
     /// The scan that is due first.
@@ -174,8 +184,7 @@ impl<T> Queue<T> {
             while account.cost * RAISE < account.spent {
                 account.cost *= RAISE;
             }
-            account.gives_way = self.shares.gives_way(query, account.cost);
-            account.due()
+            account.due(self.shares.is_of_a_busy_token(query))
         });
         !self.plain[Tier::Long as usize].is_empty() || self.first_scan().is_some_and(|(_, first)| first < due)
     }
@@ -195,8 +204,15 @@ impl<T> Queue<T> {
     }
 
     fn first_scan(&self) -> Option<(u64, Instant)> {
-        let waiting = self.scans.iter().filter(|(_, account)| !account.jobs.is_empty());
-        waiting.map(|(&query, account)| (query, account.due())).min_by_key(|&(_, due)| due)
+        self.first_scan_of(|_| true)
+    }
+
+    fn first_scan_of(&self, wanted: impl Fn(u64) -> bool) -> Option<(u64, Instant)> {
+        let waiting =
+            self.scans.iter().filter(|&(&query, account)| !account.jobs.is_empty() && wanted(query));
+        waiting
+            .map(|(&query, account)| (query, account.due(self.gives_way(query))))
+            .min_by_key(|&(_, due)| due)
     }
 }
 

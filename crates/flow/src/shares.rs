@@ -1,9 +1,8 @@
-//! Which queries should give way to those of other tokens.
+//! Which tokens' queries should give way to those of others.
 //!
 //! The [`Queue`](crate::Queue) lets short steps and merges go ahead of all scans, and old queries ahead of new ones. A heavy query
-//! has many such steps and soon is old, so a few sessions of one client can keep everybody's dashboards waiting. Here a query
-//! gives way if it is heavy, its token has lately had much of this peer, and another token has had little.
-//! With only one token nothing ever does.
+//! has many such steps and soon is old, so a few sessions of one client can keep everybody's dashboards waiting. A token is
+//! *busy* if its heavy queries have lately had much of this peer, and another token's have had little. So with only one token none is.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,7 +11,7 @@ use std::time::{Duration, Instant};
 const FADING: Duration = Duration::from_secs(2);
 /// A tenth of a core.
 const MUCH: Duration = Duration::from_millis(200);
-/// Of one peer's time. A dashboard's panel takes a few milliseconds, and goes first however many its token asks for.
+/// Only what a query takes of a peer beyond this counts against its token. So no number of small panels makes a token busy.
 const HEAVY: Duration = Duration::from_millis(10);
 /// For how long a token counts as one that may ask again.
 const PRESENT: Duration = Duration::from_mins(10);
@@ -30,7 +29,7 @@ impl TokenTag {
         u64::from(self.0) << TAG_SHIFT | random >> (u64::BITS - TAG_SHIFT)
     }
 
-    fn of(query: u64) -> Option<TokenTag> {
+    pub fn of(query: u64) -> Option<TokenTag> {
         Some(TokenTag((query >> TAG_SHIFT) as u16)).filter(|&tag| tag != TokenTag::default())
     }
 }
@@ -45,7 +44,7 @@ pub(crate) struct Shares {
     tokens: BTreeMap<TokenTag, Use>,
     queries: BTreeMap<u64, Use>,
     reviewed: Option<Instant>,
-    /// The heavy queries of a token that has used so much give way.
+    /// A token that has used so much is busy.
     threshold: Option<Duration>,
 }
 
@@ -53,11 +52,10 @@ impl Shares {
     pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) {
         let Some(token) = TokenTag::of(query) else { return };
         let none = || Use { time: Duration::ZERO, last: now };
-        for used in
-            [self.tokens.entry(token).or_insert_with(none), self.queries.entry(query).or_insert_with(none)]
-        {
-            *used = Use { time: used.time + spent, last: now };
-        }
+        let (query, token) =
+            (self.queries.entry(query).or_insert_with(none), self.tokens.entry(token).or_insert_with(none));
+        *query = Use { time: query.time + spent, last: now };
+        *token = Use { time: token.time + spent.min(query.time.saturating_sub(HEAVY)), last: now };
         let since = now - *self.reviewed.get_or_insert(now);
         if since >= REVIEW {
             self.review(since, now);
@@ -74,11 +72,13 @@ impl Shares {
         (self.threshold, self.reviewed) = (times().any(|time| time < much).then_some(much), Some(now));
     }
 
-    /// `cost` is what the query is expected to take here.
-    pub fn gives_way(&self, query: u64, cost: Duration) -> bool {
-        let token = TokenTag::of(query).and_then(|token| self.tokens.get(&token));
-        token.zip(self.threshold).is_some_and(|(used, much)| used.time >= much)
-            && self.queries.get(&query).map_or(cost, |used| used.time.max(cost)) >= HEAVY
+    pub fn is_of_a_busy_token(&self, query: u64) -> bool {
+        let used = || self.tokens.get(&TokenTag::of(query)?);
+        self.threshold.is_some_and(|much| used().is_some_and(|used| used.time >= much))
+    }
+
+    pub fn is_heavy(&self, query: u64) -> bool {
+        self.queries.get(&query).is_some_and(|used| used.time >= HEAVY)
     }
 }
 
@@ -87,8 +87,8 @@ mod tests {
     use super::*;
     use crate::{epoch, ms};
 
-    /// Each token takes so many milliseconds in every hundred, for queries of that size. Says whose last query gives way.
-    fn giving_way<const N: usize>(tokens: [(u64, u64); N]) -> [bool; N] {
+    /// Each token takes so many milliseconds in every hundred, for queries of that size. Says which are busy.
+    fn busy<const N: usize>(tokens: [(u64, u64); N]) -> [bool; N] {
         let (mut shares, mut last) = (Shares::default(), [0; N]);
         for tick in 0..10_000 {
             for (token, (_, size)) in
@@ -98,15 +98,15 @@ mod tests {
                 shares.charge(last[token], ms(1), epoch() + ms(tick));
             }
         }
-        last.map(|query| shares.gives_way(query, Duration::ZERO))
+        last.map(|query| shares.is_of_a_busy_token(query))
     }
 
     #[test]
-    fn only_the_heavy_queries_of_a_busy_token_give_way_and_only_to_a_lighter_token() {
-        assert_eq!(giving_way([(90, 500), (2, 2)]), [true, false]);
-        assert_eq!(giving_way([(45, 500), (45, 500), (2, 500)]), [true, true, false]);
-        assert_eq!(giving_way([(90, 500)]), [false]);
-        assert_eq!(giving_way([(45, 500), (45, 500)]), [false, false]);
-        assert_eq!(giving_way([(90, 4), (2, 500)]), [false, false]);
+    fn a_token_is_busy_only_through_heavy_queries_and_only_beside_a_lighter_one() {
+        assert_eq!(busy([(90, 500), (2, 2)]), [true, false]);
+        assert_eq!(busy([(45, 500), (45, 500), (2, 500)]), [true, true, false]);
+        assert_eq!(busy([(90, 500)]), [false]);
+        assert_eq!(busy([(45, 500), (45, 500)]), [false, false]);
+        assert_eq!(busy([(90, 4), (2, 500)]), [false, false]);
     }
 }

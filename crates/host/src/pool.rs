@@ -49,6 +49,8 @@ struct State {
     /// Each job with its query.
     queue: Queue<(Job, u64)>,
     running: [usize; TIERS],
+    /// The queries of the scans among those, but for any that has interrupted another.
+    scanning: Vec<u64>,
     threads: [usize; TIERS],
     /// The time up to which background work, or repair, has had its share.
     share_spent_to: [Option<Instant>; TIERS],
@@ -94,7 +96,12 @@ impl State {
         let is_allowed = match tier {
             Tier::Short => true,
             // Background work never holds the only core against a query.
-            Tier::Long => long < cores && long + background.max(repair) < cores.max(2),
+            Tier::Long => {
+                let passed = Some(self.giving_way(cores))
+                    .filter(|&scans| scans > 0 && self.queue.is_next_scan_favoured());
+                let long = long - passed.unwrap_or(0);
+                long < cores && long + background.max(repair) < cores.max(2)
+            }
             Tier::Background | Tier::Repair => {
                 // Repair does not wait for background work, which may be starved.
                 let own = self.running[tier as usize];
@@ -104,6 +111,12 @@ impl State {
             }
         };
         is_allowed && self.queue.len(tier) > 0
+    }
+
+    /// How many of the running scans are a busy token's. Another token's scan gets a thread of its own beside each, since a
+    /// costly expression may take a tenth of a second between two calls of [`give_way`].
+    fn giving_way(&self, cores: usize) -> usize {
+        self.scanning.iter().filter(|&&query| self.queue.gives_way(query)).count().min(cores)
     }
 
     /// Work on idle cores is charged too, so the debt is capped.
@@ -148,8 +161,13 @@ impl Shared {
     /// to it, so one that a worker started later would be starved by the other peers' for as long as it lived.
     fn hire(self: &Arc<Self>, state: &mut State, tier: Tier) {
         let jobs = state.running[tier as usize] + state.queue.len(tier);
+        let most = match tier {
+            Tier::Short => self.cores.max(SHORT_THREADS),
+            Tier::Long => self.cores + state.giving_way(self.cores),
+            Tier::Background | Tier::Repair => self.cores,
+        };
         let threads = &mut state.threads[tier as usize];
-        if *threads < jobs.min(self.cores.max(if tier == Tier::Short { SHORT_THREADS } else { 1 })) {
+        if *threads < jobs.min(most) {
             let shared = self.clone();
             let thread = std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
             match thread.spawn(move || shared.work(tier)) {
@@ -188,7 +206,12 @@ impl Shared {
         self.wake(state);
         let began = Instant::now();
         SCAN.set(query.map(|query| Scan { pool: self.clone(), query, charged_to: began, depth }));
+        let outermost = query.filter(|_| depth == 0);
+        state.scanning.extend(outermost);
         MutexGuard::unlocked(state, job);
+        if let Some(place) = state.scanning.iter().position(|&it| Some(it) == outermost) {
+            state.scanning.swap_remove(place);
+        }
         if let Some(scan) = SCAN.take() {
             state.queue.charge(scan.query, scan.charged_to.elapsed(), Instant::now());
         } else if matches!(tier, Tier::Background | Tier::Repair) {
@@ -272,7 +295,7 @@ mod tests {
         let share_spent_to = [Some(Instant::now() + Duration::from_secs(3600)); TIERS];
         let mut state = State { running: [0, 1, 0, 0], share_spent_to, ..State::default() };
         for priority in [Priority::Normal, Priority::Background] {
-            state.queue.push(priority, Box::new(|| ()), Instant::now());
+            state.queue.push(priority, (Box::new(|| ()), 0), Instant::now());
         }
         let ready =
             |state: &State| Vec::from_iter(Tier::ALL.into_iter().filter(|&tier| state.is_ready(tier, 1)));
@@ -299,6 +322,29 @@ mod tests {
         started.recv().unwrap();
         host.compute(scan(2, 1), move || release.send(()).unwrap()).await;
         long.await;
+    }
+
+    #[tokio::test]
+    async fn a_busy_tokens_scan_that_never_gives_way_does_not_hold_up_another_tokens() {
+        let [analyst, viewer] = [1, 2].map(|token| flow::TokenTag(token).query_id(0));
+        let scan = |query| Priority::Scan(flow::Claim { query, ..Default::default() });
+        let (pool, now) = (Pool::new(1, None), Instant::now());
+        pool.0.state.lock().queue.charge_short(
+            analyst,
+            Duration::from_secs(60),
+            now - Duration::from_secs(1),
+        );
+        pool.0.state.lock().queue.charge_short(viewer, Duration::ZERO, now);
+        let ((start, started), (_release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+        let [first, second, panel] = ["first", "second", "panel"].map(|name| {
+            let start = start.clone();
+            move || _ = start.send(name)
+        });
+        pool.run(scan(analyst), Box::new(move || _ = (first(), released.recv())));
+        assert_eq!(started.recv(), Ok("first"));
+        pool.run(scan(analyst), Box::new(second));
+        pool.run(scan(viewer), Box::new(panel));
+        assert_eq!(started.recv_timeout(Duration::from_secs(60)), Ok("panel"));
     }
 
     #[tokio::test]
