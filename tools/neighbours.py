@@ -31,6 +31,7 @@ DASHBOARDS = {
 HEAVY = {
     "distinct": "SELECT src_ip, dst_ip, count(DISTINCT src_port) FROM traffic GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10",
     "pairs": "SELECT subscriber_id, dst_ip, sum(bytes) FROM traffic GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10",
+    "medians": "SELECT subscriber_id, percentile_disc(0.5) WITHIN GROUP (ORDER BY duration_ms) FROM traffic GROUP BY 1 ORDER BY 2 DESC LIMIT 10",
     "pattern": "SELECT app, count(*) FROM traffic WHERE regexp_replace(dst_ip, '(\\d)\\.', '\\1') LIKE '%77%' GROUP BY 1",
 }
 
