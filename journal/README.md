@@ -62,6 +62,9 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 - [Placement: cells, homes, detours and successors](placement.md)
 - [Even shares](even-shares.md)
+- [Zones: doing without a whole site](zones.md)
+- [Rollouts: batches, and stopping in order](rollouts.md)
+- [Finding the stuttering switch and the costly query](finding-trouble.md)
 - [Repair, and who decides it](repair.md)
 - [Peers that stay slow](slow-peers.md)
 
@@ -132,6 +135,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The control plane among thousands of peers](fleet-control.md)
 - [Staying out of collapse with 36 peers to a core](crowded-machines.md)
 - [Patience from the whole cell, and refusing at the root](lag.md)
+- [Code that runs once: a fixed address and huge pages](cold-code.md)
+- [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
 

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
 //! | [`Lag`] | how long this peer's I/O thread waits for a core |
-//! | [`Usual`], [`Backoff`] | how long to wait for a peer, before asking another, and before asking again |
+//! | [`timing`] | how long to wait for a peer, before asking another, and before asking again |
 //! | [`Batcher`] | when the items that wait for one destination leave together, by a [`Timetable`] |
 //! | [`Hedge`] | which peers a query does without |
 //! | [`Queue`] | what a peer works on next |
@@ -21,7 +21,7 @@ mod lag;
 mod queue;
 mod shares;
 mod timetable;
-mod timing;
+pub mod timing;
 
 pub use admission::{CROWDED, has_room_beside};
 pub use batch::{Batcher, Batching};
@@ -34,7 +34,7 @@ pub use timetable::Timetable;
 pub use timing::Backoff;
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
-const STRAGGLERS: usize = 4;
+pub const STRAGGLERS: usize = 4;
 
 #[cfg(test)]
 fn epoch() -> std::time::Instant {

@@ -109,12 +109,21 @@ pub enum Command {
         /// Logs of version 22 have none.
         #[serde(default)]
         program: Option<format::Program>,
+        /// It counts only while the catalog has none for the peer.
+        #[serde(default)]
+        zone: Option<crate::FailureZone>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),
     SetUp {
         peer: PeerId,
         up: bool,
+    },
+    /// Puts these peers into these zones. Those that are not listed are passed over.
+    SetZones(Vec<(crate::FailureZone, Vec<PeerId>)>),
+    /// A peer's own word that its process is about to end. Its next [`Command::Join`] takes that back.
+    SetStopping {
+        peer: PeerId,
     },
     SetDraining {
         peer: PeerId,

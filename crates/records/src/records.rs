@@ -6,6 +6,7 @@ use layout::{Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeNa
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::FailureZone;
 use crate::entries::Entries;
 
 /// A cell: some 140 peers that own their groups and stripes.
@@ -62,6 +63,11 @@ pub struct PeerInfo {
     /// The one that it last started. `None` for f03f0682.
     #[serde(default)]
     pub program: Option<format::Program>,
+    #[serde(default)]
+    pub zone: Option<FailureZone>,
+    /// Its process has been told to stop, and the next has yet to join. It keeps its fragments, and gives up its duties.
+    #[serde(default)]
+    pub stopping: bool,
 }
 
 /// A peer that is not sound takes no new slot and no vote either.
@@ -78,10 +84,10 @@ pub enum Condition {
 impl PeerInfo {
     /// Whether the peer may be given a new slot or a vote.
     pub fn is_eligible(&self) -> bool {
-        self.up && self.is_willing()
+        self.up && !self.stopping && self.is_willing()
     }
 
-    /// Whether it is eligible whenever it is up.
+    /// Whether it is eligible whenever it runs.
     pub fn is_willing(&self) -> bool {
         !self.draining && self.condition == Condition::Sound
     }
