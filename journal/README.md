@@ -116,6 +116,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Searching a lost slice](searching-a-lost-slice.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
+- [One token's heavy queries and another's dashboard](neighbours.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 

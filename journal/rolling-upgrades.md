@@ -46,9 +46,22 @@ A Cargo feature would have put made-up code beside the real code, and a switch a
 The edits touch `store` and `peer`, so the second build compiles only those and the crates above them. It stays outside the usual tests, which only check that the edits still fit.
 Those tests move the gate with whole peers in one process that differ only in the versions that they claim.
 
+## What was run
+
+The promise check's `one-by-one` upgrades half of the peers, puts them back, upgrades all, activates, reverts, puts five voters back, upgrades them, activates and finalizes. It kills the leader at each step.
+It checks that the new message is sent only while it is active, and that the new format is on a disk only once it is final. The old binary must end with no file changed, and end on an old and an empty disk too.
+
+| peers | seed | faults | answers judged | appends | violations |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 557438 | 65 | 1,569 | 667 | 0 |
+| 36, in two cells | 485675 | 97 | 2,033 | 918 | 0 |
+
+Both passed at the first try. The second build took 80 s, incrementally and with little optimization. The tests in one process take 10 s.
+
 ## Left out
 
 - The made-up release changes no command and nothing of the checkpoint. A real one that does must write the old checkpoint until the floor rises, and nothing helps with that conversion yet.
 - `revert` needs the catalog. If a new message breaks the catalog itself, `recover` is the only way back, and it may need the same message.
 - A peer that has noted a finalize which `recover` gave up keeps that floor, and refuses old binaries. Finalize again, or empty its disk.
 - The simulation gives all peers one program.
+- No test holds the shapes of messages, as `format::shape` does those of files. Until one does, only `one-by-one` between the last release and the next notices a message that was changed in place.
