@@ -92,6 +92,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What the raw routes cost](scanning.md)
 - [Skipping by summaries at a real holder's size, and a third look at the heavy queries](cost-of-a-row.md)
 - [Bringing the cost of a row nearer its floor](near-the-floor.md)
+- [Small zones by bitmaps, and a fourth look at the cost of a row](bits-and-ranks.md)
 - [Grouping and measuring rows](grouping.md)
 - [SQL out of the data path](sql-out-of-the-data-path.md)
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
@@ -114,6 +115,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Rebuilding a slice](rebuilding.md)
 - [Keeping what a stand-in is sent](stash.md)
 - [Searching a lost slice](searching-a-lost-slice.md)
+- [What a real cell's slowest queries wait for](what-a-slow-query-waits-for.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
 - [One token's heavy queries and another's dashboard](neighbours.md)
