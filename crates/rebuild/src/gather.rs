@@ -46,8 +46,8 @@ impl Errand {
     /// Where the decoding of a large batch queues, if not with urgent work. Its turn waits too, and so does the traffic
     /// of the next, which is most of the cost. Otherwise a long rebuild would leave other queries' scans no time at all.
     pub fn place_among_scans(&self) -> Option<Priority> {
-        // An id of its own, since the queue goes by the first claim that it sees of a query.
-        let apart = |it: Claim| Claim { query: !it.query, cost: it.cost.saturating_mul(2), ..it };
+        // An id of its own, since the queue goes by the first claim that it sees of a query. It keeps the token's bits.
+        let apart = |it: Claim| Claim { query: it.query ^ 1, cost: it.cost.saturating_mul(2), ..it };
         self.claim.map(apart).map(Priority::Scan)
     }
 
