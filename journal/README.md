@@ -119,6 +119,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What a real cell's slowest queries wait for](what-a-slow-query-waits-for.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
+- [One token's heavy queries and another's dashboard](neighbours.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 

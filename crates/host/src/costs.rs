@@ -64,8 +64,8 @@ impl Costs {
 }
 
 impl Host {
-    pub fn new_query_id(&self) -> u64 {
-        let id = self.random();
+    pub fn new_query_id(&self, token: flow::TokenTag) -> u64 {
+        let id = token.query_id(self.random());
         _ = STATEMENT.try_with(|ids| ids.0.lock().push(id));
         id
     }
