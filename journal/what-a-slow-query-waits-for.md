@@ -61,6 +61,26 @@ c29f7d28, and then with all of the above and no other change to queries. One set
 
 That last query moved 1,111 MB, and its ten last peers ended between 0.85 and 1.3 s. So it is within 1.5 times the roofline.
 
+## Lost bursts
+
+`top_networks` then set the p99. In 10 of its 11 runs that took over a second, the longest step was between two peers of which one or both had TCP timeouts meanwhile. Dashboards that used the same connection waited too.
+Its messages have about 1.2 MB. BBR had never left its start on the connections that we looked at, and paced them at 7 to 18 Gbit/s.
+
+On another 112 machines, calm, the peers' sockets changed their settings every 6 s:
+
+| | week-long queries | TCP timeouts on all machines |
+| --- | --- | --- |
+| a send buffer of 4 MB, as it grows by itself | 12 | 7 |
+| of 384 kB | 15 | 20 |
+| of 160 kB | 15 | 8 |
+| **paced at 200 MB/s at most** | 10 | 1 |
+| at 60 MB/s | 11 | 1 |
+
+We had expected the small buffers to win, since a rebuild's short replies are seldom lost. The pace is now capped wherever the system uses BBR (`host::network`). One connection then carries no more than that.
+Cubic is left alone: a cap would make it pace, by round trips that our delayed acknowledgements inflate tenfold. That is argued, not measured.
+
+**The gain in waits is not shown.** This set had no stall of a second under any setting. Its slow queries waited for a few machines from which up to 58% of the core was stolen, or overlapped each other.
+
 ## Not built
 
 | | why |
@@ -70,4 +90,4 @@ That last query moved 1,111 MB, and its ten last peers ended between 0.85 and 1.
 | The relay weighs the stand-ins | It does not know which groups are cold, and each change of weights would miss the stash |
 | Whole or selected rows for each column | `packets` at 30% of the rows would take about 0.75 bytes a row for 0.9, by estimate, and could not be stashed |
 | A cheaper byte in the peer | The profile is flat: copying 7%, the code's arithmetic 4%, AES 4%. Half of the real cost is outside the peer |
-| Less work for peers with duties, or slow ones | A holder's work can go elsewhere only by rebuilding it or by moving stripes. The leader ended last in 2 of the 12 slowest traces, both times as a stand-in |
+| Less work for peers with duties, or slow ones | A holder's work can go elsewhere only by rebuilding it or by moving stripes. Only a stand-in's now follows speed. The leader ended last in 2 of the 12 slowest traces. But slow machines set the tail of the third run, so this is what is left |
