@@ -12,6 +12,7 @@ So steps of 25 ms or more are now logged (`query::member::timed`), and each mach
 1. Is it TCP, fresh pages, or one slow machine, and where does a stand-in's time go? 42 machines.
 2. Do the changes below pay, and what is slowest then? 112 machines, the fewest at which a peer is in four groups.
 3. Which setting of a socket ends the stalls that the second run showed? 112 again, since 42 had too few of them.
+4. That set had no long stalls. Does a cap on the pace end them on another, and which cap? 112 again.
 
 ## What the traces showed
 
