@@ -7,7 +7,7 @@ With no fault at all, a week of `top_networks` took 1,031 to 1,483 ms six times 
 Over loopback a cold `top_destinations` costs its busiest peer 270 ms for each group, and on the machines it took 2 to 3 s. Loopback explains neither.
 
 So steps of 25 ms or more are now logged (`query::member::timed`), and each machine's counters of CPU, faults and TCP were sampled every 50 ms. All runs had the cell's 8 million rows for each one-core machine, and appends.
-**Each is a single run, and its answers were not checked.**
+**Each is a single run, and its answers were not checked** unless that is said.
 
 1. Is it TCP, fresh pages, or one slow machine, and where does a stand-in's time go? 42 machines.
 2. Do the changes below pay, and what is slowest then? 112 machines, the fewest at which a peer is in four groups.
@@ -61,6 +61,7 @@ c29f7d28, and then with all of the above and no other change to queries. One set
 | after | 86, 403 | 119, 840 | 335, 1,527 | 109, **1,307** | 1,390 |
 
 That last query moved 1,111 MB, and its ten last peers ended between 0.85 and 1.3 s. So it is within 1.5 times the roofline.
+**It did not repeat.** 02c79b0f, on another set with another seed and every answer checked, had a p99 of 1,762, with 1,298 for adhoc and 3,100 for heavy queries. Most of its slow `top_networks` had the stall below. Its two slowest were cold, and overlapped.
 
 ## Lost bursts
 
@@ -81,6 +82,7 @@ We had expected the small buffers to win, since a rebuild's short replies are se
 Cubic is left alone: a cap would make it pace, by round trips that our delayed acknowledgements inflate tenfold. That is argued, not measured.
 
 **The gain in waits is not shown.** This set had no stall of a second under any setting. Its slow queries waited for a few machines from which up to 58% of the core was stolen, or overlapped each other.
+A further set gave the same counts: 22 timeouts in 24 queries with no cap, 2 in 18 at 200 MB/s, and none in 18 at 60. Its one stall of a second had no cap. Lone queries took about 510 ms at the median at 200, and 570 at 60.
 
 ## Not built
 
