@@ -6,9 +6,10 @@
 //!
 //! It does no I/O, and knows nothing of SQL, stripes, slots or peers.
 //!
-//! Each module uses only those before it: `wire`, `job`, `kernel`, `state`, `aggregation`, `rounds`, `finish`, `run`.
+//! Each module uses only those before it: `wire`, `job`, `kernel`, `state`, `aggregation`, `rounds`, `finish`, `run`, `by_ranges`.
 
 mod aggregation;
+mod by_ranges;
 mod finish;
 mod job;
 mod kernel;
@@ -22,6 +23,7 @@ pub use aggregation::{
     Wanted,
 };
 pub use expr::{Error, Result};
+pub use finish::Kept;
 pub use job::{Between, Job, Kind, Measure};
 pub use kernel::batch::{Batch, Input, Predicate};
 pub use kernel::group::{Grouper, Keys};
@@ -29,5 +31,5 @@ pub use kernel::probe::Sieve;
 pub use rounds::screen::{
     Depth, Grader, Grades, Lack, Passes, Peek, Pooled, Pools, Scanned, Screen, Screening, Unread,
 };
-pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
+pub use rounds::{Ask, Buckets, Deal, PASS_BYTES, Reply, Scatter, Weights};
 pub use state::{Accumulator, Counter, Grouping, PairSums, Partial, Present, States, Statistic};

@@ -4,16 +4,19 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
 use expr::{Expr, check_expressions};
 use futures::channel::oneshot;
-use futures::future::try_join_all;
 use host::Priority;
 
 use crate::finish::{Kept, Page, Recipe};
 use crate::kernel::group::ANSWER_BYTES;
-use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
+use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, leaders};
+use crate::{Aggregation, Ask, Bound, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
 
 /// Fewer groups than this wait for no scan.
 const FEW_GROUPS: usize = 10_000;
+/// A page is a fair sample of the groups. From one of so many, the guess of their number is off by 3% on average.
+const SAMPLE_GROUPS: usize = 1024;
+/// So there are surely this part of as many as were guessed.
+const SURE_PART: f64 = 0.8;
 
 impl Aggregation {
     /// What the peers will be asked to compute.
@@ -21,7 +24,16 @@ impl Aggregation {
         self.plan().map(|(job, _)| job)
     }
 
-    fn plan(&self) -> Result<(Job, Vec<Recipe>)> {
+    /// Of its columns. The error of an absolute one is known only once it has run.
+    pub fn bounds(&self) -> Result<Vec<Option<Bound>>> {
+        Ok(self.bounds_by(&self.plan()?.1))
+    }
+
+    fn bounds_by(&self, recipes: &[Recipe]) -> Vec<Option<Bound>> {
+        self.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect()
+    }
+
+    pub(crate) fn plan(&self) -> Result<(Job, Vec<Recipe>)> {
         let mut measures = Vec::new();
         let recipes =
             self.aggregates.iter().map(|each| Recipe::new(each, &mut measures)).collect::<Result<_>>()?;
@@ -36,9 +48,28 @@ impl Aggregation {
 
     /// Like [`Self::run`], with another limit on what the finished groups may take.
     pub async fn run_within(&self, most_bytes: usize, scatter: &dyn Scatter) -> Result<Finished> {
+        self.collect(most_bytes, None, scatter).await?.ok_or(Error::Mismatch)
+    }
+
+    /// Like [`Self::run`], but gives `None` if there are `many` groups or more, wanted or not. Large tasks are then ready
+    /// to be asked for [ranges](Self::run_range) of the keys at the places `by`.
+    pub async fn run_if_few(
+        &self,
+        many: usize,
+        by: &[usize],
+        scatter: &dyn Scatter,
+    ) -> Result<Option<Finished>> {
+        self.collect(ANSWER_BYTES, self.may_go_by_ranges().then_some((many, by)), scatter).await
+    }
+
+    async fn collect(
+        &self,
+        most_bytes: usize,
+        if_few: Option<(usize, &[usize])>,
+        scatter: &dyn Scatter,
+    ) -> Result<Option<Finished>> {
         let (job, recipes) = self.plan()?;
-        let mut bounds: Vec<_> =
-            job.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect();
+        let mut bounds = self.bounds_by(&recipes);
         let absolute: Vec<_> =
             bounds.iter_mut().flatten().filter(|bound| bound.kind == BoundKind::Absolute).collect();
         let mut answer = Answer {
@@ -55,8 +86,8 @@ impl Aggregation {
         {
             let groups = Groups::listed(partial.keys.hashes());
             answer.add(partial, &groups).await?;
-        } else {
-            answer.add_all().await?;
+        } else if !answer.add_all(if_few).await? {
+            return Ok(None);
         }
         let (rows, mut columns) = match answer.kept.rows() {
             ..FEW_GROUPS => answer.kept.finish()?,
@@ -67,7 +98,7 @@ impl Aggregation {
         for (bound, errors) in absolute.into_iter().zip(errors) {
             bound.error = errors.as_primitive::<Float64Type>().values().iter().copied().fold(0.0, f64::max);
         }
-        Ok(Finished { rows, columns, bounds })
+        Ok(Some(Finished { rows, columns, bounds }))
     }
 
     fn ranking(&self, recipes: &[Recipe]) -> Option<(Ranking, usize)> {
@@ -88,34 +119,48 @@ struct Answer<'a> {
 }
 
 impl Answer<'_> {
-    async fn add_all(&mut self) -> Result<()> {
-        let mut passes = vec![Groups::ALL];
+    /// Says whether it has, or has found too many.
+    async fn add_all(&mut self, if_few: Option<(usize, &[usize])>) -> Result<bool> {
+        let mut opening = if_few.map(|(many, by)| Ranged { by: by.into(), step: Step::FirstPage { many } });
+        let (mut passes, mut seen, mut share) = (vec![Groups::ALL], 0, 0.0);
         while let Some(pass) = passes.pop() {
             let mut pager = Pager::new(self.scatter, self.job, &pass, None);
+            pager.opening = opening.take();
             while let Some((partial, groups)) = pager.next().await? {
+                (seen, share) = (seen + partial.len(), share + groups.share());
+                if pager.was_dealt || if_few.is_some_and(|(many, _)| at_least(seen, share) >= many) {
+                    return Ok(false);
+                }
                 self.add(partial, &groups).await?;
+                let in_the_end = at_least(self.kept.rows(), share).saturating_mul(self.kept.least_growth());
+                if in_the_end > self.most_bytes {
+                    return Err(self.too_many());
+                }
                 passes.extend(pager.later_passes());
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    fn too_many(&self) -> Error {
+        Error::OverLimit(format!(
+            "an aggregate's groups would take over {} MiB at one peer; use fewer keys, add HAVING or ORDER BY with LIMIT, \
+             or have what reads them group, partition or join by one of their keys",
+            self.most_bytes >> 20
+        ))
     }
 
     async fn add(&mut self, partial: Partial, groups: &Groups) -> Result<()> {
         let partial = if partial.is_empty() { Partial::empty(self.job) } else { partial };
         partial.check(self.job)?;
-        let page = Page { scatter: self.scatter, job: self.job, partial: &partial, groups };
-
-        let mut columns = partial.keys.to_arrays(&self.job.keys)?;
-        // Two at a time, since each may have pages of its own in flight.
-        for recipes in self.recipes.chunks(2) {
-            columns.extend(try_join_all(recipes.iter().map(|recipe| recipe.finish(page))).await?);
-        }
+        let page = Page { scatter: Some(self.scatter), job: self.job, partial: &partial, groups };
+        let mut columns = page.columns(self.recipes).await?;
         for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(&partial)) {
             columns.push(errors?);
         }
         self.keep(partial.len(), columns).await?;
         let bytes = self.kept.bytes();
-        if bytes > self.most_bytes { Err(Error::TooLarge) } else { self.scatter.make_room(bytes) }
+        if bytes > self.most_bytes { Err(self.too_many()) } else { self.scatter.make_room(bytes) }
     }
 
     /// A client's expressions may take any time, so they are evaluated where they can be stopped.
@@ -130,7 +175,12 @@ impl Answer<'_> {
     }
 }
 
-async fn compute<T: Send + 'static>(
+/// How many groups there surely are, if so many were `seen` in this `share` of the hashes.
+fn at_least(seen: usize, share: f64) -> usize {
+    if seen < SAMPLE_GROUPS { seen } else { seen.max((seen as f64 / share * SURE_PART) as usize) }
+}
+
+pub(crate) async fn compute<T: Send + 'static>(
     scatter: &dyn Scatter,
     priority: Priority,
     work: impl FnOnce() -> Result<T> + Send + 'static,

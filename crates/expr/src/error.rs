@@ -41,6 +41,9 @@ pub enum Error {
     /// A limit of rollups, in words that quote no value.
     #[error("{0} is not supported")]
     UnfitRollup(String),
+    /// Like `TooLarge`, in words that name the limit and quote no value.
+    #[error("{0}")]
+    OverLimit(String),
 }
 
 impl Error {
@@ -66,7 +69,8 @@ impl Error {
             | Self::ManyRows
             | Self::TooManyDigits
             | Self::JoinTooLarge
-            | Self::UnfitRollup(_) => self.to_string(),
+            | Self::UnfitRollup(_)
+            | Self::OverLimit(_) => self.to_string(),
         }
     }
 

@@ -131,6 +131,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_errands();
         peer.serve_escrows();
         peer.start_upkeep();
         peer.start_salvage();

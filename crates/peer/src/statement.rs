@@ -7,6 +7,7 @@
 //! That read takes nine voters. With seven a query still runs, but only so that it can fail with its unreadable ranges.
 
 mod early;
+mod errands;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;

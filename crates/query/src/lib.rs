@@ -25,6 +25,8 @@ mod relay;
 mod report;
 mod rollups;
 mod root;
+mod shelves;
+mod spill;
 mod traffic;
 
 use std::num::NonZeroU16;
@@ -48,6 +50,7 @@ use crate::protocol::{
 };
 pub use crate::relay::is_linear;
 pub use crate::report::{Decoding, Report, Route};
+pub use crate::root::Errand;
 use crate::root::Root;
 
 /// One peer's part in every query: root, relay, lead and member.
@@ -73,6 +76,10 @@ pub struct Options {
     // the bytes: set it to time the plain way. `true` only costs, and is for tests. See journal/screening.md.
     /// Whether a top-k's tasks bound their groups first, and number only the rows that matter.
     pub screen: Option<bool>,
+    // Unset by default, since an aggregate of 262,144 groups or more then goes by ranges. `false` refuses what does not fit
+    // at the root: set it to time that way. `true` only costs, and is for tests. See journal/ranges.md.
+    /// Whether what is computed from an aggregate's groups is computed for a range of them at a time.
+    pub ranges: Option<bool>,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
     // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
@@ -104,6 +111,7 @@ struct Node {
     inboxes: member::Inboxes,
     found: member::Found,
     pages: Semaphore,
+    errands: Semaphore,
     crowd: memory::Crowd,
     rows_scanned: Arc<AtomicU64>,
 }
@@ -129,6 +137,7 @@ impl Engine {
             inboxes: member::Inboxes::default(),
             found: member::Found::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
+            errands: Semaphore::new(root::ERRANDS_AT_ONCE),
             crowd: memory::Crowd::default(),
             host,
             net,
@@ -190,7 +199,7 @@ impl Engine {
     ) -> Result<(T, Report), E> {
         let (Node { host, crowd, .. }, work) = (&*self.0, &work);
         let attempt = |id| async move {
-            let root = Root::new(self.0.clone(), id, snapshot, options);
+            let root = Root::new(self.0.clone(), id, snapshot, options, Duration::ZERO);
             match (work(root.clone()).await, root.aborted.lock().take()) {
                 (Ok(output), _) => Ok(Ok((output, root.take_report()))),
                 (Err(_), Some(why)) => Err(why),

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::error::Failure;
 use crate::protocol::{Done, Effort, Origin, Portion};
 use crate::quorum::digest_of;
+use crate::shelves::Shelves;
 use crate::{Node, memory};
 
 /// Room for one query's largest pass, and for a burst of others. Less is kept when memory is short.
@@ -37,6 +38,8 @@ const WORTH_KEEPING: Duration = Duration::from_millis(2);
 const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
+/// One this small is dealt in about a millisecond.
+const QUICKLY_DEALT_BYTES: usize = 1 << 20;
 
 /// Puts `ask` to the partial result `name`, which `work` computes unless it has been kept. Its effort counts only in the
 /// round that first asked for it. If the kept result is of screened rows, `work` may be asked for what it lacks.
@@ -48,6 +51,12 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     ask: &Arc<Ask>,
     work: impl FnOnce(Arc<Ask>) -> F,
 ) -> Result<Done<Reply>, Failure> {
+    let shelved_as = shelved_as(name, ask);
+    if let Some(name) = shelved_as
+        && let Some(done) = Box::pin(node.partials.shelves.answer(node, name, origin, job, ask)).await
+    {
+        return Ok(done);
+    }
     let (started, round, name) = (Instant::now(), origin.round, digest_of(&(name, ask.pass())));
     let mut rest = None;
     let kept = match node.partials.get(name).map(|kept| (kept.partial.lack(ask), kept)) {
@@ -67,6 +76,9 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
             Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, took: started.elapsed() })
         }
     };
+    if let Some(name) = shelved_as.filter(|_| kept.partial.is_to_be_dealt(ask)) {
+        return Box::pin(deal(node, name, origin, job, ask, kept)).await;
+    }
     let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
     let least = if is_first && !ask.is_last() { FOR_NEXT_ROUND } else { LEAST_STAY };
     let stay = (kept.took * STAY_FACTOR).clamp(least, MOST_STAY);
@@ -95,6 +107,28 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     Ok(Done { value: reply, effort })
 }
 
+/// What the result `name` is called once it has been dealt for `ask`.
+fn shelved_as(name: Digest, ask: &Ask) -> Option<Digest> {
+    ask.dealt_by().map(|by| digest_of(&(name, by)))
+}
+
+async fn deal(
+    node: &Node,
+    name: Digest,
+    origin: &Origin,
+    job: &Arc<Job>,
+    ask: &Arc<Ask>,
+    kept: Arc<Kept>,
+) -> Result<Done<Reply>, Failure> {
+    let (effort, asked) = ((kept.effort.clone(), kept.round), (job.clone(), ask.clone()));
+    let room = memory::to_finish(node, kept.bytes).await;
+    let priority =
+        if kept.bytes < QUICKLY_DEALT_BYTES { Priority::Urgent } else { Priority::Scan(origin.claim) };
+    let dealt = node.host.compute(priority, move || kept.partial.deal(&asked.0, &asked.1)).await?;
+    drop(room);
+    node.partials.shelves.put(node, name, origin, dealt, effort).await?.answer(node, origin, job, ask).await
+}
+
 /// Does `work` on a partial result of so many `bytes`.
 async fn read<T: Send + 'static>(node: &Node, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
     if bytes < INLINE_BYTES {
@@ -111,6 +145,7 @@ pub(crate) struct Partials {
     /// The latest tasks that ended in [`Failure::Lengthy`], each with how far it got.
     lengthy: Mutex<VecDeque<(Digest, usize)>>,
     computing: Mutex<BTreeMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
+    shelves: Shelves,
 }
 
 struct Entry {
@@ -148,7 +183,7 @@ impl Partials {
     /// Several pages are asked for at once. If they all miss a task's result, one computes it while the others wait here.
     /// A hedge avoids other peers, and so does not wait.
     pub async fn turn(&self, task: Digest, portion: &Portion, ask: &Ask) -> Option<OwnedMutexGuard<()>> {
-        if ask.page() == 0 || self.has(task, ask) {
+        if !ask.is_one_of_several() || self.has(task, ask) {
             return None;
         }
         let name = digest_of(&(task, ask.pass()));
@@ -189,6 +224,7 @@ impl Partials {
     pub fn has(&self, task: Digest, ask: &Ask) -> bool {
         self.get(digest_of(&(task, ask.pass())))
             .is_some_and(|kept| matches!(kept.partial.lack(ask), Lack::Nothing))
+            || shelved_as(task, ask).is_some_and(|name| self.shelves.has(name, ask))
     }
 
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {

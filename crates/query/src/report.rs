@@ -59,6 +59,9 @@ pub struct Report {
     pub horizons: BTreeMap<String, i64>,
     pub rounds: u32,
     pub(crate) tasks: u64,
+    /// How many other peers have run for the root.
+    #[serde(skip)]
+    pub(crate) errands: u32,
     pub decodings: Vec<Decoding>,
     pub more_decodings: usize,
     /// The peer in each slot of the groups of `decodings`. Only a traced query has them.
@@ -107,6 +110,7 @@ impl Report {
         self.network_bytes += other.network_bytes;
         self.rounds += other.rounds;
         self.tasks += other.tasks;
+        self.errands += other.errands;
         self.more_decodings += other.more_decodings;
         self.members.extend(other.members);
         self.bypassed.extend(other.bypassed);
@@ -131,6 +135,9 @@ impl fmt::Display for Report {
             "rounds: {}, slice tasks: {}, peers asked: {}",
             self.rounds, self.tasks, self.peers_asked
         )?;
+        if self.errands > 0 {
+            writeln!(f, "ranges finished by other peers: {}", self.errands)?;
+        }
         write!(f, "network bytes: {}", self.network_bytes)
     }
 }

@@ -64,7 +64,7 @@ fn table_of(scan: &TableScan) -> &Arc<Table> {
 }
 
 /// DataFusion takes a subquery's value to be never NULL if its column is not, and forgets that it may give no row.
-fn nullable(schema: &DFSchema) -> DFSchemaRef {
+pub(crate) fn nullable(schema: &DFSchema) -> DFSchemaRef {
     let fields = schema
         .iter()
         .map(|(table, field)| (table.cloned(), Arc::new(Field::clone(field).with_nullable(true))));

@@ -113,7 +113,9 @@ impl From<expr::Error> for SqlError {
     fn from(error: expr::Error) -> Self {
         match error {
             expr::Error::Aborted | expr::Error::NoRoom => Self::Aborted,
-            expr::Error::TooLarge | expr::Error::JoinTooLarge => Self::TooLarge(error.to_string()),
+            expr::Error::TooLarge | expr::Error::JoinTooLarge | expr::Error::OverLimit(_) => {
+                Self::TooLarge(error.to_string())
+            }
             expr::Error::ManyRows => Self::Mistaken(Mistake::ManyRows, error.to_string()),
             expr::Error::Unsupported(_) | expr::Error::TooManyDigits => {
                 Self::Unsupported(brief(&error.to_string()))

@@ -10,7 +10,9 @@ use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, UserDefinedLogicalNodeCore, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Extension, LogicalPlan, UserDefinedLogicalNodeCore, lit,
+};
 use layout::{ColumnId, Table};
 
 use crate::SqlError;
@@ -131,6 +133,24 @@ impl Gather {
             false => self.needed.of_groups(&self.output, &types.collect::<Result<Vec<_>, _>>()?),
         };
         Ok(Aggregation { table: self.table.id, filter, keys, aggregates, wanted })
+    }
+
+    /// The number of [`Self::leaf_for_rows`], which no gather has.
+    pub fn number_for_rows(&self) -> usize {
+        !self.number
+    }
+
+    /// A leaf for rows that have been computed from its groups.
+    pub fn leaf_for_rows(&self, columns: &DFSchema) -> LogicalPlan {
+        let gather = Self {
+            number: self.number_for_rows(),
+            table: self.table.clone(),
+            input: self.input.clone(),
+            output: crate::cut::nullable(columns),
+            parts: Parts::default(),
+            needed: Needed::default(),
+        };
+        LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) })
     }
 
     /// The rows that it reads, as far as the tests without a subquery tell.

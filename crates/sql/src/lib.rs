@@ -6,6 +6,7 @@
 //!
 //! A query passes through `syntax` (with `system`), `bind` (with `context` and `typing`), `cut`, `above` and `run`.
 //! `convert` turns what runs on the peers into [`expr::Expr`]s, and `join` writes subqueries and look-up tables into those.
+//! Where an aggregate has many groups, `ranges` runs what is above it on some of them at a time.
 
 mod above;
 mod algebra;
@@ -22,6 +23,7 @@ mod join;
 mod lookup;
 mod output;
 mod planner;
+mod ranges;
 mod run;
 mod session;
 mod syntax;
@@ -36,6 +38,7 @@ pub use error::{Mistake, SqlError, place_of_error};
 pub use functions::{scalar_functions, signatures};
 pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
+pub use ranges::Errand;
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
 pub use syntax::{InTrash, TrashOrder};

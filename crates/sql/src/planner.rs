@@ -99,6 +99,16 @@ pub enum Statement {
     },
 }
 
+impl Statement {
+    /// The query that it has.
+    pub(crate) fn into_query(self) -> Option<Query> {
+        match self {
+            Self::Query(query) | Self::Explain { query, .. } => Some(query),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Alteration {
     /// How long rows are kept, or `None` for ever.
@@ -159,9 +169,12 @@ impl Planner {
                     Err(error) => return Err(error),
                 }
             }
-            Parsed::Query(query) => Statement::Query(self.query(query, session, tables, now)?),
+            Parsed::Query(query) => {
+                Statement::Query(self.query(query, session, tables, now)?.written_as(text, session, now))
+            }
             Parsed::Explain { analyze, query } => {
-                Statement::Explain { analyze, query: self.query(query, session, tables, now)? }
+                let query = self.query(query, session, tables, now)?.written_as(text, session, now);
+                Statement::Explain { analyze, query }
             }
         })
     }

@@ -1,7 +1,11 @@
 //! Runs a planned query: its gathers through a [`Scatter`], then the rest in memory.
 
+mod by_ranges;
+
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use aggregate::{Aggregation, Bound, Finished, Job, Scatter};
 use arrow::array::{AsArray, RecordBatch};
@@ -17,14 +21,17 @@ use host::Priority;
 use itertools::Itertools;
 use layout::Table;
 
-use crate::above::{ANSWER_ROWS, FAILED, Gathered, INNER_ROWS, compute, defer, true_cause, used_bytes};
+use crate::above::{
+    ANSWER_ROWS, FAILED, Gathered, INNER_ROWS, Yield, compute, defer, true_cause, used_bytes,
+};
 use crate::error::to_datafusion;
 use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
 use crate::join;
 use crate::lookup::read_lookup;
+use crate::ranges::{MANY_GROUPS, Region, Written, regions};
 use crate::typing::fold_all;
-use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
+use crate::{Output, OutputColumn, Planner, Session, SqlError, bounds, describe, output};
 
 /// How many aggregates of one query are scattered at a time.
 const AT_ONCE: usize = 4;
@@ -37,6 +44,9 @@ pub struct Query {
     written: Arc<LogicalPlan>,
     /// The same, in the stages in which DataFusion will run it.
     runnable: Arc<Vec<LogicalPlan>>,
+    regions: Arc<Vec<Region>>,
+    /// For other peers, which may be asked to finish ranges of those.
+    statement: Option<Arc<Written>>,
 }
 
 impl Query {
@@ -47,8 +57,22 @@ impl Query {
                 gather.lower(&gather.parts)?;
             }
         }
-        let runnable = Arc::new(Planner::shared().above.prepare(written.clone())?);
-        Ok(Self { written: Arc::new(written), runnable })
+        Self::prepare(Arc::new(written))
+    }
+
+    fn prepare(written: Arc<LogicalPlan>) -> Result<Self, SqlError> {
+        let runnable = Arc::new(Planner::shared().above.prepare((*written).clone())?);
+        Ok(Self { regions: Arc::new(regions(&written)), written, runnable, statement: None })
+    }
+
+    /// Notes what it was planned from.
+    pub(crate) fn written_as(self, text: &str, session: &Session, now: SystemTime) -> Self {
+        let statement = if self.regions.is_empty() { None } else { Written::new(text, session, now) };
+        Self { statement, ..self }
+    }
+
+    pub(crate) fn regions(&self) -> &[Region] {
+        &self.regions
     }
 
     /// The names and types of the answer's columns. Their bounds are known only once it has run.
@@ -90,19 +114,22 @@ impl Query {
     /// Dropping the future stops all of the query's work.
     pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
         let run = Run { scatter, started: Mutex::default(), narrowed: Mutex::default() };
-        let gathered = run.gather_all(&self.written).await;
+        let gathered = run.gather_all(self.clone()).await;
         if gathered.is_err() && run.scatter.has_lost_rows() {
             run.check_all(self.written.clone()).await;
         }
-        let gathered = gathered?;
-        let bounds = bounds_of(&self.written, &gathered);
-        let batches =
-            Planner::shared().above.execute(&self.runnable, gathered, ANSWER_ROWS, &*run.scatter).await?;
+        let (rest, gathered) = gathered?;
+        let bounds = bounds_of(&rest.written, &gathered);
+        let batches = Planner::shared()
+            .above
+            .execute(Yield::Rows, &rest.runnable, gathered, ANSWER_ROWS, &*run.scatter)
+            .await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
     }
 }
 
-type Pending = Shared<BoxFuture<'static, Result<Finished, expr::Error>>>;
+/// It gives `None` if it was asked only for few groups, and there are many.
+type Pending = Shared<BoxFuture<'static, Result<Option<Finished>, expr::Error>>>;
 
 /// One run of one query.
 struct Run {
@@ -121,68 +148,139 @@ enum Request {
 }
 
 impl Request {
-    async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, expr::Error> {
+    /// With `if_few`, see [`Aggregation::run_if_few`].
+    async fn run(
+        &self,
+        if_few: Option<(usize, Vec<usize>)>,
+        scatter: &dyn Scatter,
+    ) -> Result<Option<Finished>, expr::Error> {
+        if let Self::Lookup(table) = self {
+            return read_lookup(table, scatter).await.map(Some);
+        }
+        let (aggregation, joined) = self.open(scatter).await?;
+        let scatter = joined.as_deref().unwrap_or(scatter);
+        match if_few {
+            Some((many, by)) => aggregation.run_if_few(many, &by, scatter).await,
+            None => aggregation.run(scatter).await.map(Some),
+        }
+    }
+
+    /// Its aggregation, and the scatter to run that on if it is not this one.
+    async fn open<'a>(
+        &self,
+        scatter: &'a dyn Scatter,
+    ) -> Result<(Cow<'_, Aggregation>, Option<Box<dyn Scatter + 'a>>), expr::Error> {
         match self {
-            Self::Aggregation(aggregation) => aggregation.run(scatter).await,
+            Self::Aggregation(aggregation) => Ok((Cow::Borrowed(aggregation), None)),
             Self::Joined(aggregation, table, joins) => {
-                join::run_on_join(aggregation, table, joins.clone(), scatter).await
+                let (aggregation, joined) =
+                    join::open_join(aggregation, table, joins.clone(), scatter).await?;
+                Ok((Cow::Owned(aggregation), Some(joined)))
             }
-            Self::Lookup(table) => read_lookup(table, scatter).await,
+            Self::Lookup(_) => Err(expr::Error::Mismatch),
         }
     }
 }
 
+/// A gather whose subqueries have been answered.
+struct Ready {
+    gather: Arc<Gather>,
+    request: Arc<Request>,
+    /// Of the gathers in those subqueries.
+    inner: bounds::OfGathers,
+    /// The errors that the subqueries' data caused.
+    failures: Vec<SqlError>,
+}
+
 impl Run {
-    /// Runs each gather that feeds the plan.
-    fn gather_all(&self, plan: &LogicalPlan) -> BoxFuture<'_, Result<Gathered, SqlError>> {
-        let each =
-            move |gather: Arc<Gather>| async move { Ok((gather.number, defer(self.gather(gather).await)?)) };
-        stream::iter(Leaf::all_of(plan)).map(each).buffer_unordered(AT_ONCE).try_collect().boxed()
+    /// Runs each gather that feeds the plan. Gives what is left to run, and the results that it reads.
+    fn gather_all(&self, query: Query) -> BoxFuture<'_, Result<(Query, Gathered), SqlError>> {
+        let many = if self.scatter.goes_by_ranges() == Some(true) { 1 } else { MANY_GROUPS };
+        let regions = query.regions.iter().filter(|_| self.scatter.goes_by_ranges() != Some(false));
+        let each = |gather: Arc<Gather>| {
+            let if_few = regions.clone().find_map(|region| Some((many, region.way.by(&gather)?)));
+            let found = async move {
+                Ok::<_, SqlError>(match defer(self.make_ready(gather.clone()).await)? {
+                    Ok(ready) => {
+                        (gather.number, defer(self.gather(&ready, if_few).await)?.transpose(), Some(ready))
+                    }
+                    Err(error) => (gather.number, Some(Err(error)), None),
+                })
+            };
+            found.boxed()
+        };
+        let each = Vec::from_iter(Leaf::all_of(&query.written).into_iter().map(each));
+        let all = async move {
+            let (mut gathered, mut all) = (Gathered::new(), BTreeMap::new());
+            let mut each = stream::iter(each).buffer_unordered(AT_ONCE);
+            while let Some((number, found, ready)) = each.try_next().await? {
+                gathered.extend(found.map(|found| (number, found)));
+                all.extend(ready.map(|ready| (number, ready)));
+            }
+            match all.keys().all(|number| gathered.contains_key(number)) {
+                true => Ok((query, gathered)),
+                false => Box::pin(self.gather_large(query, gathered, all)).await,
+            }
+        };
+        all.boxed()
     }
 
-    async fn gather(&self, gather: Arc<Gather>) -> Result<Finished, SqlError> {
-        if gather.table.schema.is_lookup() {
-            return Ok(self.start(Request::Lookup(gather.table.clone())).await?);
+    /// `None` only `if_few` were asked for.
+    async fn gather(
+        &self,
+        ready: &Ready,
+        if_few: Option<(usize, Vec<usize>)>,
+    ) -> Result<Option<Finished>, SqlError> {
+        let (needs_all, Ready { gather, request, inner, failures }) = (if_few.is_none(), ready);
+        let mut found = self.start(request, if_few).await;
+        // Another reader of the same groups has asked first.
+        if needs_all && matches!(found, Ok(None)) {
+            found = self.start(request, None).await;
         }
+        let found = found.map_err(|error| true_cause(error.into(), failures.iter()))?;
+        Ok(found.map(|found| Finished { bounds: bounds::of_gather(gather, found.bounds, inner), ..found }))
+    }
+
+    async fn make_ready(&self, gather: Arc<Gather>) -> Result<Ready, SqlError> {
         let (mut answers, mut inner) = (Vec::new(), bounds::OfGathers::new());
         for plan in gather.parts.subqueries() {
-            let above = &Planner::shared().above;
-            let written = (*plan).clone();
-            let runnable = compute(&*self.scatter, Priority::Urgent, move || above.prepare(written)).await?;
-            let gathered = self.gather_all(&plan).await?;
+            let (above, scatter, written) = (&Planner::shared().above, &*self.scatter, plan.clone());
+            let subquery = compute(scatter, Priority::Urgent, move || Query::prepare(written)).await?;
+            let (rest, gathered) = self.gather_all(subquery).await?;
             // No bound could be given for what is computed from it.
             if answers.len() < gather.parts.joins.len()
-                && bounds_of(&plan, &gathered).iter().any(Option::is_some)
+                && bounds_of(&rest.written, &gathered).iter().any(Option::is_some)
             {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }
             inner.extend(bounds_of_gathers(&gathered));
-            answers
-                .push((plan, defer(above.execute(&runnable, gathered, INNER_ROWS, &*self.scatter).await)?));
+            let rows = above.execute(Yield::Rows, &rest.runnable, gathered, INNER_ROWS, scatter).await;
+            answers.push((plan, defer(rows)?));
         }
-        let failures: Vec<_> =
-            answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
-        let finished = self.aggregate(gather.clone(), answers).await;
-        let mut finished = finished.map_err(|error| true_cause(error, failures.iter()))?;
-        finished.bounds = bounds::of_gather(&gather, finished.bounds, &inner);
-        Ok(finished)
+        let failures = answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
+        let request = Arc::new(self.request(gather.clone(), answers).await?);
+        Ok(Ready { gather, request, inner, failures })
     }
 
-    async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
+    async fn request(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Request, SqlError> {
         let (table, number, has_subqueries) = (gather.table.clone(), gather.number, !answers.is_empty());
+        if table.schema.is_lookup() {
+            return Ok(Request::Lookup(table));
+        }
         let (aggregation, joins, rows) = compute(&*self.scatter, Priority::Urgent, move || {
-            let (aggregation, joins) = lower(&gather, &answers)?;
+            let failures = answers.iter().filter_map(|(_, answer)| answer.as_ref().err());
+            let (aggregation, joins) =
+                lower(&gather, &answers).map_err(|error| true_cause(error, failures))?;
             let filter = joins.first().map_or(&aggregation.filter, |join| &join.filter);
             let rows = has_subqueries.then(|| Job::of_rows(aggregation.table, filter));
             Ok::<_, SqlError>((aggregation, joins, rows))
         })
         .await?;
         self.narrowed.lock().expect("nothing panics under this lock").extend(rows.map(|rows| (number, rows)));
-        let request = match joins.is_empty() {
+        Ok(match joins.is_empty() {
             true => Request::Aggregation(aggregation),
             false => Request::Joined(aggregation, table, joins),
-        };
-        Ok(self.start(request).await?)
+        })
     }
 
     /// The first gather to miss some rows ends the others, but the error must name those that they would have missed too.
@@ -209,15 +307,17 @@ impl Run {
         }
     }
 
-    fn start(&self, request: Request) -> Pending {
+    fn start(&self, request: &Arc<Request>, if_few: Option<(usize, Vec<usize>)>) -> Pending {
         let mut started = self.started.lock().expect("nothing panics under this lock");
-        if let Some((_, pending)) = started.iter().find(|(known, _)| **known == request) {
+        let may_do = |pending: &Pending| if_few.is_some() || !matches!(pending.peek(), Some(Ok(None)));
+        if let Some((_, pending)) =
+            started.iter().find(|(known, pending)| known == request && may_do(pending))
+        {
             return pending.clone();
         }
-        let request = Arc::new(request);
         let (scatter, asked) = (self.scatter.clone(), request.clone());
-        let pending = async move { asked.run(&*scatter).await }.boxed().shared();
-        started.push((request, pending.clone()));
+        let pending = async move { asked.run(if_few, &*scatter).await }.boxed().shared();
+        started.push((request.clone(), pending.clone()));
         pending
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use serde::{Deserialize, Serialize};
+
 use crate::OutputColumn;
 
 /// The version of PostgreSQL whose behaviour clients should expect.
 pub const POSTGRES_VERSION: u32 = 16;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Session {
     pub parameters: Vec<Parameter>,
     /// For `current_setting`, by their names in lower case.
@@ -17,15 +19,15 @@ pub struct Session {
     pub now: Option<SystemTime>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parameter {
     /// The SQL name of its type, or of its elements'. Without one it is like a literal in quotes, and takes the type
     /// of what it meets.
-    pub ty: Option<&'static str>,
+    pub ty: Option<String>,
     pub value: Value,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {
     /// The statement is only to be described.
     Unbound,

@@ -70,6 +70,15 @@ impl Needed {
         Ok(self)
     }
 
+    /// Like [`Self::of_groups`], for rows that will be put in the order of all their columns.
+    pub fn of_rows(&self, rows: &DFSchema) -> Wanted {
+        let types = rows.fields().iter().map(|field| ValueType::from_arrow(field.data_type()));
+        let Ok(types) = types.collect::<Result<Vec<_>, _>>() else { return Wanted::default() };
+        let wanted = self.of_groups(rows, &types);
+        let any = self.of_a_sort().map(|limit| Top { order: Vec::new(), limit, with_ties: false });
+        Wanted { top: wanted.top.or(any), ..wanted }
+    }
+
     /// As much of it as can be decided from one group alone. The groups have these columns, of these `types`.
     pub fn of_groups(&self, groups: &DFSchema, types: &[ValueType]) -> Wanted {
         let column = |name: &Column| {

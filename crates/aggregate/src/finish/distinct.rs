@@ -26,9 +26,11 @@ impl Recipe {
         page: Page<'_>,
         mut visit: impl FnMut(Tally) -> Result<()>,
     ) -> Result<()> {
-        let mut locator = Locator::new(&page.partial.keys)?;
         // The measure that lists values is a recipe's last.
-        let mut pager = Pager::new(page.scatter, page.job, page.groups, self.measures.last().copied());
+        let measure = *self.measures.last().ok_or(Error::Mismatch)?;
+        let Some(scatter) = page.scatter else { return visit(page.partial.tally(measure)?.clone()) };
+        let mut locator = Locator::new(&page.partial.keys)?;
+        let mut pager = Pager::new(scatter, page.job, page.groups, Some(measure));
         while let Some((values, _)) = pager.next().await? {
             visit(locator.tally(values)?)?;
         }

@@ -30,7 +30,7 @@ impl Recipe {
         let job = Job { measures: vec![measure], ..page.job.clone() };
         let keys = page.partial.keys.take(groups);
         let (mut locator, wanted) = (Locator::new(&keys)?, Groups::listed(keys.hashes()));
-        let mut pager = Pager::new(page.scatter, &job, &wanted, Some(0));
+        let mut pager = Pager::new(page.scatter.ok_or(crate::Error::Mismatch)?, &job, &wanted, Some(0));
         let (mut best, same) = (Tally::default(), Vec::from_iter(0..groups.len() as u32));
         while let Some((values, _)) = pager.next().await? {
             let new = heaviest(&locator.tally(values)?, k, groups.len());

@@ -10,6 +10,7 @@ use arrow::compute::{
     FilterBuilder, LexicographicalComparator, SortColumn, SortOptions, concat, lexsort_to_indices, take,
     take_arrays,
 };
+use arrow::datatypes::DataType;
 use expr::comparable;
 
 use crate::{Error, Result, Sort, Top, Wanted};
@@ -21,7 +22,7 @@ const AT_ONCE: usize = 2048;
 type Rows = (usize, Vec<ArrayRef>);
 
 #[derive(Default)]
-pub(crate) struct Kept {
+pub struct Kept {
     wanted: Wanted,
     /// How many of the columns are keys.
     keys: usize,
@@ -65,6 +66,15 @@ impl Kept {
 
     pub fn bytes(&self) -> usize {
         self.parts.iter().flat_map(|(_, columns)| columns).map(Array::get_buffer_memory_size).sum()
+    }
+
+    /// How many bytes it will keep at least for each further group that passes.
+    pub(crate) fn least_growth(&self) -> usize {
+        let columns =
+            self.parts.first().filter(|_| self.wanted.top.is_none()).into_iter().flat_map(|part| &part.1);
+        let width =
+            |ty: &DataType| ty.primitive_width().unwrap_or(if ty.is_string() { size_of::<i32>() } else { 0 });
+        columns.map(|column| width(column.data_type())).sum()
     }
 
     /// The keys, the aggregates and the carried columns, in the wanted order and then in that of the keys.

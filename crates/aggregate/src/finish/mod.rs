@@ -11,8 +11,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 use expr::words::{double, flip};
 use expr::{Expr, ValueType};
+use futures::future::try_join_all;
 
-pub(crate) use self::kept::Kept;
+pub use self::kept::Kept;
 use self::measures::measures_of;
 use crate::kernel::group::Column;
 use crate::rounds::{Groups, Ranking, Search, refine};
@@ -35,10 +36,23 @@ pub(crate) struct Recipe {
 /// Some complete groups, and the means to ask more about them.
 #[derive(Clone, Copy)]
 pub(crate) struct Page<'a> {
-    pub scatter: &'a dyn Scatter,
+    /// `None` if `partial` has the states of all measures, also of those that are not light.
+    pub scatter: Option<&'a dyn Scatter>,
     pub job: &'a Job,
     pub partial: &'a Partial,
     pub groups: &'a Groups,
+}
+
+impl Page<'_> {
+    /// The keys, and then the aggregates.
+    pub async fn columns(self, recipes: &[Recipe]) -> Result<Vec<ArrayRef>> {
+        let mut columns = self.partial.keys.to_arrays(&self.job.keys)?;
+        // Two at a time, since each may have pages of its own in flight.
+        for recipes in recipes.chunks(2) {
+            columns.extend(try_join_all(recipes.iter().map(|recipe| recipe.finish(self))).await?);
+        }
+        Ok(columns)
+    }
 }
 
 impl Recipe {
@@ -236,12 +250,25 @@ impl Recipe {
         let [State::Counts(counts), State::Least(least), State::Least(greatest)] = states else {
             return Err(Error::Mismatch);
         };
+        let Some(scatter) = page.scatter else {
+            let State::Ranks(ranks) = &page.partial.states[self.measures[0]] else {
+                return Err(Error::Mismatch);
+            };
+            let (mut values, mut end) = (Vec::from_iter(ranks.pairs()), 0);
+            values.sort_unstable();
+            let pick = |(group, &count): (usize, &u64)| {
+                end += count;
+                let place = rank(group, count).map(|rank| (end - count + rank - 1) as usize);
+                place.map(|place| Ok(values.get(place).ok_or(Error::Mismatch)?.1)).transpose()
+            };
+            return counts.iter().enumerate().map(pick).collect();
+        };
         let search = |group: usize| {
             let count = counts[group];
             Some(Search { rank: rank(group, count)?, count, lo: least[group]?, hi: !greatest[group]? })
         };
         let searches = (0..counts.len()).map(search).collect();
-        refine(page.scatter, page.job, self.measures[0], &page.partial.keys, searches).await
+        refine(scatter, page.job, self.measures[0], &page.partial.keys, searches).await
     }
 
     async fn percentile(&self, page: Page<'_>, percentile: Percentile) -> Result<ArrayRef> {

@@ -7,10 +7,12 @@
 mod leaders;
 mod pages;
 mod quantile;
+pub(crate) mod ranges;
 mod reach;
 pub(crate) mod screen;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use layout::Table;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,9 @@ use self::pages::{Axis, Hashes, Source};
 pub(crate) use self::pages::{Groups, Pager};
 use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
+use self::ranges::Dealt;
+pub use self::ranges::{Buckets, Deal, Weights};
+pub(crate) use self::ranges::{Ranged, Step};
 use crate::kernel::group::Union;
 use crate::state::{State, Tally};
 use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
@@ -51,6 +56,16 @@ pub trait Scatter: Send + Sync {
     /// Runs work of the asker's that may take long.
     async fn compute(&self, _priority: host::Priority, work: host::Job) {
         work();
+    }
+
+    /// Has another peer do some of the asker's `work`, with a scatter like this one. `None` if none has done it.
+    async fn delegate(&self, _work: Bytes) -> Option<Bytes> {
+        None
+    }
+
+    /// Whether aggregates are to go by ranges whenever they can, or never. As a rule their size decides.
+    fn goes_by_ranges(&self) -> Option<bool> {
+        None
     }
 
     /// The rows of a look-up table, if an earlier query read the very same.
@@ -92,6 +107,7 @@ enum Question {
         windows: Vec<Window>,
     },
     Leaders(Leaders),
+    Ranged(Ranged),
 }
 
 impl From<Question> for Ask {
@@ -158,6 +174,7 @@ pub struct Reply {
     cut: Option<(Axis, u64)>,
     source: Source,
     standings: Option<Standings>,
+    dealt: Option<Dealt>,
 }
 
 impl Kind {
@@ -185,6 +202,7 @@ impl Partial {
         let reply = match question {
             Question::Page(groups) => pages::of_groups(self, job, groups, page)?,
             Question::Leaders(leaders) => leaders.answer(self, job)?,
+            Question::Ranged(ranged) => return ranged.answer(self, job),
             Question::Frequencies { measure, .. } | Question::Histograms { measure, .. }
                 if self.lacks(*measure) =>
             {
@@ -229,7 +247,8 @@ impl From<Partial> for Reply {
 
 impl Reply {
     /// Replies may be merged in any order and grouping.
-    pub fn merge(replies: Vec<Self>) -> Result<Self> {
+    pub fn merge(mut replies: Vec<Self>) -> Result<Self> {
+        let dealt = replies.iter_mut().filter_map(|reply| reply.dealt.take()).reduce(Dealt::merge);
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
         let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
         let (mut partials, standings): (Vec<_>, Vec<_>) =
@@ -238,7 +257,7 @@ impl Reply {
         if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
             partials.clear();
         }
-        let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings };
+        let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings, dealt };
         pages::trim(&mut merged)?;
         leaders::trim(&mut merged);
         Ok(merged)
@@ -261,7 +280,9 @@ impl Reply {
     }
 
     pub fn bytes(&self) -> usize {
-        self.partial.bytes() + self.standings.as_ref().map_or(0, Standings::bytes)
+        self.partial.bytes()
+            + self.standings.as_ref().map_or(0, Standings::bytes)
+            + self.dealt.as_ref().map_or(0, Dealt::bytes)
     }
 
     /// The answer to [`Ask::All`].

@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::{Ask, Part, Question, Reply, Scatter};
+use super::{Ask, Part, Question, Ranged, Reply, Scatter};
 use crate::kernel::group::Fingerprints;
 use crate::kernel::words::indices;
 use crate::state::{State, Tally};
@@ -110,6 +110,11 @@ impl Groups {
 
     pub(super) fn within(range: Hashes) -> Self {
         Self { range, ..Self::ALL }
+    }
+
+    /// What part of all hashes their range has.
+    pub fn share(&self) -> f64 {
+        ((self.range.last - self.range.first) as f64 + 1.0) / 2f64.powi(64)
     }
 
     /// Which of `keys` these are, each with its hash.
@@ -250,6 +255,10 @@ pub(crate) struct Pager<'a> {
     /// The measure whose values are paged, or `None` for the groups themselves.
     measure: Option<usize>,
     unasked: Vec<Hashes>,
+    /// To be asked in place of the first page.
+    pub opening: Option<Ranged>,
+    /// A task has answered that with no page, so the page is not to be used.
+    pub was_dealt: bool,
     /// See [`Source`].
     most_at_one_peer: u64,
     /// A guess at the widest range that will not be cut.
@@ -268,6 +277,8 @@ impl<'a> Pager<'a> {
             groups,
             measure,
             unasked,
+            opening: None,
+            was_dealt: false,
             most_at_one_peer: 0,
             width: u64::MAX,
             asked: 0,
@@ -284,6 +295,7 @@ impl<'a> Pager<'a> {
             let range = Hashes { last: rest.last.min(rest.first.saturating_add(self.width)), ..rest };
             self.postpone(rest, range.last);
             let question = match self.measure {
+                None if let Some(opening) = self.opening.take() => Question::Ranged(opening),
                 None => Question::Page(Groups { range, ..self.groups.clone() }),
                 Some(measure) => {
                     Question::Frequencies { measure, groups: self.groups.clone(), values: range }
@@ -297,6 +309,7 @@ impl<'a> Pager<'a> {
         }
         let Some((asked, reply)) = self.flying.next().await else { return Ok(None) };
         let reply = reply?;
+        self.was_dealt |= reply.dealt.is_some();
         (self.last_bytes, self.most_at_one_peer) = (reply.bytes(), reply.source.at_one_peer);
         let range = Hashes { last: reply.cut.map_or(asked.last, |(_, last)| last), ..asked };
         if !asked.contains(range.last) {

@@ -34,7 +34,7 @@ pub use self::linear::Counter;
 use self::numeric_sum::NumericSum;
 pub(crate) use self::ordered::Ordered;
 pub use self::partial::Partial;
-use self::ranks::Ranks;
+pub(crate) use self::ranks::Ranks;
 pub use self::regression::{PairSums, Statistic};
 use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};

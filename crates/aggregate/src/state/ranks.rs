@@ -14,11 +14,14 @@ impl Ranks {
         self.0.push((Packed::encode(groups), Packed::encode(values)));
     }
 
+    /// Each value after its group.
+    pub fn pairs(&self) -> impl Iterator<Item = (i64, i64)> {
+        self.0.iter().flat_map(|(groups, values)| groups.to_vec().into_iter().zip(values.to_vec()))
+    }
+
     /// In one batch, by group and value.
     pub fn sorted(self) -> Self {
-        let rows =
-            self.0.into_iter().flat_map(|(groups, values)| groups.to_vec().into_iter().zip(values.to_vec()));
-        let mut rows: Vec<(i64, i64)> = rows.collect();
+        let mut rows: Vec<(i64, i64)> = self.pairs().collect();
         rows.sort_unstable();
         let (groups, values): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         Self(vec![(Packed::encode(&groups), Packed::encode(&values))])

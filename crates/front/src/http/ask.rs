@@ -42,6 +42,7 @@ struct Question {
     rollups: Option<bool>,
     hedges: Option<bool>,
     screen: Option<bool>,
+    ranges: Option<bool>,
     trace: Option<bool>,
     once: Option<peer::Ticket>,
 }
@@ -87,6 +88,7 @@ impl Question {
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
                 screen: self.screen,
+                ranges: self.ranges,
                 trace: self.trace == Some(true),
                 ..query::Options::default()
             },

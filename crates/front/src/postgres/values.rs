@@ -85,7 +85,7 @@ pub fn is_unspecified(oid: u32) -> bool {
 pub fn unbound(oid: u32) -> Result<Parameter> {
     // A string is left without a type, so that it can stand for a time as a literal would.
     let ty = if is_unspecified(oid) { None } else { Some(find(oid)?.2).filter(|name| *name != "VARCHAR") };
-    Ok(Parameter { ty, value: Value::Unbound })
+    Ok(Parameter { ty: ty.map(String::from), value: Value::Unbound })
 }
 
 fn find(oid: u32) -> Result<&'static (Type, Type, &'static str)> {

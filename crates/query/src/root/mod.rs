@@ -1,5 +1,6 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
+mod errands;
 mod lookups;
 mod relays;
 
@@ -9,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
+use bytes::Bytes;
 use catalog::{CellId, View};
 use flow::Claim;
 use futures::StreamExt;
@@ -20,6 +22,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::errands::ERRANDS_AT_ONCE;
+pub use self::errands::Errand;
 pub(crate) use self::lookups::Lookups;
 use self::lookups::Version;
 pub(crate) use self::relays::keep_connected;
@@ -52,12 +56,19 @@ pub(crate) struct Root {
     /// For each pass of a job, the cells that have answered a round of it.
     answered: Mutex<BTreeMap<(Digest, CellId), Arc<Avoided>>>,
     report: Mutex<Report>,
+    engaged: errands::Engaged,
     /// Why a round was aborted. `aggregate`'s errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, query: u64, snapshot: Snapshot, options: Options) -> Arc<Root> {
+    pub fn new(
+        node: Arc<Node>,
+        query: u64,
+        snapshot: Snapshot,
+        options: Options,
+        age: Duration,
+    ) -> Arc<Root> {
         Arc::new_cyclic(|me| Root {
             me: me.clone(),
             tables: node.catalog.view(),
@@ -65,11 +76,12 @@ impl Root {
             query,
             snapshot,
             options,
-            began: Instant::now(),
+            began: Instant::now().checked_sub(age).unwrap_or_else(Instant::now),
             rounds: AtomicU32::new(0),
             censuses: AtomicU32::new(Account::of_root(query).round - 1),
             answered: Mutex::default(),
             report: Mutex::default(),
+            engaged: errands::Engaged::default(),
             aborted: Mutex::default(),
         })
     }
@@ -322,6 +334,14 @@ impl Scatter for Root {
 
     async fn compute(&self, priority: host::Priority, work: host::Job) {
         self.node.host.compute(priority, work).await;
+    }
+
+    async fn delegate(&self, work: Bytes) -> Option<Bytes> {
+        self.send_errand(work).await
+    }
+
+    fn goes_by_ranges(&self) -> Option<bool> {
+        self.options.ranges
     }
 
     fn cached_lookup(&self, table: &Table) -> Option<Finished> {

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
-use super::{ANSWER_ROWS, Above, MEMORY_BYTES, is_pipeline, shape};
+use super::{ANSWER_ROWS, Above, MEMORY_BYTES, Yield, is_pipeline, shape};
 use crate::SqlError;
 use crate::typing::text_bytes;
 
@@ -45,9 +45,10 @@ type Wanted = Arc<AtomicUsize>;
 /// Plans the operators that read what has been computed already.
 pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
 
-/// How much a plan may give.
-#[derive(Clone, Copy)]
+/// What a plan is to give, and how much it may.
+#[derive(Clone)]
 pub(super) struct Room {
+    pub what: Yield,
     pub rows: usize,
     pub bytes: usize,
 }
@@ -62,7 +63,7 @@ impl Above {
         room: Room,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
-        let outcome = self.run_once(plan, inputs.clone(), room, scatter).await?;
+        let outcome = self.run_once(plan, inputs.clone(), room.clone(), scatter).await?;
         if outcome.as_ref().err() != Some(&SqlError::Aborted) {
             return outcome;
         }
@@ -86,7 +87,8 @@ impl Above {
     ) -> Result<Result<Vec<RecordBatch>, SqlError>, SqlError> {
         for batch_rows in BATCH_ROWS {
             let wanted = Wanted::default();
-            let attempt = self.attempt(plan.clone(), inputs.clone(), room, batch_rows, wanted.clone());
+            let attempt =
+                self.attempt(plan.clone(), inputs.clone(), room.clone(), batch_rows, wanted.clone());
             match in_turns(scatter, attempt, &wanted).await? {
                 Err(error) if error == oversized() => {}
                 settled => return Ok(settled),
@@ -108,9 +110,11 @@ impl Above {
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![inputs]);
         let mut operators = planner.create_physical_plan(&plan, &self.state).await?;
         if !is_pipeline(&plan) {
+            operators = room.what.before_rules(operators)?;
             for rule in &self.physical_rules {
                 operators = rule.optimize(operators, self.state.config_options())?;
             }
+            operators = room.what.after_rules(operators)?;
         }
         let pool = QueryPool::within(self.state.runtime_env().memory_pool.clone());
         let blame =

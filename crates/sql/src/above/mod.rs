@@ -16,6 +16,7 @@ mod stable;
 mod stage;
 mod unnest;
 mod window;
+mod yields;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ use keys::Zeros;
 pub(crate) use series::Series;
 use stage::Stage;
 pub(crate) use stage::{FAILED, defer, true_cause};
+pub(crate) use yields::Yield;
 
 /// The result of each gather by its number, or an error that matters only if the result is wanted.
 pub(crate) type Gathered = BTreeMap<usize, Result<Finished, SqlError>>;
@@ -79,6 +81,8 @@ impl Above {
         options.sql_parser.map_string_types_to_utf8view = false;
         options.optimizer.enable_dynamic_filter_pushdown = false;
         options.execution.planning_concurrency = 1;
+        // The first half of an aggregate would give a state for each row, once it has seen many groups.
+        options.execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
         // It compares nullability too, which our opaque expressions do not track.
         options.execution.skip_physical_aggregate_schema_check = true;
         let runtime = RuntimeEnvBuilder::new()
@@ -127,9 +131,10 @@ impl Above {
         stages.into_iter().map(|stage| Ok(stage.transform_up(finish)?.data)).collect()
     }
 
-    /// The rows of the last stage, of which there may be `most_rows`.
+    /// The rows of the last stage, or `what` else is asked of it. There may be `most_rows`.
     pub async fn execute(
         &'static self,
+        what: Yield,
         stages: &[LogicalPlan],
         gathered: Gathered,
         most_rows: usize,
@@ -138,10 +143,12 @@ impl Above {
         let mut leaves = Leaves { gathered, stages: Vec::new(), zeros: Zeros::of(stages) };
         let mut room = MEMORY_BYTES;
         for (number, stage) in stages.iter().enumerate() {
-            let rows = if number + 1 == stages.len() { most_rows } else { INNER_ROWS };
-            let rows = defer(
-                self.run(stage, Arc::new(leaves.clone()), execute::Room { rows, bytes: room }, scatter).await,
-            )?;
+            let (rows, what) = match number + 1 == stages.len() {
+                true => (most_rows, what.clone()),
+                false => (INNER_ROWS, what.of_earlier_stages()),
+            };
+            let (inputs, asked) = (Arc::new(leaves.clone()), execute::Room { what, rows, bytes: room });
+            let rows = defer(self.run(stage, inputs, asked, scatter).await)?;
             room -= rows.iter().flatten().map(used_bytes).sum::<Result<usize>>()?;
             leaves.stages.push(rows);
         }

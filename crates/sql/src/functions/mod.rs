@@ -11,6 +11,7 @@ mod only;
 mod pairs;
 mod pick;
 mod quantile;
+mod quantiles;
 mod rows;
 mod string_agg;
 
@@ -26,7 +27,8 @@ use expr::ValueType;
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, SortExpr, Volatility, lit,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, Signature, SortExpr, Volatility,
+    lit,
 };
 use datafusion::physical_expr::expressions::Literal;
 
@@ -220,6 +222,12 @@ impl Ours {
         })
     }
 
+    fn called_with(&self, args: &AccumulatorArgs) -> Result<Function, SqlError> {
+        let constants =
+            args.exprs.iter().map(|argument| argument.downcast_ref::<Literal>().map(Literal::value));
+        self.resolve(args.is_distinct, &constants.collect::<Vec<_>>())
+    }
+
     /// DataFusion's function, where that is already exact, and whether it must count each value once.
     fn delegate(&self, distinct: bool) -> Option<(Arc<AggregateUDF>, bool)> {
         match self.function {
@@ -319,10 +327,8 @@ impl AggregateUDFImpl for Ours {
             let inner = function.accumulator(AccumulatorArgs { is_distinct, ..args })?;
             return Ok(if is_text { Box::new(copied::Copied(inner)) } else { inner });
         }
-        let constants =
-            args.exprs.iter().map(|argument| argument.downcast_ref::<Literal>().map(Literal::value));
         let (argument, result) = (args.expr_fields[0].data_type(), args.return_type().clone());
-        Ok(match self.resolve(args.is_distinct, &constants.collect::<Vec<_>>())? {
+        Ok(match self.called_with(&args)? {
             function if self.keeps_values() => Box::new(quantile::Quantile::new(function, result)),
             Function::Regression(statistic) => Box::new(pairs::Pairs::new(statistic)),
             Function::Pick(pick) => {
@@ -334,6 +340,26 @@ impl AggregateUDFImpl for Ours {
             function if argument.is_floating() => Box::new(moments::Moments::new(function)),
             function => Box::new(numeric_moments::NumericMoments::new(function, result)),
         })
+    }
+
+    /// Any other function gets an accumulator for each group. DataFusion's extremes for all groups at once lose a NaN.
+    fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
+        let is_plain = args.return_type().is_integer() || args.return_type().is_decimal();
+        match self.delegate(args.is_distinct) {
+            Some((function, is_distinct)) => {
+                is_plain && !is_distinct && function.groups_accumulator_supported(args)
+            }
+            None => quantiles::Quantiles::serves(self.function),
+        }
+    }
+
+    fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        match self.delegate(args.is_distinct) {
+            Some((function, _)) => function.create_groups_accumulator(args),
+            None => {
+                Ok(Box::new(quantiles::Quantiles::new(self.called_with(&args)?, args.return_type().clone())))
+            }
+        }
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

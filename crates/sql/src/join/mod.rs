@@ -14,7 +14,7 @@ mod union;
 
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Finished, Function, Scatter, Wanted};
+use aggregate::{Aggregate, Aggregation, Function, Scatter, Wanted};
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Int64Type;
 use expr::{Comparison, Error, Expr, Literal, Node, Op, Result, ValueType};
@@ -47,18 +47,19 @@ pub enum JoinKind {
     First,
 }
 
-/// The aggregation's expressions read the columns of the last join, and not the table's.
-pub async fn run_on_join(
+/// The aggregation's expressions read the columns of the last join, and not the table's. Gives what is left of it, and the
+/// scatter to run that on.
+pub async fn open_join<'a>(
     aggregation: &Aggregation,
     table: &Arc<Table>,
     joins: Vec<Join>,
-    scatter: &dyn Scatter,
-) -> Result<Finished> {
+    scatter: &'a dyn Scatter,
+) -> Result<(Aggregation, Box<dyn Scatter + 'a>)> {
     let mut branches = vec![Branch::of_log(table)];
     for join in joins {
         branches = join.apply(branches, table, scatter).await?;
     }
-    Union::aggregate(branches, aggregation.clone(), table, scatter).await
+    Union::open(branches, aggregation.clone(), table, scatter).await
 }
 
 /// The shape of what the peers will be asked, for `EXPLAIN`. Each join's other side need only be a row of NULLs.
@@ -184,7 +185,8 @@ async fn unmatched(
         aggregates,
         wanted: Wanted::default(),
     };
-    let matched = Union::aggregate(numbers, distinct, table, scatter).await?;
+    let (distinct, union) = Union::open(numbers, distinct, table, scatter).await?;
+    let matched = distinct.run(&*union).await?;
     for &row in matched.columns[0].as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?.values() {
         *is_matched.get_mut(row as usize).ok_or(Error::Mismatch)? = true;
     }

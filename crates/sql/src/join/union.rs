@@ -6,8 +6,7 @@
 use std::sync::{Arc, Mutex};
 
 use aggregate::{
-    Accumulator, Aggregation, Ask, Batch, Finished, Grouper, Input, Job, Kind, Measure, Partial, Reply,
-    Scatter,
+    Accumulator, Aggregation, Ask, Batch, Grouper, Input, Job, Kind, Measure, Partial, Reply, Scatter,
 };
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use async_trait::async_trait;
@@ -68,18 +67,18 @@ pub(super) async fn compute<T: Send + 'static>(
 }
 
 impl<'a> Union<'a> {
-    pub async fn aggregate(
+    pub async fn open(
         branches: Vec<Branch>,
         mut aggregation: Aggregation,
         table: &Arc<Table>,
         peers: &'a dyn Scatter,
-    ) -> Result<Finished> {
+    ) -> Result<(Aggregation, Box<dyn Scatter + 'a>)> {
         let tests = std::mem::take(&mut aggregation.filter);
         let filter = move || branches.iter().map(|branch| branch.filtered(&tests)).collect();
         let mut branches: Vec<Branch> = compute(peers, filter).await?;
         branches.retain(Branch::may_have_rows);
         let union = Self { branches: branches.into(), table: table.clone(), shares: Mutex::default(), peers };
-        aggregation.run(&union).await
+        Ok((aggregation, Box::new(union)))
     }
 
     fn shares(&self, job: &Job) -> Once<'a, Vec<Share<'a>>> {

@@ -43,7 +43,7 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
                 filled.arrays.insert(place);
                 filled.array(next, &parameters[place], cast)?;
             }
-            Some(place) => filled.scalar(next, parameters[place].ty, &parameters[place].value)?,
+            Some(place) => filled.scalar(next, parameters[place].ty.as_deref(), &parameters[place].value)?,
             None => filled.tokens.push(next.clone()),
         }
     }
@@ -52,7 +52,7 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
 
 /// The times with an offset that a parameter without a type is, or holds. What they mean depends on what they meet.
 pub(crate) fn times_with_offsets(parameter: &Parameter) -> Vec<String> {
-    let (None, Value::Text(text)) = (parameter.ty, &parameter.value) else { return Vec::new() };
+    let (None, Value::Text(text)) = (&parameter.ty, &parameter.value) else { return Vec::new() };
     let all = elements(text).unwrap_or_else(|| vec![Some(text.clone())]);
     all.into_iter().flatten().filter(|text| without_offset(text).is_some()).collect()
 }
@@ -124,7 +124,7 @@ impl Filled {
         self.push(written.span, [Token::make_keyword("ARRAY"), Token::LBracket]);
         for (place, element) in elements.iter().enumerate() {
             self.push(written.span, (place > 0).then_some(Token::Comma));
-            self.scalar(written, parameter.ty, element)?;
+            self.scalar(written, parameter.ty.as_deref(), element)?;
             self.bytes += cast.iter().map(|next| next.token.to_string().len()).sum::<usize>();
             self.tokens.extend_from_slice(cast);
         }

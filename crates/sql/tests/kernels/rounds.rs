@@ -132,7 +132,8 @@ fn exact_quantiles_do_not_ship_the_values() {
 fn an_answer_that_cannot_be_held_is_refused() {
     let data = data(80_000, 5, |_, row| (row, None));
     let query = query(&data, &["lpad(name, 1000)"], &[(Function::Count, "*")]);
-    assert_eq!(Tasks::run(&data, &query, 4, 0).0.err(), Some(Error::TooLarge));
+    let error = Tasks::run(&data, &query, 4, 0).0.err();
+    assert!(matches!(&error, Some(Error::OverLimit(why)) if why.contains("64 MiB")), "{error:?}");
 }
 
 #[test]

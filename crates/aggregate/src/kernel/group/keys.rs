@@ -59,9 +59,10 @@ impl Column {
 
     /// Takes along only the part of the heap that the rows name.
     pub fn take(&self, rows: &[u32]) -> Self {
-        let Words { values, nulls } = self.view().take(rows);
-        let nulls = nulls.map_or(Vec::new(), |nulls| (!nulls.inner()).set_indices_u32().collect());
-        let mut taken = Self { words: values.into_owned(), nulls, heap: Heap::default() };
+        let words = Words::dense(&self.words[..]).take(rows).values.into_owned();
+        let mut nulls = if self.nulls.is_empty() { Vec::new() } else { indices(&words, |word| word == 0) };
+        nulls.retain(|&row| self.nulls.binary_search(&rows[row as usize]).is_ok());
+        let mut taken = Self { words, nulls, heap: Heap::default() };
         if !self.heap.is_empty() {
             let mut named = indices(&taken.words, |word| word < 0);
             named.retain(|&row| (!taken.words[row as usize] as usize) < self.heap.len());

@@ -103,7 +103,7 @@ impl Ask {
                 depth: Depth { winners, named: leaders.depth },
             }),
             Question::Page(groups) => groups.screened().map(|hashes| Screening::Only(Pools::of(hashes))),
-            Question::Frequencies { .. } | Question::Histograms { .. } => None,
+            Question::Frequencies { .. } | Question::Histograms { .. } | Question::Ranged(_) => None,
         }
     }
 
@@ -132,6 +132,11 @@ impl Scanned {
         let of_weights = |it: &Weights| size_of_val(&it.hashes[..]) + size_of_val(&it.excesses[..]);
         self.partial.bytes()
             + self.unread.iter().flat_map(|(it, _)| &it.weights).map(of_weights).sum::<usize>()
+    }
+
+    /// Unless rows were left unread.
+    pub(super) fn whole(&self) -> Option<&Partial> {
+        self.unread.is_none().then_some(&self.partial)
     }
 
     /// See [`Partial::for_pass`].

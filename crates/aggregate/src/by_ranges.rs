@@ -1,0 +1,42 @@
+//! Answers an [`Aggregation`] a [range](crate::rounds::ranges) at a time, for a caller that needs no more at once.
+
+use expr::ValueType;
+use host::Priority;
+
+use crate::finish::Page;
+use crate::rounds::{Groups, Ranged, Step};
+use crate::run::compute;
+use crate::{Aggregate, Aggregation, Buckets, Finished, Function, Result, Scatter, Weights};
+
+/// `by` are the places of the keys that decide which range a group is in.
+impl Aggregation {
+    /// Not if one of its aggregates scans the rows again for the groups that it has found.
+    pub fn may_go_by_ranges(&self) -> bool {
+        let scans_again = |aggregate: &Aggregate| match aggregate.function {
+            Function::ApproxTopK(_) => true,
+            Function::QuantileDisc(_) => aggregate.ty() == Ok(ValueType::Numeric),
+            _ => false,
+        };
+        !self.keys.is_empty() && !self.aggregates.iter().any(scans_again)
+    }
+
+    pub async fn weigh(&self, by: &[usize], scatter: &dyn Scatter) -> Result<Weights> {
+        let ask = Ranged { by: by.into(), step: Step::Weights }.into();
+        Ok(scatter.scatter(&self.job()?, &ask).await?.into_weights())
+    }
+
+    /// All the groups of a range, wanted or not, in no particular order.
+    pub async fn run_range(&self, by: &[usize], range: Buckets, scatter: &dyn Scatter) -> Result<Finished> {
+        let ((job, recipes), bounds) = (self.plan()?, self.bounds()?);
+        let reply =
+            scatter.scatter(&job, &Ranged { by: by.into(), step: Step::Groups(range) }.into()).await?;
+        let finish = move || {
+            let partial = reply.into_groups(&job)?;
+            let page = Page { scatter: None, job: &job, partial: &partial, groups: &Groups::ALL };
+            // It asks nobody, and so waits for nothing.
+            let columns = futures::executor::block_on(page.columns(&recipes))?;
+            Ok(Finished { rows: partial.len(), columns, bounds })
+        };
+        compute(scatter, Priority::Normal, finish).await
+    }
+}

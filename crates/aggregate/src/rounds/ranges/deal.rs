@@ -1,0 +1,95 @@
+//! A task's groups in packed blocks, and the index by which those of a range are found.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::sorted::Sorted;
+use super::{Buckets, Dealt, Step};
+use crate::{Ask, Error, Job, Partial, Reply, Result, Scanned};
+
+/// A lighter block would be mostly overhead. A heavier one would often be wider than a range.
+const BLOCK_WEIGHT: u64 = 48 << 10;
+
+/// The blocks themselves are one run of bytes, which the caller keeps wherever it likes.
+pub struct Deal {
+    groups: usize,
+    /// Packed, as they travel.
+    weights: Box<[u8]>,
+    /// In order, each with where its bytes end.
+    blocks: Vec<(Buckets, u32)>,
+}
+
+impl Scanned {
+    /// Whether `ask` is to be answered from a [`Deal`].
+    pub fn is_to_be_dealt(&self, ask: &Ask) -> bool {
+        self.whole().zip(ask.ranged()).is_some_and(|(partial, ranged)| ranged.is_for_a_deal_of(partial.len()))
+    }
+
+    pub fn deal(&self, job: &Job, ask: &Ask) -> Result<(Deal, Vec<u8>)> {
+        let (partial, by) = self.whole().zip(ask.dealt_by()).ok_or(Error::Mismatch)?;
+        let none = Partial::empty(job);
+        let partial = if partial.is_empty() { &none } else { partial };
+        partial.check(job)?;
+        let sorted = Sorted::new(partial, by)?;
+        let (weights, mut blocks, mut bytes) = (sorted.weights(job), Vec::new(), Vec::new());
+        for (run, _) in weights.cut(BLOCK_WEIGHT) {
+            bytes = postcard::to_extend(&sorted.take(run), bytes).map_err(|_| Error::Mismatch)?;
+            blocks.push((run, bytes.len().try_into().map_err(|_| Error::TooLarge)?));
+        }
+        let weights = postcard::to_stdvec(&weights).map_err(|_| Error::Mismatch)?.into();
+        Ok((Deal { groups: partial.len(), weights, blocks }, bytes))
+    }
+}
+
+impl Deal {
+    /// Of a question that is [dealt by](Ask::dealt_by) the same keys.
+    pub fn can_answer(&self, ask: &Ask) -> bool {
+        ask.ranged().is_some_and(|ranged| ranged.is_for_a_deal_of(self.groups))
+    }
+
+    /// Which of its bytes [`Deal::answer`] needs.
+    pub fn bytes_for(&self, ask: &Ask) -> Range<usize> {
+        let blocks = self.blocks_for(ask);
+        self.start_of(blocks.start)..self.start_of(blocks.end)
+    }
+
+    /// It unpacks at most one block, and only a light one.
+    pub fn answer(&self, job: &Job, ask: &Ask, mut bytes: Bytes) -> Result<Reply> {
+        let ranged =
+            ask.ranged().filter(|_| bytes.len() == self.bytes_for(ask).len()).ok_or(Error::Mismatch)?;
+        let mut dealt = Dealt::default();
+        match (ranged.step, &self.blocks[self.blocks_for(ask)]) {
+            (Step::FirstPage { .. }, _) => {}
+            (Step::Weights, _) => {
+                dealt.weights = postcard::from_bytes(&self.weights).map_err(|_| Error::Mismatch)?;
+            }
+            (Step::Groups(range), [(wider, _)]) if wider.len > range.len => {
+                return ranged.answer(&unpack(&bytes, job)?, job);
+            }
+            (Step::Groups(_), _) => {
+                let mut next = |block: usize| bytes.split_to(self.start_of(block + 1) - self.start_of(block));
+                dealt.blocks =
+                    self.blocks_for(ask).map(|block| (self.blocks[block].0, next(block))).collect();
+            }
+        }
+        Ok(dealt.into())
+    }
+
+    fn blocks_for(&self, ask: &Ask) -> Range<usize> {
+        let Some(Step::Groups(range)) = ask.ranged().map(|ranged| ranged.step) else { return 0..0 };
+        let first = self.blocks.partition_point(|(run, _)| run.numbers().end <= range.numbers().start);
+        first
+            ..first
+                + self.blocks[first..].partition_point(|(run, _)| run.numbers().start < range.numbers().end)
+    }
+
+    fn start_of(&self, block: usize) -> usize {
+        block.checked_sub(1).map_or(0, |before| self.blocks[before].1 as usize)
+    }
+}
+
+pub(super) fn unpack(block: &[u8], job: &Job) -> Result<Partial> {
+    let partial: Partial = postcard::from_bytes(block).map_err(|_| Error::Mismatch)?;
+    partial.check(job).map(|()| partial)
+}

@@ -1,0 +1,122 @@
+//! A partial result in the order of its buckets, so that taking a run of them costs only what is taken.
+
+use std::borrow::Cow;
+
+use super::{BUCKET_BITS, BUCKETS, Buckets, Weights};
+use crate::state::{Ranks, State, Tally};
+use crate::{Error, Job, Measure, Partial, Result};
+
+/// So many hashes stay in the cache.
+const HASHED_AT_ONCE: usize = 2048;
+
+pub(super) struct Sorted<'a> {
+    partial: &'a Partial,
+    groups: Order,
+    /// For each state that lists values, those and their order.
+    lists: Vec<Option<(Cow<'a, Tally>, Order)>>,
+    /// Where each group is in `groups`, if there are lists.
+    places: Vec<u32>,
+}
+
+/// Things by their buckets.
+struct Order {
+    items: Vec<u32>,
+    /// Where each bucket's begin, and where the last one's end.
+    starts: Vec<u32>,
+}
+
+impl Order {
+    fn new(buckets: &[u16]) -> Self {
+        let mut starts = vec![0; BUCKETS + 1];
+        buckets.iter().for_each(|&bucket| starts[usize::from(bucket) + 1] += 1);
+        (0..BUCKETS).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
+        let (mut items, mut next) = (vec![0; buckets.len()], starts.clone());
+        for (item, &bucket) in (0..).zip(buckets) {
+            let next = &mut next[usize::from(bucket)];
+            items[*next as usize] = item;
+            *next += 1;
+        }
+        Self { items, starts }
+    }
+
+    fn of(&self, run: Buckets) -> &[u32] {
+        &self.items[self.starts[run.numbers().start] as usize..self.starts[run.numbers().end] as usize]
+    }
+
+    /// Shares out what all the items take.
+    fn weights(&self, bytes: usize) -> Weights {
+        let each = bytes.div_ceil(self.items.len().max(1)) as u64;
+        Weights(self.starts.windows(2).map(|ends| u64::from(ends[1] - ends[0]) * each).collect())
+    }
+}
+
+impl<'a> Sorted<'a> {
+    pub fn new(partial: &'a Partial, by: &[usize]) -> Result<Self> {
+        let buckets = buckets_of(partial, by)?;
+        let in_order = |tally: Cow<'a, Tally>| {
+            let theirs = tally.groups.iter().map(|&group| buckets.get(group as usize).copied());
+            let order = Order::new(&theirs.collect::<Option<Vec<_>>>().ok_or(Error::Mismatch)?);
+            Ok((tally, order))
+        };
+        let lists = partial.states.iter().map(|state| list_of(state).map(in_order).transpose());
+        let (lists, groups) = (lists.collect::<Result<Vec<_>>>()?, Order::new(&buckets));
+        let mut places = Vec::new();
+        if lists.iter().any(Option::is_some) {
+            places.resize(partial.len(), 0);
+            (0..).zip(&groups.items).for_each(|(place, &group)| places[group as usize] = place);
+        }
+        Ok(Self { partial, groups, lists, places })
+    }
+
+    pub fn weights(&self, job: &Job) -> Weights {
+        let states = self.partial.states.iter().zip(&job.measures).zip(&self.lists);
+        let bytes = |((state, measure), _): ((&State, &Measure), _)| {
+            state.bytes().max(self.partial.len() * measure.group_bytes())
+        };
+        let of_groups: usize = states.filter(|(_, list)| list.is_none()).map(bytes).sum();
+        let mut weights = self.groups.weights(self.partial.keys.bytes() + of_groups);
+        self.lists.iter().flatten().for_each(|(tally, order)| weights.add(&order.weights(tally.bytes())));
+        weights
+    }
+
+    pub fn take(&self, run: Buckets) -> Partial {
+        let (groups, before) = (self.groups.of(run), self.groups.starts[run.numbers().start]);
+        let take = |(state, list): (&State, &Option<(Cow<Tally>, Order)>)| {
+            let Some((tally, order)) = list else { return state.take(groups, self.partial.len()) };
+            let mut tally = tally.entries(order.of(run));
+            tally.groups.iter_mut().for_each(|group| *group = (self.places[*group as usize] - before).into());
+            if !matches!(state, State::Ranks(_)) {
+                return State::Tally(tally);
+            }
+            // They leave their task, so nothing may tell their rows.
+            let mut ranks = Ranks::default();
+            ranks.add(&tally.groups, &tally.values.words);
+            State::Ranks(ranks.sorted())
+        };
+        let states = self.partial.states.iter().zip(&self.lists).map(take).collect();
+        Partial { keys: self.partial.keys.take(groups), states }
+    }
+}
+
+fn buckets_of(partial: &Partial, by: &[usize]) -> Result<Vec<u16>> {
+    let columns = by.iter().map(|&place| partial.keys.columns.get(place).ok_or(Error::Mismatch));
+    let (columns, mut buckets) = (columns.collect::<Result<Vec<_>>>()?, Vec::with_capacity(partial.len()));
+    for first in (0..partial.len()).step_by(HASHED_AT_ONCE) {
+        let mut hashes = vec![0; HASHED_AT_ONCE.min(partial.len() - first)];
+        columns.iter().for_each(|column| column.hash_into(first, &mut hashes));
+        buckets.extend(hashes.into_iter().map(|hash| (hash >> (64 - BUCKET_BITS)) as u16));
+    }
+    Ok(buckets)
+}
+
+fn list_of(state: &State) -> Option<Cow<'_, Tally>> {
+    match state {
+        State::Tally(tally) => Some(Cow::Borrowed(tally)),
+        State::Ranks(ranks) => {
+            let mut tally = Tally::default();
+            ranks.pairs().for_each(|(group, value)| tally.push(group as u32, value, 1));
+            Some(Cow::Owned(tally))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,156 @@
+//! Where a lead keeps the tasks that it has [dealt](aggregate::Deal), until all their ranges have been asked for.
+//!
+//! Losing one costs only time (invariant 7). But a task that was computed again for each range would cost the square of its
+//! size, so unlike a cache the shelves make way for nothing. What does not fit a small allowance goes to [disk](crate::spill).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aggregate::{Ask, Deal, Job, Reply};
+use bytes::Bytes;
+use layout::Digest;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
+
+use crate::Node;
+use crate::error::Failure;
+use crate::protocol::{Done, Effort, Origin};
+use crate::spill::{Spill, Spilled};
+
+/// For the blocks of all queries together.
+const MEMORY_BYTES: usize = 16 << 20;
+/// A query's tasks stay for this long after any was last asked for, and for as long again as the query has run: a lead that
+/// is done with a round must wait for the slowest.
+const LEAST_STAY: Duration = Duration::from_secs(20);
+const MOST_STAY: Duration = Duration::from_secs(600);
+
+pub(crate) struct Shelves {
+    queries: Arc<Mutex<BTreeMap<u64, Shelf>>>,
+    memory: Arc<Semaphore>,
+}
+
+/// One query's tasks.
+struct Shelf {
+    began: Instant,
+    until: Instant,
+    tasks: BTreeMap<Digest, Arc<Shelved>>,
+    spill: Arc<OnceCell<Arc<Spill>>>,
+}
+
+pub(crate) struct Shelved {
+    deal: Deal,
+    blocks: Blocks,
+    /// It counts only in the round that computed the task.
+    effort: (Effort, u32),
+}
+
+enum Blocks {
+    InMemory { bytes: Bytes, _room: OwnedSemaphorePermit },
+    OnDisk(Spilled),
+}
+
+impl Default for Shelves {
+    fn default() -> Self {
+        Self { queries: Arc::default(), memory: Arc::new(Semaphore::new(MEMORY_BYTES)) }
+    }
+}
+
+impl Shelf {
+    fn renew(&mut self, origin: &Origin) -> &mut Self {
+        let stay = LEAST_STAY.saturating_add(origin.claim.age.max(self.began.elapsed()));
+        self.until = Instant::now() + stay.min(MOST_STAY);
+        self
+    }
+}
+
+impl Shelves {
+    pub fn has(&self, name: Digest, ask: &Ask) -> bool {
+        self.queries
+            .lock()
+            .values()
+            .filter_map(|shelf| shelf.tasks.get(&name))
+            .any(|it| it.deal.can_answer(ask))
+    }
+
+    /// `None` if the task must be computed.
+    pub async fn answer(
+        &self,
+        node: &Node,
+        name: Digest,
+        origin: &Origin,
+        job: &Job,
+        ask: &Ask,
+    ) -> Option<Done<Reply>> {
+        let task = self.queries.lock().get_mut(&origin.claim.query)?.renew(origin).tasks.get(&name)?.clone();
+        if task.deal.can_answer(ask) { task.answer(node, origin, job, ask).await.ok() } else { None }
+    }
+
+    pub async fn put(
+        &self,
+        node: &Node,
+        name: Digest,
+        origin: &Origin,
+        (deal, blocks): (Deal, Vec<u8>),
+        effort: (Effort, u32),
+    ) -> Result<Arc<Shelved>, Failure> {
+        let is_forced_out = origin.options.ranges == Some(true) && !blocks.is_empty();
+        let bytes = u32::try_from(blocks.len()).ok().filter(|_| !is_forced_out);
+        let blocks = match bytes.and_then(|bytes| self.memory.clone().try_acquire_many_owned(bytes).ok()) {
+            Some(room) => Blocks::InMemory { bytes: blocks.into_boxed_slice().into(), _room: room },
+            None => {
+                let spill = self.with_shelf(origin, |shelf| shelf.spill.clone());
+                let spill = spill.get_or_try_init(|| Spill::new(&node.host)).await?;
+                Blocks::OnDisk(spill.write(&node.host, blocks).await?)
+            }
+        };
+        let task = Arc::new(Shelved { deal, blocks, effort });
+        self.with_shelf(origin, |shelf| shelf.tasks.insert(name, task.clone()));
+        Ok(task)
+    }
+
+    fn with_shelf<T>(&self, origin: &Origin, work: impl FnOnce(&mut Shelf) -> T) -> T {
+        let (query, now, mut queries) = (origin.claim.query, Instant::now(), self.queries.lock());
+        let shelf = queries.entry(query).or_insert_with(|| {
+            tokio::spawn(clear_when_unused(self.queries.clone(), query));
+            Shelf { began: now, until: now, tasks: BTreeMap::new(), spill: Arc::default() }
+        });
+        work(shelf.renew(origin))
+    }
+}
+
+async fn clear_when_unused(queries: Arc<Mutex<BTreeMap<u64, Shelf>>>, query: u64) {
+    let end_of_stay = || {
+        let mut queries = queries.lock();
+        let until = Some(queries.get(&query)?.until).filter(|&until| until > Instant::now());
+        if until.is_none() {
+            queries.remove(&query);
+        }
+        until
+    };
+    while let Some(until) = end_of_stay() {
+        sleep_until(until).await;
+    }
+}
+
+impl Shelved {
+    pub async fn answer(
+        &self,
+        node: &Node,
+        origin: &Origin,
+        job: &Job,
+        ask: &Ask,
+    ) -> Result<Done<Reply>, Failure> {
+        let (wanted, (effort, round)) = (self.deal.bytes_for(ask), &self.effort);
+        let bytes = match &self.blocks {
+            Blocks::InMemory { bytes, .. } => bytes.slice(wanted),
+            Blocks::OnDisk(spilled) => spilled.read(&node.host, wanted).await?,
+        };
+        let effort = match *round == origin.round {
+            true => effort.clone(),
+            false => Effort { rebuilt: effort.rebuilt, ..Effort::default() },
+        };
+        Ok(Done { value: self.deal.answer(job, ask, bytes)?, effort })
+    }
+}

@@ -1,0 +1,169 @@
+//! A file for what one query needs again and memory has no room for.
+//!
+//! A task's groups may be single rows of several families, which no disk may show together (invariant 1). So the file is
+//! encrypted under a key that is only in memory, by which a rotten one is noticed too. It has no name once it is open, so
+//! it goes with its query or its process. Nothing is synced.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use host::{File, Host};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+
+use crate::error::{Failure, unable};
+
+const DIR: &str = "spill";
+/// So much is sealed together, and so is read together.
+const CHUNK: usize = 4096;
+const SEALED_CHUNK: usize = CHUNK + MAX_TAG_LEN;
+const WRITTEN_AT_ONCE: usize = 64 * CHUNK;
+/// So much is read from the kernel's cache and decrypted in less time than it takes to wake another thread.
+const INLINE_BYTES: usize = 64 << 10;
+
+pub(crate) struct Spill {
+    host: Host,
+    /// Only dropping takes it.
+    file: Option<Arc<dyn File>>,
+    cipher: LessSafeKey,
+    len: AtomicU64,
+}
+
+/// Where one run of bytes is.
+#[derive(Clone)]
+pub(crate) struct Spilled {
+    spill: Arc<Spill>,
+    start: u64,
+    len: usize,
+}
+
+/// No place in a file is written twice.
+fn nonce(offset: u64) -> Nonce {
+    let bytes = u128::from(offset).to_le_bytes();
+    Nonce::assume_unique_for_key(*bytes.first_chunk().expect("a nonce is shorter"))
+}
+
+fn sealed_len(len: usize) -> usize {
+    len + len.div_ceil(CHUNK) * MAX_TAG_LEN
+}
+
+impl Spill {
+    pub async fn new(host: &Host) -> Result<Arc<Self>, Failure> {
+        let (disk, name) = (host.disk().clone(), format!("{DIR}/{:x}", host.random()));
+        let create = move || {
+            let file = disk.create(&name)?;
+            // Any other is open too, or is empty and was left by a crash.
+            disk.list(DIR)?.iter().for_each(|name| _ = disk.remove(&format!("{DIR}/{name}")));
+            io::Result::Ok(file)
+        };
+        let file = Some(host.blocking(create).await.map_err(unable)?);
+        let key = UnboundKey::new(&AES_256_GCM, &host.random_key()).expect("it has 256 bits");
+        Ok(Arc::new(Self { host: host.clone(), file, cipher: LessSafeKey::new(key), len: 0.into() }))
+    }
+
+    fn file(&self) -> &dyn File {
+        self.file.as_deref().expect("it has not been dropped")
+    }
+
+    /// The file takes at most half of the room that appends would have without it.
+    pub async fn write(self: &Arc<Self>, host: &Host, bytes: Vec<u8>) -> Result<Spilled, Failure> {
+        let (spill, disk, len) = (self.clone(), host.disk().clone(), sealed_len(bytes.len()) as u64);
+        let write = move || {
+            let (start, spare) = (spill.len.fetch_add(len, Relaxed), store::spare_bytes(&*disk));
+            if start + 2 * len > spare {
+                return Err(Failure::Data(aggregate::Error::OverLimit(format!(
+                    "the query's groups need more than half of a peer's free disk, which is {} MiB; \
+                     ask for fewer groups, or make room",
+                    (start + spare) >> 20
+                ))));
+            }
+            spill.seal(&bytes, start).map_err(unable)?;
+            Ok(Spilled { spill, start, len: bytes.len() })
+        };
+        host.blocking(write).await
+    }
+
+    fn seal(&self, bytes: &[u8], mut offset: u64) -> io::Result<()> {
+        let mut sealed = Vec::with_capacity(sealed_len(WRITTEN_AT_ONCE));
+        for part in bytes.chunks(WRITTEN_AT_ONCE) {
+            sealed.clear();
+            for chunk in part.chunks(CHUNK) {
+                let (start, nonce) = (sealed.len(), nonce(offset + sealed.len() as u64));
+                sealed.extend_from_slice(chunk);
+                let tag = self.cipher.seal_in_place_separate_tag(nonce, Aad::empty(), &mut sealed[start..]);
+                sealed.extend_from_slice(tag.map_err(|_| io::ErrorKind::InvalidInput)?.as_ref());
+            }
+            self.file().write_at(&sealed, offset)?;
+            offset += sealed.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+/// Closing it frees its blocks, which may wait for the disk.
+impl Drop for Spill {
+    fn drop(&mut self) {
+        let file = self.file.take();
+        drop(self.host.blocking(move || drop(file)));
+    }
+}
+
+impl Spilled {
+    pub async fn read(&self, host: &Host, wanted: Range<usize>) -> Result<Bytes, Failure> {
+        if wanted.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let skipped = wanted.start / CHUNK * CHUNK;
+        let offset = self.start + sealed_len(skipped) as u64;
+        let mut sealed = vec![0; sealed_len(wanted.end.next_multiple_of(CHUNK).min(self.len) - skipped)];
+        let spill = self.spill.clone();
+        let plain = if sealed.len() <= INLINE_BYTES && spill.file().read_cached(&mut sealed, offset) {
+            open(&spill.cipher, sealed, offset)
+        } else {
+            let read = move || {
+                spill.file().read_at(&mut sealed, offset)?;
+                open(&spill.cipher, sealed, offset)
+            };
+            host.blocking(read).await
+        };
+        Ok(plain.map_err(unable)?.slice(wanted.start - skipped..wanted.end - skipped))
+    }
+}
+
+/// Decrypts the chunks that were read from `offset`, and closes the gaps that their tags leave.
+fn open(cipher: &LessSafeKey, mut bytes: Vec<u8>, offset: u64) -> io::Result<Bytes> {
+    let (mut opened, len) = (0, bytes.len());
+    for start in (0..len).step_by(SEALED_CHUNK) {
+        let (room, nonce) = (&mut bytes[opened..len.min(start + SEALED_CHUNK)], nonce(offset + start as u64));
+        let plain = cipher.open_within(nonce, Aad::empty(), room, start - opened..);
+        opened += plain.map_err(|_| io::ErrorKind::InvalidData)?.len();
+    }
+    bytes.truncate(opened);
+    Ok(bytes.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn any_part_is_read_back_but_the_file_shows_nothing_and_a_changed_one_is_not_believed() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = Host::real(dir.path());
+        let plain: Vec<u8> = (0..150_001u32).flat_map(u32::to_le_bytes).collect();
+        let spill = Spill::new(&host).await.unwrap();
+        let first = spill.write(&host, plain.clone()).await.unwrap();
+        let second = spill.write(&host, plain.clone()).await.unwrap();
+        for wanted in [0..0, 0..1, 4095..4097, 4096..8192, 5..500_000, 600_000..600_004, 0..600_004] {
+            assert_eq!(second.read(&host, wanted.clone()).await.unwrap(), plain[wanted]);
+        }
+        assert_eq!(host.disk().list(DIR).unwrap(), [""; 0]);
+        let stored = spill.file().read(2 * plain.len(), 0).unwrap();
+        assert!(!stored.windows(16).any(|window| *window == plain[1000..1016]));
+
+        spill.file().write_at(&[!stored[5000]], 5000).unwrap();
+        assert!(first.read(&host, 4096..4100).await.is_err() && first.read(&host, 0..4096).await.is_ok());
+    }
+}
