@@ -63,7 +63,7 @@ def load(peers: Peers, duck: duckdb.DuckDBPyConnection, days: int) -> None:
     for_duck = not duck.execute("SHOW TABLES").fetchall()
     duck.execute(f"CREATE TABLE IF NOT EXISTS flows ({COLUMNS})")
     for number, first in enumerate(range(0, days * 288 * (for_peers or for_duck), BUCKETS_IN_AN_APPEND)):
-        rows, body = duck.execute(FLOWS, [first]).to_arrow_table(), io.BytesIO()
+        rows, body = duck.sql(FLOWS, params=[first]).to_arrow_table(), io.BytesIO()
         if for_duck:
             duck.register("arrived", rows).execute("INSERT INTO flows FROM arrived")
         with pyarrow.ipc.new_stream(body, rows.schema) as writer:

@@ -67,10 +67,6 @@ class Forced:
             return self.cluster.ask(sql)
         return self.cluster.request("/v1/sql", json.dumps({"sql": sql, "ranges": True, "timeout_ms": 45_000} | keys))
 
-    def rounds(self, sql, **keys):
-        plan = self.ask("EXPLAIN ANALYZE " + sql, **keys)["rows"]
-        return next(int(line.split()[1].rstrip(",")) for [line] in plan if line.startswith("rounds:"))
-
 
 def rows(seed, count):
     """A few keys have most of them, and every column has NULLs."""
@@ -94,8 +90,7 @@ def twins(cluster, postgres):  # noqa: F811
 @pytest.mark.parametrize("sql", BY_RANGES + AT_THE_ROOT)
 def test_the_answer_is_that_of_postgresql(twins, sql):
     assert twins.check(WITH + sql, ordered="LIMIT" in sql)
-    took_other_rounds = twins.cluster.rounds(WITH + sql) != twins.cluster.rounds(WITH + sql, ranges=False)
-    assert took_other_rounds == (sql in BY_RANGES)
+    assert ("ranges of groups" in str(twins.cluster.ask(f"EXPLAIN ANALYZE {WITH}{sql}")["rows"])) == (sql in BY_RANGES)
 
 
 @pytest.mark.parametrize("sql", [

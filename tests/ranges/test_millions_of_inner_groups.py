@@ -58,13 +58,14 @@ def test_it_is_answered_within_each_peers_memory(reference, name):
     assert max(reference.cluster.memory_mib(peer, "RssAnon") for peer in range(14)) <= 256
 
 
-def test_the_rows_are_scanned_once_and_other_peers_finish_most_ranges(reference):
+def test_the_rows_are_scanned_once_and_other_peers_finish_ranges(reference):
     cluster = reference.cluster
     request = json.dumps({"sql": "EXPLAIN ANALYZE " + BILLING, "hedges": False, "timeout_ms": 80_000})
     before, plan = eventually(lambda: (rows_scanned(cluster), str(cluster.request("/v1/sql", request)["rows"])), "an answer")
     # A row may count once for its keys and once for its measure.
     assert rows_scanned(cluster) - before <= 3 * ROWS
-    assert int(re.search(r"rounds: (\d+)", plan)[1]) >= 8 and "ranges finished by other peers" in plan
+    ranges, elsewhere = map(int, re.search(r"ranges of groups: (\d+), finished by other peers: (\d+)", plan).groups())
+    assert ranges >= 8 and elsewhere > 0
 
 
 @pytest.mark.parametrize(("sql", "limit"), [

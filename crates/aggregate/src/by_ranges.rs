@@ -3,7 +3,7 @@
 use expr::ValueType;
 use host::Priority;
 
-use crate::finish::Page;
+use crate::finish::{Page, join};
 use crate::rounds::{Groups, Ranged, Step};
 use crate::run::compute;
 use crate::{Aggregate, Aggregation, Buckets, Finished, Function, Result, Scatter, Weights};
@@ -30,12 +30,16 @@ impl Aggregation {
         let ((job, recipes), bounds) = (self.plan()?, self.bounds()?);
         let reply =
             scatter.scatter(&job, &Ranged { by: by.into(), step: Step::Groups(range) }.into()).await?;
+        let by = by.to_vec();
         let finish = move || {
-            let partial = reply.into_groups(&job)?;
-            let page = Page { scatter: None, job: &job, partial: &partial, groups: &Groups::ALL };
-            // It asks nobody, and so waits for nothing.
-            let columns = futures::executor::block_on(page.columns(&recipes))?;
-            Ok(Finished { rows: partial.len(), columns, bounds })
+            let mut parts = Vec::new();
+            reply.each_part(&job, (&by, range), |partial| {
+                let page = Page { scatter: None, job: &job, partial: &partial, groups: &Groups::ALL };
+                // It asks nobody, and so waits for nothing.
+                parts.push((partial.len(), futures::executor::block_on(page.columns(&recipes))?));
+                Ok(())
+            })?;
+            join(parts).map(|(rows, columns)| Finished { rows, columns, bounds })
         };
         compute(scatter, Priority::Normal, finish).await
     }

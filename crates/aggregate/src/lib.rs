@@ -26,7 +26,7 @@ pub use expr::{Error, Result};
 pub use finish::Kept;
 pub use job::{Between, Job, Kind, Measure};
 pub use kernel::batch::{Batch, Input, Predicate};
-pub use kernel::group::{Grouper, Keys};
+pub use kernel::group::{Grouper, Keys, Repeats};
 pub use kernel::probe::Sieve;
 pub use rounds::screen::{
     Depth, Grader, Grades, Lack, Passes, Peek, Pooled, Pools, Scanned, Screen, Screening, Unread,

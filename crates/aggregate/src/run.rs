@@ -8,15 +8,11 @@ use host::Priority;
 
 use crate::finish::{Kept, Page, Recipe};
 use crate::kernel::group::ANSWER_BYTES;
-use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, leaders};
+use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, at_least, leaders};
 use crate::{Aggregation, Ask, Bound, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
 
 /// Fewer groups than this wait for no scan.
 const FEW_GROUPS: usize = 10_000;
-/// A page is a fair sample of the groups. From one of so many, the guess of their number is off by 3% on average.
-const SAMPLE_GROUPS: usize = 1024;
-/// So there are surely this part of as many as were guessed.
-const SURE_PART: f64 = 0.8;
 
 impl Aggregation {
     /// What the peers will be asked to compute.
@@ -173,11 +169,6 @@ impl Answer<'_> {
         self.kept = compute(self.scatter, priority, move || kept.add((rows, columns)).map(|()| kept)).await?;
         Ok(())
     }
-}
-
-/// How many groups there surely are, if so many were `seen` in this `share` of the hashes.
-fn at_least(seen: usize, share: f64) -> usize {
-    if seen < SAMPLE_GROUPS { seen } else { seen.max((seen as f64 / share * SURE_PART) as usize) }
 }
 
 pub(crate) async fn compute<T: Send + 'static>(

@@ -4,6 +4,7 @@
 //! named by query, and never serve another.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -59,7 +60,7 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
     }
     let (started, round, name) = (Instant::now(), origin.round, digest_of(&(name, ask.pass())));
     let mut rest = None;
-    let kept = match node.partials.get(name).map(|kept| (kept.partial.lack(ask), kept)) {
+    let mut kept = match node.partials.get(name).map(|kept| (kept.partial.lack(ask), kept)) {
         Some((Lack::Nothing, kept)) => kept,
         Some((Lack::Groups(ask), kept)) => {
             let ask = Arc::new(ask);
@@ -76,8 +77,11 @@ pub(crate) async fn answer<F: Future<Output = Result<Done<Scanned>, Failure>>>(
             Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, took: started.elapsed() })
         }
     };
-    if let Some(name) = shelved_as.filter(|_| kept.partial.is_to_be_dealt(ask)) {
-        return Box::pin(deal(node, name, origin, job, ask, kept)).await;
+    if let Some(name) = shelved_as.filter(|_| kept.partial.may_be_dealt(ask)) {
+        match Box::pin(deal(node, name, origin, job, ask, kept)).await? {
+            ControlFlow::Break(done) => return Ok(done),
+            ControlFlow::Continue(undealt) => kept = undealt,
+        }
     }
     let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
     let least = if is_first && !ask.is_last() { FOR_NEXT_ROUND } else { LEAST_STAY };
@@ -112,21 +116,31 @@ fn shelved_as(name: Digest, ask: &Ask) -> Option<Digest> {
     ask.dealt_by().map(|by| digest_of(&(name, by)))
 }
 
+/// Answers from a deal, or gives the result back if it has too few groups for one.
 async fn deal(
     node: &Node,
     name: Digest,
     origin: &Origin,
     job: &Arc<Job>,
     ask: &Arc<Ask>,
-    kept: Arc<Kept>,
-) -> Result<Done<Reply>, Failure> {
+    mut kept: Arc<Kept>,
+) -> Result<ControlFlow<Done<Reply>, Arc<Kept>>, Failure> {
     let (effort, asked) = ((kept.effort.clone(), kept.round), (job.clone(), ask.clone()));
     let room = memory::to_finish(node, kept.bytes).await;
     let priority =
         if kept.bytes < QUICKLY_DEALT_BYTES { Priority::Urgent } else { Priority::Scan(origin.claim) };
-    let dealt = node.host.compute(priority, move || kept.partial.deal(&asked.0, &asked.1)).await?;
+    let deal = move || {
+        let (job, ask) = asked;
+        Arc::get_mut(&mut kept).map(|kept| kept.partial.prepare_deal(&ask)).transpose()?;
+        kept.partial.deal(&job, &ask).map(|dealt| dealt.ok_or(kept))
+    };
+    let dealt = match node.host.compute(priority, deal).await? {
+        Ok(dealt) => dealt,
+        Err(kept) => return Ok(ControlFlow::Continue(kept)),
+    };
     drop(room);
-    node.partials.shelves.put(node, name, origin, dealt, effort).await?.answer(node, origin, job, ask).await
+    let shelved = node.partials.shelves.put(node, name, origin, dealt, effort).await?;
+    shelved.answer(node, origin, job, ask).await.map(ControlFlow::Break)
 }
 
 /// Does `work` on a partial result of so many `bytes`.
@@ -183,7 +197,7 @@ impl Partials {
     /// Several pages are asked for at once. If they all miss a task's result, one computes it while the others wait here.
     /// A hedge avoids other peers, and so does not wait.
     pub async fn turn(&self, task: Digest, portion: &Portion, ask: &Ask) -> Option<OwnedMutexGuard<()>> {
-        if !ask.is_one_of_several() || self.has(task, ask) {
+        if ask.page() == 0 && !ask.is_for_a_range() || self.has(task, ask) {
             return None;
         }
         let name = digest_of(&(task, ask.pass()));

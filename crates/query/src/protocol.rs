@@ -230,7 +230,7 @@ pub(crate) struct Number {
     pub rows: Rows,
     pub keys: Vec<Expr>,
     /// See [`Ask::lets_keys_repeat`].
-    pub may_repeat: bool,
+    pub may_repeat: aggregate::Repeats,
     pub measures: Vec<Measure>,
     /// Whether a [`Fold`] will follow, which needs each row's number.
     pub for_fold: bool,

@@ -59,9 +59,11 @@ pub struct Report {
     pub horizons: BTreeMap<String, i64>,
     pub rounds: u32,
     pub(crate) tasks: u64,
-    /// How many other peers have run for the root.
+    /// How many of the rounds were for a range of groups.
+    pub(crate) ranges: u32,
+    /// How many of those were finished by other peers than the root.
     #[serde(skip)]
-    pub(crate) errands: u32,
+    pub(crate) delegated: u32,
     pub decodings: Vec<Decoding>,
     pub more_decodings: usize,
     /// The peer in each slot of the groups of `decodings`. Only a traced query has them.
@@ -110,7 +112,8 @@ impl Report {
         self.network_bytes += other.network_bytes;
         self.rounds += other.rounds;
         self.tasks += other.tasks;
-        self.errands += other.errands;
+        self.ranges += other.ranges;
+        self.delegated += other.delegated;
         self.more_decodings += other.more_decodings;
         self.members.extend(other.members);
         self.bypassed.extend(other.bypassed);
@@ -135,8 +138,8 @@ impl fmt::Display for Report {
             "rounds: {}, slice tasks: {}, peers asked: {}",
             self.rounds, self.tasks, self.peers_asked
         )?;
-        if self.errands > 0 {
-            writeln!(f, "ranges finished by other peers: {}", self.errands)?;
+        if self.ranges > 0 {
+            writeln!(f, "ranges of groups: {}, finished by other peers: {}", self.ranges, self.delegated)?;
         }
         write!(f, "network bytes: {}", self.network_bytes)
     }

@@ -119,7 +119,7 @@ impl Kept {
     }
 }
 
-fn join(mut pages: Vec<Rows>) -> Result<Rows> {
+pub(crate) fn join(mut pages: Vec<Rows>) -> Result<Rows> {
     let mut columns = Vec::new();
     while pages.first().is_some_and(|(_, columns)| !columns.is_empty()) {
         let parts: Vec<ArrayRef> = pages.iter_mut().map(|(_, columns)| columns.remove(0)).collect();

@@ -9,11 +9,13 @@ mod numerics;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use expr::words::{double, flip};
 use expr::{Expr, ValueType};
 use futures::future::try_join_all;
 
 pub use self::kept::Kept;
+pub(crate) use self::kept::join;
 use self::measures::measures_of;
 use crate::kernel::group::Column;
 use crate::rounds::{Groups, Ranking, Search, refine};
@@ -184,12 +186,19 @@ impl Recipe {
 
     fn decimal_sums(&self, state: &State, len: usize) -> Result<ArrayRef> {
         let (least, most) = self.ty.limits().ok_or(Error::Mismatch)?;
+        if let State::Totals(totals) = state {
+            let sums = Vec::from_iter(totals.iter().map(|total| total.sum()));
+            if !sums.iter().all(|sum| (least..=most).contains(sum)) {
+                return Err(Error::TooManyDigits);
+            }
+            let present = NullBuffer::from(BooleanBuffer::collect_bool(len, |group| totals[group].count > 0));
+            let sums = Decimal128Array::new(sums.into(), Some(present).filter(|it| it.null_count() > 0));
+            return Ok(Arc::new(sums.with_data_type(self.ty.arrow())));
+        }
         let of_group = |group: usize| {
-            let (sum, count) = match state {
-                State::Totals(totals) => (Some(totals[group].sum()), totals[group].count),
-                _ => state.sum(group).map(|(sum, count)| (sum.to_integer(), count))?,
-            };
-            let sum = sum.filter(|sum| (least..=most).contains(sum)).ok_or(Error::TooManyDigits)?;
+            let (sum, count) = state.sum(group)?;
+            let sum =
+                sum.to_integer().filter(|sum| (least..=most).contains(sum)).ok_or(Error::TooManyDigits)?;
             Ok((count > 0).then_some(sum))
         };
         Ok(Arc::new(

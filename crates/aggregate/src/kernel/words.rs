@@ -75,3 +75,16 @@ pub(crate) fn each_where<T: Copy>(values: &[T], keep: impl Fn(T) -> bool, mut vi
     (0..).step_by(64).zip(whole).for_each(|(first, values)| visit_all(first, bits(values)));
     visit_all(whole.len() * 64, bits(rest));
 }
+
+/// A column of so many words stays in the cache.
+pub(crate) const STRETCH: usize = 1 << 15;
+
+/// Puts `cells[order[i]]` at `i`, in place. No cell may leave its [`STRETCH`].
+pub(crate) fn reorder<T: Default>(cells: &mut [T], order: &[u32]) {
+    let mut moved = Vec::new();
+    for (cells, order) in cells.chunks_mut(STRETCH).zip(order.chunks(STRETCH)) {
+        moved.clear();
+        moved.extend(order.iter().map(|&from| std::mem::take(&mut cells[from as usize % STRETCH])));
+        cells.swap_with_slice(&mut moved);
+    }
+}

@@ -20,7 +20,7 @@ use self::leaders::{Leaders, Standings};
 pub(crate) use self::leaders::{Ranking, leaders};
 pub use self::pages::PASS_BYTES;
 use self::pages::{Axis, Hashes, Source};
-pub(crate) use self::pages::{Groups, Pager};
+pub(crate) use self::pages::{Groups, Pager, at_least};
 use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
 use self::ranges::Dealt;
@@ -28,7 +28,7 @@ pub use self::ranges::{Buckets, Deal, Weights};
 pub(crate) use self::ranges::{Ranged, Step};
 use crate::kernel::group::Union;
 use crate::state::{State, Tally};
-use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
+use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Repeats, Result};
 
 /// All that the distributed side offers.
 #[async_trait]
@@ -138,12 +138,17 @@ impl Ask {
     }
 
     /// If it is for the top groups, most keys will never be looked at. A task may then give a key several numbers, and
-    /// leave it to the answer to join them.
-    pub fn lets_keys_repeat(&self, job: &Job) -> bool {
+    /// leave it to the answer to join them. So it may if its groups might go by ranges, which are merged in any case.
+    pub fn lets_keys_repeat(&self, job: &Job) -> Repeats {
         let is_small = |measure: &Measure| {
             matches!(State::new(measure, 0), State::Counts(_) | State::Totals(_) | State::Least(_))
         };
-        self.is_for_leaders() && job.measures.iter().all(is_small)
+        match () {
+            () if self.is_last() || !job.measures.iter().all(is_small) => Repeats::Never,
+            () if self.is_for_leaders() => Repeats::Rare,
+            () if self.dealt_by().is_some() => Repeats::OfPastTimes,
+            () => Repeats::Never,
+        }
     }
 
     /// Questions of the same pass can be put to the same [`Partial::for_pass`].

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Ask, Part, Question, Ranged, Reply, Scatter};
@@ -32,6 +33,10 @@ const MOST_FLYING: usize = 8;
 const FIRST_PAGE_PARTS: usize = 8;
 /// A pass should leave no peer with more partial results than this.
 pub const PASS_BYTES: usize = 40 << 20;
+/// A page is a fair sample of the groups. From one of so many, the guess of their number is off by 3% on average.
+const SAMPLE_GROUPS: usize = 1024;
+/// So there are surely this part of as many as were guessed.
+const SURE_PART: f64 = 0.8;
 
 /// Ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +140,23 @@ impl Groups {
         let hashes = keys.take(&likely).hashes();
         likely.into_iter().zip(hashes).filter(|&(_, hash)| is_wanted(hash)).collect()
     }
+}
+
+/// How many groups there surely are, if so many were `seen` in this `share` of the hashes.
+pub(crate) fn at_least(seen: usize, share: f64) -> usize {
+    if seen < SAMPLE_GROUPS { seen } else { seen.max((seen as f64 / share * SURE_PART) as usize) }
+}
+
+/// How many distinct keys there surely are.
+pub(super) fn distinct_at_least(keys: &Keys) -> usize {
+    if !keys.repeats {
+        return keys.len();
+    }
+    let sample = Groups::within(Hashes { first: 0, last: u64::MAX / 128 });
+    at_least(
+        sample.select(keys).into_iter().map(|(_, hash)| hash).sorted_unstable().dedup().count(),
+        sample.share(),
+    )
 }
 
 /// Drops the chosen rows with the greatest hashes until the rest fit, and lowers `last` to match.

@@ -39,7 +39,7 @@ pub use self::regression::{PairSums, Statistic};
 use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};
 pub(crate) use self::total::Total;
-use crate::kernel::words::named_words;
+use crate::kernel::words::{named_words, reorder};
 use crate::{Error, Kind, Measure, Result};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,6 +267,21 @@ impl State {
             Self::Frequent(sketch) => Self::Frequent(Box::new(sketch.take(groups))),
             Self::Ranks(_) | Self::Withheld => Self::Withheld,
         )
+    }
+
+    /// Whether it has one cell for each group, or nothing.
+    pub fn is_by_group(&self) -> bool {
+        !matches!(self, Self::Tally(_) | Self::Ranks(_) | Self::Frequent(_))
+    }
+
+    /// See [`reorder`]. Only for a state that [`Self::is_by_group`].
+    pub fn reorder(&mut self, order: &[u32]) {
+        with_cells!(
+            self,
+            |cells, _| reorder(cells, order),
+            Self::Running(sums) => sums.reorder(order),
+            other => assert!(other.is_by_group()),
+        );
     }
 
     /// Merges states into `len` groups. Each comes with the new numbers of its own.

@@ -65,7 +65,18 @@ impl Partial {
         self.keys.bytes() + self.states.iter().map(State::bytes).sum::<usize>()
     }
 
-    pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
+    pub fn merge(parts: Vec<Self>) -> Result<Self> {
+        Self::merge_in(parts, |union, parts| union.expecting(parts.iter().map(Self::len)))
+    }
+
+    /// The same, but quicker for many parts that have few keys in common.
+    pub(crate) fn merge_unlike(parts: Vec<Self>) -> Result<Self> {
+        Self::merge_in(parts, |union, parts| {
+            union.foreseeing(&Vec::from_iter(parts.iter().map(|it| &it.keys)))
+        })
+    }
+
+    fn merge_in(mut parts: Vec<Self>, prepare: impl FnOnce(Union, &[Self]) -> Union) -> Result<Self> {
         parts.retain(|part| !part.is_empty());
         if parts.len() <= 1 && !parts.iter().any(|part| part.keys.repeats) {
             let mut only = parts.pop().unwrap_or_default();
@@ -73,7 +84,7 @@ impl Partial {
             return Ok(only);
         }
         let measures = parts[0].states.len();
-        let mut union = Union::new(parts[0].keys.columns.len()).expecting(parts.iter().map(Self::len));
+        let mut union = prepare(Union::new(parts[0].keys.columns.len()), &parts);
         let numbers = parts.iter().map(|part| union.number(&part.keys)).collect::<Result<Vec<_>>>()?;
         let keys = union.finish();
         let mut by_measure = vec![Vec::new(); measures];

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::total::Total;
-use crate::kernel::words::indices;
+use crate::kernel::words::{indices, reorder};
 use crate::wire::Record;
 
 const VALUE_BITS: u32 = 40;
@@ -105,6 +105,15 @@ impl Running {
             groups.insert(groups.partition_point(|&other| other < group), group);
         }
         groups
+    }
+
+    /// See [`reorder`].
+    pub fn reorder(&mut self, order: &[u32]) {
+        reorder(&mut self.cells, order);
+        if !self.spilled.is_empty() {
+            self.spilled =
+                (0..).zip(order).filter_map(|(to, from)| Some((to, *self.spilled.get(from)?))).collect();
+        }
     }
 
     /// Keeps these groups, which are in order, and numbers them anew.

@@ -183,7 +183,14 @@ async fn number_here(
     keys: Vec<Expr>,
 ) -> Result<Done<Numbered>, Failure> {
     node.table(&portion.share.scan, asker).await?;
-    let number = Number { portion, rows, keys, may_repeat: false, measures: Vec::new(), for_fold: true };
+    let number = Number {
+        portion,
+        rows,
+        keys,
+        may_repeat: aggregate::Repeats::Never,
+        measures: Vec::new(),
+        for_fold: true,
+    };
     number.run(node, node.net.me()).await
 }
 

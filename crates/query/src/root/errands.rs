@@ -75,7 +75,7 @@ impl Root {
         let mut whole = self.report.lock();
         whole.network_bytes += meter.total();
         let (result, mut report) = reply?;
-        (report.peers_asked, report.errands) = (0, 1);
+        (report.peers_asked, report.delegated) = (0, report.ranges);
         whole.add(report);
         Some(result)
     }

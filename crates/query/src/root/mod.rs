@@ -321,6 +321,7 @@ impl Root {
 #[async_trait::async_trait]
 impl Scatter for Root {
     async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
+        self.report.lock().ranges += u32::from(ask.is_for_a_range());
         self.conclude(job, self.spawn_round(job, Some(ask)).await)
     }
 

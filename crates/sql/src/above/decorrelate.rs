@@ -54,7 +54,7 @@ fn either(first: Expr, second: Expr) -> Result<Expr> {
 }
 
 /// Whether the plan's rows come in the order of an `ORDER BY`.
-pub(super) fn is_sorted(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => {
             is_sorted(plan.inputs()[0])

@@ -46,6 +46,7 @@ use crate::context::Operators;
 use crate::gather::Leaf;
 use crate::typing::Budget;
 pub(crate) use checked::is_scalar_operation;
+pub(crate) use decorrelate::is_sorted;
 pub(crate) use execute::compute;
 pub(crate) use guard::used_bytes;
 pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};

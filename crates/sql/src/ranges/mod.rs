@@ -25,7 +25,7 @@ use self::collect::{Collected, best_of};
 pub use self::errand::Errand;
 pub(crate) use self::errand::Written;
 pub(crate) use self::regions::{Region, regions};
-use crate::above::{Gathered, INNER_ROWS, Yield, compute};
+use crate::above::{Gathered, INNER_ROWS, Yield, compute, is_sorted};
 use crate::gather::{Gather, Leaf};
 use crate::{Planner, SqlError, algebra};
 
@@ -223,13 +223,4 @@ fn in_a_set_order(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(operator))
     })?;
     Ok(sorted.data)
-}
-
-fn is_sorted(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => {
-            is_sorted(plan.inputs()[0])
-        }
-        _ => matches!(plan, LogicalPlan::Sort(_)),
-    }
 }

@@ -11,7 +11,7 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan, Operator};
 
-use crate::above::is_inner_join;
+use crate::above::{is_inner_join, is_sorted};
 use crate::gather::{Gather, Leaf, subquery};
 use crate::top::Needed;
 use crate::typing::{Budget, NUMERIC};
@@ -95,7 +95,12 @@ impl Search {
             way: way.clone(),
             gives_states,
         };
-        if matches!(&**plan, LogicalPlan::Aggregate(it) if !heeds_order(it) && inner.is_empty()) {
+        let has_states = match &**plan {
+            LogicalPlan::Aggregate(aggregate) => !heeds_order(aggregate) && inner.is_empty(),
+            LogicalPlan::Distinct(distinct) => !is_sorted(distinct.input()),
+            _ => false,
+        };
+        if has_states {
             self.found.extend(of_inputs[0].iter().rev().map(|way| region(way, true)));
         }
         let mut ways =
@@ -129,6 +134,9 @@ fn ways_of(plan: &LogicalPlan, of_inputs: Vec<Vec<Way>>) -> Vec<Way> {
                 way.project(&aggregate.group_expr, plan.schema());
                 way.bring_together(|key| !key.spellings.is_empty());
             }
+        }
+        LogicalPlan::Distinct(distinct) if !is_sorted(distinct.input()) => {
+            ways.iter_mut().for_each(|way| way.bring_together(|key| !key.spellings.is_empty()));
         }
         LogicalPlan::Window(window) => {
             let partitions_by = |key: &Key| {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::heap::{Hasher, Heap, Interner};
 use super::numberer::Numberer;
 use crate::kernel::text;
-use crate::kernel::words::{indices, mix, named_words, wide};
+use crate::kernel::words::{indices, mix, named_words, reorder, wide};
 use crate::{Error, Result};
 
 /// The most that the finished groups may take. Joining their pages doubles it for one column.
@@ -60,9 +60,7 @@ impl Column {
     /// Takes along only the part of the heap that the rows name.
     pub fn take(&self, rows: &[u32]) -> Self {
         let words = Words::dense(&self.words[..]).take(rows).values.into_owned();
-        let mut nulls = if self.nulls.is_empty() { Vec::new() } else { indices(&words, |word| word == 0) };
-        nulls.retain(|&row| self.nulls.binary_search(&rows[row as usize]).is_ok());
-        let mut taken = Self { words, nulls, heap: Heap::default() };
+        let mut taken = Self { nulls: self.nulls_among(&words, rows), words, heap: Heap::default() };
         if !self.heap.is_empty() {
             let mut named = indices(&taken.words, |word| word < 0);
             named.retain(|&row| (!taken.words[row as usize] as usize) < self.heap.len());
@@ -77,6 +75,19 @@ impl Column {
                 .for_each(|(&row, number)| taken.words[row as usize] = !i64::from(number));
         }
         taken
+    }
+
+    /// See [`reorder`].
+    pub fn reorder(&mut self, order: &[u32]) {
+        reorder(&mut self.words, order);
+        self.nulls = self.nulls_among(&self.words, order);
+    }
+
+    /// Which of some `rows`, whose `words` these are, are NULL.
+    fn nulls_among(&self, words: &[i64], rows: &[u32]) -> Vec<u32> {
+        let mut nulls = if self.nulls.is_empty() { Vec::new() } else { indices(words, |word| word == 0) };
+        nulls.retain(|&row| self.nulls.binary_search(&rows[row as usize]).is_ok());
+        nulls
     }
 
     /// Folds the values of the rows from `first` on into their hashes.
@@ -228,6 +239,12 @@ impl Keys {
         Self { repeats: self.repeats, ..Self::new(groups.len(), columns) }
     }
 
+    /// See [`reorder`].
+    pub(crate) fn reorder(&mut self, order: &[u32]) {
+        self.columns.iter_mut().for_each(|column| column.reorder(order));
+        self.fingerprints = Fingerprints::default();
+    }
+
     /// For each group, a hash of its key that is the same on every peer.
     pub(crate) fn hashes(&self) -> Vec<u64> {
         self.hashes_of(0..self.len)
@@ -262,6 +279,19 @@ impl Union {
     pub fn expecting(mut self, lens: impl Iterator<Item = usize>) -> Self {
         let (all, most) = lens.fold((0, 0), |(all, most), len| (all + len, len.max(most)));
         self.numberer.expected = most.max(all / 4);
+        self
+    }
+
+    /// For these `parts`, which have few keys in common.
+    pub fn foreseeing(mut self, parts: &[&Keys]) -> Self {
+        self.numberer.expected = parts.iter().map(|keys| keys.len).sum();
+        for place in 0..self.interners.len() {
+            // Strings will get other words.
+            let columns =
+                parts.iter().filter_map(|keys| keys.columns.get(place)).filter(|it| it.heap.is_empty());
+            self.numberer.foresee(place, columns);
+        }
+        self.numberer.reindex();
         self
     }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use expr::words::Words;
 use expr::{Expr, ValueType};
 use layout::Table;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heap::{Hasher, Heap, Interner, Namer};
 pub use self::keys::Keys;
@@ -18,12 +19,33 @@ pub(crate) use self::numberer::Numberer;
 use crate::kernel::batch::{Program, repeat_runs};
 use crate::{Batch, Result};
 
+/// The table of so many groups stays in the cache.
+const ERA_GROUPS: usize = 12_000;
+
+/// Which keys a task may give several numbers, to keep its table small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repeats {
+    Never,
+    Rare,
+    /// Those of a bucket of time that the rows have left. Rows are mostly in order of time, so few of those come back.
+    OfPastTimes,
+}
+
+/// The rows since a grouper last forgot its groups.
+struct Era {
+    /// The place of the key that is a bucket of time, and the number that it had in the first of those rows.
+    key: usize,
+    bucket: i64,
+    earlier_groups: usize,
+}
+
 pub struct Grouper {
     keys: Vec<Key>,
     numberer: Numberer,
     /// If the only key is a column of labels: the numbers of the tags met so far, or `u32::MAX`. Its length is a power
     /// of two.
     by_tag: Vec<u32>,
+    era: Option<Era>,
 }
 
 struct Key {
@@ -41,12 +63,15 @@ impl Grouper {
             Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
         };
         let (numberer, by_tag) = (Numberer::new(keys.len()), vec![u32::MAX]);
-        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag })
+        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag, era: None })
     }
 
     /// See [`Ask::lets_keys_repeat`](crate::Ask::lets_keys_repeat).
-    pub fn repeating(mut self, may_repeat: bool) -> Self {
-        if may_repeat {
+    pub fn repeating(mut self, may_repeat: Repeats) -> Self {
+        if may_repeat == Repeats::OfPastTimes {
+            let key = self.keys.iter().position(|key| key.buckets.is_some());
+            self.era = key.map(|key| Era { key, bucket: 0, earlier_groups: 0 });
+        } else if may_repeat == Repeats::Rare {
             self.numberer.may_repeat = true;
             self.keys.iter_mut().for_each(|key| key.interner = Interner::forgetful());
         }
@@ -80,6 +105,9 @@ impl Grouper {
             }
             keys => {
                 let columns = keys.iter_mut().map(|key| key.words(batch)).collect::<Result<Vec<_>>>()?;
+                if let Some(era) = &mut self.era {
+                    era.end_if_past(&columns[era.key].values, &mut self.numberer);
+                }
                 self.numberer.number(&columns, batch.rows, numbers);
             }
         }
@@ -119,6 +147,18 @@ impl Grouper {
             }
         }
         Ok(keys)
+    }
+}
+
+impl Era {
+    /// Before a batch of rows that have these `buckets`.
+    fn end_if_past(&mut self, buckets: &[i64], numberer: &mut Numberer) {
+        if numberer.len() - self.earlier_groups >= ERA_GROUPS
+            && let Some(&first) = buckets.first().filter(|_| !buckets.contains(&self.bucket))
+        {
+            numberer.forget(ERA_GROUPS);
+            (self.bucket, self.earlier_groups) = (first, numberer.len());
+        }
     }
 }
 

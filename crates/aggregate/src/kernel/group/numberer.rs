@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use expr::words::{Words, span};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
+use itertools::Itertools;
 
 use super::index::WordIndex;
 use super::keys::{Column, Keys};
@@ -131,6 +132,30 @@ impl Numberer {
         keys
     }
 
+    /// From now on, the tuples so far get new numbers if they come again. It makes room for so many `more`.
+    pub fn forget(&mut self, more: usize) {
+        match &mut self.index {
+            Index::Packed(index) if index.is_direct() => return,
+            Index::Packed(index) => *index = WordIndex::hashed_for(more).after(self.len as u32),
+            Index::Tuples(table) => *table = HashTable::with_capacity(more),
+        }
+        self.repeats = true;
+    }
+
+    /// Before the first rows, shows it some that will come in `column`. That spares it a packing for each.
+    pub fn foresee<'a>(&mut self, column: usize, parts: impl Iterator<Item = &'a Column>) {
+        let (field, mut ends) = (&mut self.fields[column], Vec::new());
+        for part in parts {
+            field.nullable |= !part.nulls.is_empty();
+            // The zeros that stand for NULL would stretch the range.
+            let present = part.words.iter().copied().filter(|&word| word != 0);
+            let span = if part.nulls.is_empty() { span(&part.words) } else { present.minmax().into_option() };
+            ends.extend(span.into_iter().flat_map(<[i64; 2]>::from));
+        }
+        let ends = Words::dense(ends);
+        field.widen([&ends, &ends], false);
+    }
+
     /// Appends each row's number to `numbers`.
     pub fn number(&mut self, columns: &[Words], rows: usize, numbers: &mut Vec<u32>) {
         assert!(
@@ -171,12 +196,12 @@ impl Numberer {
             && 1 << self.width() <= (self.rows_seen.max(self.expected) * CELLS_PER_ROW).max(1024)
     }
 
-    fn reindex(&mut self) {
+    pub(super) fn reindex(&mut self) {
         let kept: Vec<Words> = self.columns.iter().map(Column::view).collect();
         self.index = if self.width() <= 64 {
             let mut index = match self.suits_array() {
                 true => WordIndex::direct(self.width()),
-                false if self.may_repeat => WordIndex::hashed(),
+                false if self.may_repeat || self.repeats => WordIndex::hashed(),
                 false => WordIndex::hashed_for(self.expected.max(self.len)),
             };
             if self.repeats {

@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::sorted::Sorted;
+use super::sorted::{Sorted, sort_stretches};
 use super::{Buckets, Dealt, Step};
+use crate::rounds::pages::distinct_at_least;
 use crate::{Ask, Error, Job, Partial, Reply, Result, Scanned};
 
 /// A lighter block would be mostly overhead. A heavier one would often be wider than a range.
-const BLOCK_WEIGHT: u64 = 48 << 10;
+const BLOCK_WEIGHT: u64 = 32 << 10;
+/// About how many times smaller groups are when they are packed.
+pub(super) const USUAL_PACKING: usize = 5;
 
 /// The blocks themselves are one run of bytes, which the caller keeps wherever it likes.
 pub struct Deal {
@@ -21,24 +24,35 @@ pub struct Deal {
 }
 
 impl Scanned {
-    /// Whether `ask` is to be answered from a [`Deal`].
-    pub fn is_to_be_dealt(&self, ask: &Ask) -> bool {
+    /// Whether [`Self::deal`] may give anything. It takes no time to tell.
+    pub fn may_be_dealt(&self, ask: &Ask) -> bool {
         self.whole().zip(ask.ranged()).is_some_and(|(partial, ranged)| ranged.is_for_a_deal_of(partial.len()))
     }
 
-    pub fn deal(&self, job: &Job, ask: &Ask) -> Result<(Deal, Vec<u8>)> {
-        let (partial, by) = self.whole().zip(ask.dealt_by()).ok_or(Error::Mismatch)?;
+    /// Makes [`Self::deal`] quicker, by changing only the order of the groups.
+    pub fn prepare_deal(&mut self, ask: &Ask) -> Result<()> {
+        self.whole_mut().zip(ask.dealt_by()).map_or(Ok(()), |(partial, by)| sort_stretches(partial, by))
+    }
+
+    /// `None` if there are so few groups that `ask` is to be answered as usual.
+    pub fn deal(&self, job: &Job, ask: &Ask) -> Result<Option<(Deal, Vec<u8>)>> {
+        let (partial, ranged) = self.whole().zip(ask.ranged()).ok_or(Error::Mismatch)?;
+        let groups = distinct_at_least(&partial.keys);
+        if !ranged.is_for_a_deal_of(groups) {
+            return Ok(None);
+        }
         let none = Partial::empty(job);
         let partial = if partial.is_empty() { &none } else { partial };
         partial.check(job)?;
-        let sorted = Sorted::new(partial, by)?;
-        let (weights, mut blocks, mut bytes) = (sorted.weights(job), Vec::new(), Vec::new());
-        for (run, _) in weights.cut(BLOCK_WEIGHT) {
+        let sorted = Sorted::new(partial, &ranged.by)?;
+        let (weights, mut blocks) = (sorted.weights(job), Vec::new());
+        let mut bytes = Vec::with_capacity(weights.total() as usize / USUAL_PACKING);
+        for (run, _) in weights.cut(std::env::var("BLOCK").map_or(BLOCK_WEIGHT, |it| it.parse().unwrap())) {
             bytes = postcard::to_extend(&sorted.take(run), bytes).map_err(|_| Error::Mismatch)?;
             blocks.push((run, bytes.len().try_into().map_err(|_| Error::TooLarge)?));
         }
         let weights = postcard::to_stdvec(&weights).map_err(|_| Error::Mismatch)?.into();
-        Ok((Deal { groups: partial.len(), weights, blocks }, bytes))
+        Ok(Some((Deal { groups, weights, blocks }, bytes)))
     }
 }
 

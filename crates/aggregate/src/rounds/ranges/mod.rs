@@ -11,6 +11,7 @@ mod sorted;
 use std::ops::Range;
 
 use bytes::Bytes;
+use expr::checkpoint;
 use serde::{Deserialize, Serialize};
 
 pub use self::deal::Deal;
@@ -20,6 +21,8 @@ use crate::{Error, Job, Kind, Partial, Result};
 
 const BUCKET_BITS: u32 = 12;
 const BUCKETS: usize = 1 << BUCKET_BITS;
+/// Blocks of so many bytes are merged within the cache.
+const PART_BYTES: usize = 128 << 10;
 
 /// A run of buckets that comes of halving them all again and again. So two runs are apart, or one has the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,9 +129,8 @@ impl Ask {
         self.ranged().map(|ranged| &ranged.by[..])
     }
 
-    /// Whether other questions about the same partial results may be in flight beside it.
-    pub fn is_one_of_several(&self) -> bool {
-        self.page() > 0 || self.ranged().is_some_and(|ranged| matches!(ranged.step, Step::Groups(_)))
+    pub fn is_for_a_range(&self) -> bool {
+        self.ranged().is_some_and(|ranged| matches!(ranged.step, Step::Groups(_)))
     }
 }
 
@@ -163,14 +165,49 @@ impl Reply {
         self.dealt.unwrap_or_default().weights
     }
 
-    /// The answer to [`Step::Groups`], with the states of all measures. The groups of a bucket are close together.
-    pub(crate) fn into_groups(self, job: &Job) -> Result<Partial> {
-        let mut blocks = self.dealt.unwrap_or_default().blocks;
-        blocks.sort_by_key(|(buckets, _)| *buckets);
-        let unpack = |(_, block): (_, Bytes)| Ok(deal::unpack(&block, job)?.filled(job, |_| true));
-        let parts = blocks.into_iter().map(unpack).chain([Ok(self.partial)]).collect::<Result<_, Error>>()?;
-        Self::from(Partial::merge(parts)?).into_partial(job)
+    /// The answer to [`Step::Groups`], with the states of all measures. They are merged a few buckets at a time, so that the
+    /// table of keys stays in the cache. `visit` is called at least once.
+    pub(crate) fn each_part(
+        self,
+        job: &Job,
+        (by, range): (&[usize], Buckets),
+        mut visit: impl FnMut(Partial) -> Result<()>,
+    ) -> Result<()> {
+        let blocks = self.dealt.unwrap_or_default().blocks;
+        let len = width_of_parts(&blocks, range, self.partial.bytes());
+        let (wider, mut blocks): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|(run, _)| run.len > len);
+        let unpack = |(_, block): &(_, Bytes)| Ok(deal::unpack(block, job)?.filled(job, |_| true));
+        let merge = |blocks: &[_], rest| {
+            let parts = blocks.iter().map(unpack).chain([Ok(rest)]).collect::<Result<_>>()?;
+            Self::from(Partial::merge_unlike(parts)?).into_partial(job)
+        };
+        let rest = merge(&wider, self.partial)?;
+        blocks.sort_by_key(|(run, _)| *run);
+        let (rest, mut blocks) = (Sorted::new(&rest, by)?, &blocks[..]);
+        for first in range.numbers().step_by(len.into()) {
+            let part = Buckets { first: first as u16, len };
+            let within =
+                &blocks[..blocks.partition_point(|(run, _)| run.numbers().start < part.numbers().end)];
+            blocks = &blocks[within.len()..];
+            checkpoint(0)?;
+            visit(merge(within, rest.take(part))?)?;
+        }
+        if blocks.is_empty() && !range.numbers().is_empty() { Ok(()) } else { Err(Error::Mismatch) }
     }
+}
+
+/// How many buckets of a `range` to merge at a time. What is wider must be cut up first, so little may be. That includes
+/// the groups that came in no block, and have so many `unpacked_bytes`.
+fn width_of_parts(blocks: &[(Buckets, Bytes)], range: Buckets, unpacked_bytes: usize) -> u16 {
+    let wider_than = |len| {
+        let wider = blocks.iter().filter(|(run, _)| run.len > len);
+        wider.map(|(_, block)| block.len()).sum::<usize>() + unpacked_bytes / deal::USUAL_PACKING
+    };
+    let (all, mut len) = (wider_than(0), range.len.max(1));
+    while len > 1 && all / usize::from(range.len / len) > PART_BYTES && wider_than(len / 2) <= all / 4 {
+        len /= 2;
+    }
+    len
 }
 
 #[cfg(test)]

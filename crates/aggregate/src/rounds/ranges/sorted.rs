@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use super::{BUCKET_BITS, BUCKETS, Buckets, Weights};
+use crate::kernel::words::STRETCH;
 use crate::state::{Ranks, State, Tally};
 use crate::{Error, Job, Measure, Partial, Result};
 
@@ -96,6 +97,27 @@ impl<'a> Sorted<'a> {
         let states = self.partial.states.iter().zip(&self.lists).map(take).collect();
         Partial { keys: self.partial.keys.take(groups), states }
     }
+}
+
+/// Sorts each [`STRETCH`] of the groups by itself. Taking one run after another then reads each stretch from its start to
+/// its end, where nearly every group would have been a miss of the cache.
+pub(super) fn sort_stretches(partial: &mut Partial, by: &[usize]) -> Result<()> {
+    let len = partial.len();
+    let is_sound = partial.keys.columns.iter().all(|column| column.words.len() == len);
+    if len <= STRETCH
+        || !is_sound
+        || !partial.states.iter().all(|state| state.is_by_group() && state.fits(len))
+    {
+        return Ok(());
+    }
+    let mut order = Vec::with_capacity(len);
+    for buckets in buckets_of(partial, by)?.chunks(STRETCH) {
+        let first = order.len() as u32;
+        order.extend(Order::new(buckets).items.into_iter().map(|item| first + item));
+    }
+    partial.keys.reorder(&order);
+    partial.states.iter_mut().for_each(|state| state.reorder(&order));
+    Ok(())
 }
 
 fn buckets_of(partial: &Partial, by: &[usize]) -> Result<Vec<u16>> {

@@ -139,6 +139,10 @@ impl Scanned {
         self.unread.is_none().then_some(&self.partial)
     }
 
+    pub(super) fn whole_mut(&mut self) -> Option<&mut Partial> {
+        self.unread.is_none().then_some(&mut self.partial)
+    }
+
     /// See [`Partial::for_pass`].
     pub fn for_pass(self, ask: &Ask) -> Result<Self> {
         Ok(Self { partial: self.partial.for_pass(ask)?, ..self })
