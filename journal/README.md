@@ -93,6 +93,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
 - [A top-k across families that bounds first](screening.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
+- [Aggregates, windows and joins over millions of groups](ranges.md)
 - [Sums that cancel, and sketches](sketches.md)
 - [A coded second phase, against rebuilding the measure](second-phase.md)
 - [Rollups](rollups.md)

@@ -47,7 +47,7 @@ impl Scanned {
         let sorted = Sorted::new(partial, &ranged.by)?;
         let (weights, mut blocks) = (sorted.weights(job), Vec::new());
         let mut bytes = Vec::with_capacity(weights.total() as usize / USUAL_PACKING);
-        for (run, _) in weights.cut(std::env::var("BLOCK").map_or(BLOCK_WEIGHT, |it| it.parse().unwrap())) {
+        for (run, _) in weights.cut(BLOCK_WEIGHT) {
             bytes = postcard::to_extend(&sorted.take(run), bytes).map_err(|_| Error::Mismatch)?;
             blocks.push((run, bytes.len().try_into().map_err(|_| Error::TooLarge)?));
         }
