@@ -11,6 +11,7 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod guard;
 mod late;
 mod membership;
 mod metrics;
@@ -20,6 +21,7 @@ mod producers;
 mod running;
 mod salvage;
 pub mod scram;
+mod show;
 mod statement;
 mod status;
 mod trash;
@@ -41,7 +43,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Order, Permit, fingerprint};
+pub use access::{Order, Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
@@ -76,6 +78,7 @@ struct Parts {
     heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
+    usher: crowding::Usher,
     /// Held while a whole fragment is sent to another peer.
     handing_over: tokio::sync::Mutex<()>,
     /// The slots that this peer was given in the entries that `recover` gave up. It may have been sent them, whatever
@@ -109,8 +112,6 @@ impl Peer {
         let catalog =
             catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
-        // Only now is it known that this version can read all the files, and so may change them.
-        store.remove_unfinished().await;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
         let grace = Duration::from_millis(settings.grace_ms);
@@ -132,16 +133,21 @@ impl Peer {
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
+            usher: Default::default(),
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
+        peer.guard_catalog();
+        // Only now is it known that this version can read all the files, and so may change them.
+        peer.0.store.remove_unfinished().await;
         peer.start_asking_witnesses();
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
         peer.serve_errands();
+        peer.serve_as_usher();
         peer.serve_escrows();
         peer.serve_gates();
         peer.start_upkeep();

@@ -217,6 +217,7 @@ impl Peer {
             (None, Some(Undated::Addition { .. })) => (told_first, Some(if_it_waited)),
             (None, _) => (if_it_waited, options.sent_after),
         };
+        let asked = permit.asked_at(asked);
         if let Some((change, sent_after)) = undated.zip(sent_after)
             && permit.require(Role::Admin).is_ok()
             && at.is_none()
@@ -231,12 +232,17 @@ impl Peer {
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
-                let (mut text, mut report) = (self.explain(query.clone(), view).await, Report::default());
+                let (mut text, mut report) =
+                    (self.explain(query.clone(), view, latest).await, Report::default());
                 if analyze {
                     report = self.run_query(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());
                 }
                 Ok(Answer::rows(snapshot, Output::text("plan", &text), report))
+            }
+            Statement::ShowCreate(name) => {
+                let output = self.show_create(name, view).await?;
+                Ok(Answer { reads_only_catalog: true, ..Answer::rows(snapshot, output, Report::default()) })
             }
             _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
             _ if at.is_some() => {
@@ -332,7 +338,7 @@ impl Peer {
     }
 
     /// Answers `query` over exactly the appends that `snapshot` contains.
-    async fn run_query(
+    pub(crate) async fn run_query(
         &self,
         query: Query,
         snapshot: Snapshot,

@@ -8,6 +8,7 @@
 mod access;
 mod allocator;
 mod benchmark;
+mod certificate;
 mod config;
 mod connect;
 mod daemon;
@@ -17,6 +18,7 @@ mod drag;
 mod drain;
 mod forget;
 mod found;
+mod huge_pages;
 mod init;
 mod invitation;
 mod load;

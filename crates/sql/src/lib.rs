@@ -30,11 +30,11 @@ mod syntax;
 mod system;
 mod top;
 mod typing;
+mod write;
 
 pub use aggregate::{Bound, BoundKind};
 pub use convert::from_logical;
-pub use describe::write_rollup;
-pub use error::{Mistake, SqlError, place_of_error};
+pub use error::{Mistake, SqlError, advice_for_unknown_table, place_of_error};
 pub use functions::{scalar_functions, signatures};
 pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
@@ -42,3 +42,4 @@ pub use ranges::Errand;
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
 pub use syntax::{InTrash, TrashOrder};
+pub use write::{write_census, write_rollup, write_table, write_view};
