@@ -22,6 +22,7 @@ from pathlib import Path
 
 import duckdb
 import pyarrow.ipc
+
 from row_cost import Json, Peers, Rows
 
 COLUMNS = "ts TIMESTAMP NOT NULL, switch_id INT NOT NULL, bytes BIGINT NOT NULL, drops INT NOT NULL, vlan INT, port INT"

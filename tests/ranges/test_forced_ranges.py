@@ -45,15 +45,19 @@ BY_RANGES = [
     "SELECT count(*) FROM a, b WHERE a.k IS NOT DISTINCT FROM b.k AND a.t = b.t + 1",
     "SELECT * FROM sa FULL JOIN sb USING (s)",
     "SELECT count(*) FROM sa JOIN (SELECT s || '' AS s FROM back GROUP BY 1) AS computed USING (s)",
-    "SELECT count(*) FROM a JOIN (SELECT k::DECIMAL(9, 2) AS k FROM back GROUP BY 1) AS scaled USING (k)",
-    "SELECT count(*) FROM (SELECT d FROM sold GROUP BY 1) AS fine JOIN (SELECT d FROM back GROUP BY 1) AS o ON fine.d::INT = o.d::INT",
     *(f"SELECT name, count(*), max(x) FROM a {kind} JOIN names USING (k) GROUP BY name" for kind in ["", "LEFT"]),
     "SELECT name, max(x) FROM (SELECT name, t, sum(x) AS x FROM sold FULL JOIN names USING (k) GROUP BY 1, 2) AS j GROUP BY 1",
     "SELECT k, t FROM a WHERE x > (SELECT 3 * avg(x) FROM a)",
     "SELECT count(*) FROM back WHERE k IN (SELECT k FROM a GROUP BY k HAVING max(x) > 300)",
 ]
-# All of the other side's unmatched rows would be in each range.
-AT_THE_ROOT = ["SELECT name, count(*) FROM a RIGHT JOIN names USING (k) GROUP BY name", "SELECT k, t, rank() OVER (ORDER BY x) FROM a"]
+AT_THE_ROOT = [
+    "SELECT k, t, rank() OVER (ORDER BY x) FROM a",
+    # All of the other side's unmatched rows would be in each range.
+    "SELECT name, count(*) FROM a RIGHT JOIN names USING (k) GROUP BY name",
+    # Keys that match have different hashes.
+    "SELECT count(*) FROM a JOIN (SELECT k::DECIMAL(9, 2) AS k FROM back GROUP BY 1) AS scaled USING (k)",
+    "SELECT count(*) FROM (SELECT d FROM sold GROUP BY 1) AS fine JOIN (SELECT d FROM back GROUP BY 1) AS o ON fine.d::INT = o.d::INT",
+]
 
 
 class Forced:

@@ -71,8 +71,8 @@ def test_the_rows_are_scanned_once_and_other_peers_finish_ranges(reference):
 @pytest.mark.parametrize(("sql", "limit"), [
     ("SELECT region, rank() OVER (PARTITION BY region ORDER BY bytes) FROM r ORDER BY 2 DESC LIMIT 1", "the limit is 40 MiB"),
     ("SELECT rank() OVER (ORDER BY bytes) FROM b ORDER BY 1 DESC LIMIT 1", "over 64 MiB"),
-    ("SELECT quantile_disc(bytes, 0.5), quantile_disc(-bytes, 0.5) FROM b", "over 40 MiB"),
-    ("SELECT *, sum(bytes) OVER (PARTITION BY subscriber), -bytes FROM b", "over 96 MiB"),
+    ("SELECT quantile_disc(bytes, 0.5), quantile_disc(-bytes, 0.5) FROM b", "over 16 MiB"),
+    ("SELECT *, sum(bytes) OVER (PARTITION BY subscriber), -bytes FROM b", "groups take over 64 MiB"),
 ])
 def test_what_cannot_fit_is_refused_with_its_limit(reference, sql, limit):
     error = eventually(lambda: (it := refused(reference.cluster.ask, WITH + sql)).code != "overloaded" and it, "a verdict")

@@ -13,11 +13,11 @@ use super::Split;
 use crate::SqlError;
 use crate::above::{Yield, compute, used_bytes};
 
-const MOST_ROW_BYTES: usize = 96 << 20;
-/// States take twice as much again while they are merged.
-const MOST_STATE_BYTES: usize = 40 << 20;
+const MOST_ROW_BYTES: usize = 64 << 20;
+/// States take four times as much while they are merged.
+const MOST_STATE_BYTES: usize = 16 << 20;
 /// States are merged once the new ones take this much, and as much as the old.
-const UNMERGED_BYTES: usize = 8 << 20;
+const UNMERGED_BYTES: usize = 4 << 20;
 /// So many ranges are a fair sample of the rest.
 const SAMPLE_RANGES: usize = 8;
 

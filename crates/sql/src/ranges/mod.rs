@@ -37,7 +37,7 @@ const MOST_WEIGHT: u64 = 40 << 20;
 /// While a range is merged, it takes so many times its weight.
 const ROOM_FACTOR: usize = 3;
 /// Of the ranges that the root itself is working on.
-const WEIGHT_AT_THE_ROOT: u64 = 2 * RANGE_WEIGHT;
+const WEIGHT_AT_THE_ROOT: u64 = RANGE_WEIGHT;
 const RANGES_AT_ONCE: usize = 16;
 /// Where ranges are forced, there are at least so many if the keys allow it.
 const FORCED_RANGES: u64 = 3;
