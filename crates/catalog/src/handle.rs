@@ -13,6 +13,7 @@ use records::{Access, CellId, Command, Outcome, Proposal, Receipt, View};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
+use crate::departure::Departure;
 use crate::feed::{Feed, Following};
 use crate::gate::GateFile;
 use crate::join::Joiner;
@@ -48,6 +49,7 @@ struct Parts {
     feed: Arc<Feed>,
     outbox: Arc<Outbox>,
     courier: Arc<Courier>,
+    departure: Arc<Departure>,
     recovery: Arc<Recovery>,
 }
 
@@ -86,7 +88,16 @@ impl Catalog {
             arbiters: arbiters.clone(),
             outbox: outbox.clone(),
         });
+        let departure = Arc::new(Departure {
+            link: link.clone(),
+            seat: seat.clone(),
+            views: views.clone(),
+            feed: feed.clone(),
+            outbox: outbox.clone(),
+            begun: Default::default(),
+        });
         let joiner = Arc::new(Joiner {
+            departure: departure.clone(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),
@@ -136,6 +147,7 @@ impl Catalog {
             feed,
             outbox,
             courier,
+            departure,
             recovery,
         })))
     }
@@ -146,6 +158,11 @@ impl Catalog {
         if self.view().snapshot() == Snapshot(0) {
             self.0.link.note_informant(peer);
         }
+    }
+
+    /// Gives this peer's duties to others, if there are any, before its process ends.
+    pub async fn hand_over(&self) {
+        self.0.departure.hand_over().await;
     }
 
     /// Ends its tasks, as the death of the process would.

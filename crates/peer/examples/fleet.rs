@@ -98,7 +98,17 @@ fn add_cell(state: &mut State, cell: CellId, stripes: usize) {
     let peers = || (0..PEERS_IN_A_CELL).map(|number| PeerId(cell.0 * PEERS_IN_A_CELL + number));
     for peer in peers() {
         let (address, domain) = (format!("nowhere {peer}"), format!("switch-{peer}"));
-        run(state, Command::Join { peer, address, domain, cell: None, program: Some(Default::default()) });
+        run(
+            state,
+            Command::Join {
+                peer,
+                address,
+                domain,
+                cell: None,
+                zone: None,
+                program: Some(Default::default()),
+            },
+        );
     }
     run(state, Command::Admit(peers().map(|peer| (peer, cell)).collect()));
     for _ in 0..HOMES {
@@ -152,7 +162,8 @@ async fn commit(rate: u64, file: &str) {
     ) = open(file);
     let net =
         Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await.expect("its port");
-    let config = catalog::Config { domain, cell: None, seeds, founding, settings: settings.catalog };
+    let config =
+        catalog::Config { domain, cell: None, zone: None, seeds, founding, settings: settings.catalog };
     let catalog = Catalog::start(config, host, net).await.expect("its files");
     catalog.placed().await;
     let mut homes = Vec::new();
@@ -173,8 +184,11 @@ async fn commit(rate: u64, file: &str) {
             let catalog = catalog.clone();
             tokio::spawn(async move {
                 let outcome = catalog.propose(Command::Commit(commit)).await;
-                OUTCOMES[usize::from(!matches!(outcome, Ok((_, Outcome::Committed { .. }))))]
-                    .fetch_add(1, Relaxed);
+                let has_failed = !matches!(outcome, Ok((_, Outcome::Committed { .. })));
+                let earlier = OUTCOMES[usize::from(has_failed)].fetch_add(1, Relaxed);
+                if has_failed && (earlier + 1).is_power_of_two() {
+                    eprintln!("failure {}, of commit {number}: {outcome:?}", earlier + 1);
+                }
             });
         }
     }

@@ -31,6 +31,7 @@ impl Command {
             | Command::NoSuchRollup { .. }
             | Command::Vet { .. }
             | Command::ForgetProducers { .. }
+            | Command::SetZones(_)
             | Command::SetDraining { .. }
             | Command::EndDrain { .. }
             | Command::Remove { .. }
@@ -52,6 +53,7 @@ impl Command {
             | Command::Access(AccessChange::Redeem { .. })
             | Command::Redeem { .. }
             | Command::Join { .. }
+            | Command::SetStopping { .. }
             | Command::SetUp { .. }
             | Command::SetFull { .. }
             | Command::SetSlow { .. }

@@ -10,6 +10,7 @@ mod quantile;
 pub(crate) mod ranges;
 mod reach;
 pub(crate) mod screen;
+mod terse;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -254,6 +255,7 @@ impl Reply {
     /// Replies may be merged in any order and grouping.
     pub fn merge(mut replies: Vec<Self>) -> Result<Self> {
         let dealt = replies.iter_mut().filter_map(|reply| reply.dealt.take()).reduce(Dealt::merge);
+        let replies = leaders::alike(replies)?;
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
         let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
         let (mut partials, standings): (Vec<_>, Vec<_>) =

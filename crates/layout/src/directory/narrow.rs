@@ -32,6 +32,7 @@ impl Default for Offsets {
 struct Nothing;
 
 impl From<Nothing> for i64 {
+    #[inline]
     fn from(_: Nothing) -> i64 {
         0
     }
@@ -95,16 +96,17 @@ impl Narrow {
         (0..self.len()).map(|place| self.get(place))
     }
 
-    /// Fills `values` with those from `start` on.
-    #[inline]
-    pub fn decode(&self, start: usize, values: &mut [i64]) {
-        let places = start..start + values.len();
-        at_any_width!(&self.offsets, |offsets| {
-            values
-                .iter_mut()
-                .zip(&offsets[places])
-                .for_each(|(value, &offset)| *value = plus(self.first, offset))
-        })
+    /// The values at these places.
+    pub fn take(&self, places: &[u32]) -> Vec<i64> {
+        at_any_width!(&self.offsets, |offsets| places
+            .iter()
+            .map(|&place| plus(self.first, offsets[place as usize]))
+            .collect())
+    }
+
+    /// Whether a few such offsets add up within 32 bits, and their values within 64.
+    fn is_short(&self) -> bool {
+        !matches!(self.offsets, Offsets::Four(_) | Offsets::Eight(_)) && self.first.unsigned_abs() < 1 << 60
     }
 
     pub fn to_vec(&self, places: Range<usize>) -> Vec<i64> {
@@ -201,19 +203,56 @@ impl Spans {
         spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start)).collect()
     }
 
+    /// The same for zones that are listed.
+    #[inline]
+    pub fn starts_at(&self, zones: &[u32]) -> impl Iterator<Item = Option<i64>> + use<> {
+        let spans = self.starts.take(zones).into_iter().zip(self.widths.take(zones));
+        spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start))
+    }
+
     /// A bit for each zone: whether its range overlaps `lo..=hi`.
     pub fn overlapping(&self, lo: i64, hi: i64) -> Vec<u64> {
-        let (len, mut starts, mut widths) = (self.starts.len(), [0; 64], [0; 64]);
-        let word = |first: usize| {
-            let count = (len - first).min(64);
-            self.starts.decode(first, &mut starts[..count]);
-            self.widths.decode(first, &mut widths[..count]);
-            let overlaps =
-                |(&start, &width): (&i64, &i64)| start.max(lo) <= start.wrapping_add(width).min(hi);
-            let bits = starts[..count].iter().zip(&widths).map(overlaps).map(u64::from);
-            bits.enumerate().fold(0, |word, (place, bit)| word | bit << place)
+        if lo <= hi { self.having((i64::MIN, hi), (lo, i64::MAX)) } else { Vec::new() }
+    }
+
+    /// A bit for each zone: whether it has a range, and that is within `lo..=hi`.
+    pub fn within(&self, lo: i64, hi: i64) -> Vec<u64> {
+        self.having((lo, i64::MAX), (i64::MIN, hi))
+    }
+
+    /// A bit for each zone whose range has one of these starts, and one of these ends.
+    fn having(&self, starts: (i64, i64), ends: (i64, i64)) -> Vec<u64> {
+        if !self.starts.is_short() || !self.widths.is_short() {
+            let (all, holds) =
+                (0..self.starts.len(), |(lo, hi): (i64, i64), value| (lo <= value) & (value <= hi));
+            let spans =
+                Vec::from_iter(self.starts.to_vec(all.clone()).into_iter().zip(self.widths.to_vec(all)));
+            return pack::bits_where(&spans, |(start, width)| {
+                let end = start.wrapping_add(width);
+                holds(starts, start) & holds(ends, end) & (start <= end)
+            });
+        }
+        // Beyond every sum of two short offsets.
+        const FAR: i64 = 1 << 20;
+        let offset = |value: i64, first: i64| value.saturating_sub(first).clamp(-FAR, FAR) as i32;
+        let offsets = |(lo, hi), first| (offset(lo, first), offset(hi, first));
+        let (starts, ends) =
+            (offsets(starts, self.starts.first), offsets(ends, self.starts.first + self.widths.first));
+        let no_width = offset(0, self.widths.first);
+        // Negative just if some bound is missed. Comparisons would not vectorise.
+        let margin = move |start: i32, width: i32| {
+            let end = start + width;
+            (start - starts.0) | (starts.1 - start) | (end - ends.0) | (ends.1 - end) | (width - no_width)
         };
-        (0..len).step_by(64).map(word).collect()
+        let margins: Vec<i32> = at_any_width!(&self.starts.offsets, |starts| {
+            at_any_width!(&self.widths.offsets, |widths| {
+                let spans = starts.iter().zip(widths);
+                spans
+                    .map(move |(&start, &width)| margin(plus(0, start) as i32, plus(0, width) as i32))
+                    .collect()
+            })
+        });
+        pack::bits_where(&margins, |margin| margin >= 0)
     }
 
     pub fn push(&mut self, range: Option<(i64, i64)>) {
@@ -255,6 +294,30 @@ mod tests {
                 assert_eq!(narrow.byte_len() - size_of::<Narrow>(), bytes * values.len());
             }
             assert_eq!(narrow.prefix(3), values[..3].iter().copied().collect());
+        }
+    }
+
+    #[test]
+    fn spans_are_judged_alike_at_every_width() {
+        for (first, step) in
+            [(0, 1), (-70, 300), (29_000_000, 1), (5, 1 << 20), (i64::MAX - 200, 1), (i64::MIN, 1)]
+        {
+            let range = |zone: i64| {
+                (first != 0 || zone % 9 > 0).then(|| (first + zone * step, first + (zone + zone % 5) * step))
+            };
+            let spans = Spans::of((0..100).map(range));
+            let bounds = [i64::MIN, first, first + 30 * step, first + 77 * step, i64::MAX];
+            for (lo, hi) in bounds.into_iter().flat_map(|lo| bounds.map(|hi| (lo, hi))) {
+                let zones = |bits: Vec<u64>| Vec::from_iter(pack::places(&bits).into_iter().map(i64::from));
+                let those = |test: &dyn Fn((i64, i64)) -> bool| {
+                    Vec::from_iter((0..100).filter(|&zone| range(zone).is_some_and(test)))
+                };
+                assert_eq!(
+                    zones(spans.overlapping(lo, hi)),
+                    those(&|(start, end)| start.max(lo) <= end.min(hi))
+                );
+                assert_eq!(zones(spans.within(lo, hi)), those(&|(start, end)| lo <= start && end <= hi));
+            }
         }
     }
 

@@ -147,6 +147,8 @@ mod tests {
             drained: false,
             condition,
             program: None,
+            zone: None,
+            stopping: false,
         };
         (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
     }

@@ -25,7 +25,7 @@ use super::{Relay, back_off};
 use crate::error::{Failure, unable};
 use crate::merge::Gathered;
 use crate::plan;
-use crate::protocol::{Batch, Finished, Portion, Size};
+use crate::protocol::{Batch, Dealt, Finished, Portion, Size};
 
 /// How many times a task is asked again, after every peer that could lead it has failed.
 const RETRIES: u32 = 3;
@@ -56,7 +56,7 @@ impl<'a> Dispatch<'a> {
         let dispatch = Dispatch { relay, watch };
         tokio::select! {
             biased;
-            gathered = dispatch.deal(tasks) => gathered,
+            gathered = dispatch.deal(tasks) => gathered.inspect(|_| watch.share_doubts(relay.node)),
             refusal = watch.run() => Err(refusal),
         }
     }
@@ -101,15 +101,20 @@ impl<'a> Dispatch<'a> {
         let portion = &pending.task.portion;
         let out =
             out.union(pending.failed.iter().filter_map(|&peer| portion.share.scan.slot_of(peer)).collect());
-        let anew = |pending| self.without(out, pending).into_iter().map(|part| (self.leads(&part)[0], part));
+        let anew =
+            |pending| self.without(out, pending).into_iter().map(|part| (self.first_lead(&part), part));
         let Some(earlier) = self.relay.round.earlier.as_ref().filter(|_| pending.failed.is_empty()) else {
             return anew(pending).collect();
         };
         // The lead that did it for an earlier round has its result, and needs nobody else.
         let mut assigned = Vec::new();
-        for mut part in self.without(earlier.get(&portion.key()).copied().unwrap_or_default(), pending) {
+        let dealt = |it: &Pending| earlier.get(&it.task.portion.key()).copied().unwrap_or_default();
+        for mut part in if dealt(&pending).is_cut { pending.by_stand_in() } else { vec![pending] } {
+            part.task.portion.avoid = dealt(&part).avoid;
             let Relay { node, table, .. } = self.relay;
-            let lead = plan::leads(node, table, &part.task, self.relay.steps(&part.task.portion))[0];
+            let steps = self.relay.steps(&part.task.portion);
+            let lead = plan::usual_lead(table, &part.task.portion, steps)
+                .unwrap_or_else(|| plan::leads(node, table, &part.task, steps)[0]);
             if self.watch.is_out(lead) || node.net.is_down(lead) {
                 assigned.extend(anew(part));
             } else {
@@ -123,10 +128,21 @@ impl<'a> Dispatch<'a> {
     /// A large task that needs stand-ins is shared among them.
     fn without(&self, avoid: SlotSet, mut pending: Pending) -> Vec<Pending> {
         pending.task.portion.avoid = avoid;
-        let holders = || self.relay.holders(&pending.task.portion);
-        let lacks_holder = !avoid.is_empty() && holders().iter().any(|slot| avoid.contains(slot));
-        let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
-        if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
+        let (Relay { round, table, .. }, portion) = (self.relay, &pending.task.portion);
+        let lacks_holder =
+            !avoid.is_empty() && self.relay.holders(portion).iter().any(|it| avoid.contains(it));
+        let is_worth_sharing = || match portion.size {
+            Size::Small => pending.stripes() > FEW_STRIPES,
+            Size::Large | Size::Costly => portion.rebuilds_much(table, &round.job),
+        };
+        if lacks_holder && is_worth_sharing() { pending.by_stand_in() } else { vec![pending] }
+    }
+
+    /// The task must already avoid the members that are out or have failed.
+    fn first_lead(&self, pending: &Pending) -> PeerId {
+        let portion = &pending.task.portion;
+        plan::usual_lead(self.relay.table, portion, self.relay.steps(portion))
+            .unwrap_or_else(|| self.leads(pending)[0])
     }
 
     /// A blind relay is sent all of a task's groups, so it comes after a lead that is merely slow.
@@ -150,7 +166,7 @@ impl<'a> Dispatch<'a> {
     /// The peers that a task's lead will ask.
     fn partners(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
-        let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
+        let first = |families| plan::first_place(node, table, task, families);
         self.relay.families(&task.portion).map(first).collect()
     }
 
@@ -251,6 +267,15 @@ impl<'a> Dispatch<'a> {
         for portion in portions().filter(|_| finished.undone.is_empty()).filter(is_told) {
             self.relay.uncounted.lock().entry(portion.share.scan.group).and_modify(|tasks| *tasks -= 1);
         }
+        // A holder that came back has its results under the names of the parts, though it rebuilt nothing.
+        let is_done = |place| finished.undone.iter().all(|(undone, _)| *undone != place);
+        for (_, Pending { task, .. }) in tasks.iter().enumerate().filter(|(at, it)| it.is_cut && is_done(*at))
+        {
+            finished
+                .gathered
+                .avoided
+                .insert(task.portion.key(), Dealt { avoid: task.portion.avoid, is_cut: true });
+        }
         Ok(finished)
     }
 
@@ -265,10 +290,7 @@ impl<'a> Dispatch<'a> {
     }
 
     fn needs_a_deleted_stripe(&self, Pending { task, .. }: &Pending) -> bool {
-        let (view, round) = (self.relay.node.catalog.view(), self.relay.round);
-        view.cell() == round.cell
-            && view.snapshot() >= round.needed_view()
-            && task.portion.share.scan.stripes.iter().any(|name| view.stripe(name.id).is_none())
+        self.relay.deleted.lock().any_of(&self.relay.node.catalog.view(), &task.portion.share.scan.stripes)
     }
 
     /// Whether the group can be read, but all who may do one of the task's steps have long been silent. A frozen peer,

@@ -31,6 +31,7 @@ pub(super) enum Subject {
     Trash(Purged),
     Hold,
     Gate,
+    Zones,
 }
 
 /// When each subject was last dealt with.
@@ -151,6 +152,7 @@ impl State {
             }
             Command::SetDraining { peer, .. } | Command::Remove { peer, .. } => Subject::Peer(*peer),
             Command::Upgrade(_) => Subject::Gate,
+            Command::SetZones(_) => Subject::Zones,
             _ => return None,
         })
     }
