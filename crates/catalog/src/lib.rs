@@ -45,7 +45,7 @@ pub use records::{
     Ticket, Undated, Verifier, View, seats, seniority,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
-pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
+pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};

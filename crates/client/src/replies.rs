@@ -43,6 +43,15 @@ pub struct Answer<Cell = Value> {
     /// For each table whose earlier rows have expired, the time from which it has them.
     #[serde(default)]
     pub retained_from: BTreeMap<String, String>,
+    pub stored: Option<Stored>,
+}
+
+/// What `INSERT` or `CREATE TABLE AS` has stored.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Stored {
+    pub rows: u64,
+    /// How many of them were already past their table's retention.
+    pub expired: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

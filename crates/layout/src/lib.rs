@@ -39,7 +39,7 @@ pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};
 pub use piece::{Piece, content_digest};
 pub use read::{Symbols, retain_between, with_tags};
-pub use schema::{Column, Schema, SchemaError, Table, Type};
+pub use schema::{Column, DAYS, MAX_PRODUCER_BYTES, MAX_STRING_BYTES, Schema, SchemaError, Table, Type};
 pub use sql_view::SqlView;
 pub use summary::{Summary, hull};
 pub use texts::{TextKey, Texts};

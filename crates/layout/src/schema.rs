@@ -1,6 +1,7 @@
 //! A table's columns, their types, and how they fall into families.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
@@ -11,6 +12,13 @@ use crate::{ColumnId, Diagonal, Family, FamilySet, Labels, Snapshot, TableId, fa
 
 pub const MAX_COLUMNS: usize = 512;
 pub const MAX_INDEX_COLUMNS: usize = 4;
+/// The years 1 to 9999, which are those that RFC 3339 and every client can write.
+pub const DAYS: RangeInclusive<i64> = -719_162..=2_932_896;
+/// The catalog keeps every producer's name.
+pub const MAX_PRODUCER_BYTES: usize = 200;
+/// An operation of a query makes at most 4 MiB, and no row can be deleted. So a longer string would break queries on
+/// its column for good.
+pub const MAX_STRING_BYTES: usize = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {

@@ -15,6 +15,10 @@ pub(crate) fn too_many_columns() -> Error {
     )
 }
 
+pub(crate) fn name_taken(name: &str) -> Error {
+    Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {}", Refusal::TableExists))
+}
+
 impl Peer {
     /// Makes an operator's change.
     pub(crate) async fn change(&self, asked: Asked, command: Command) -> Result<(Snapshot, Outcome), Error> {
@@ -40,22 +44,22 @@ impl Peer {
         let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema.clone()) };
         match self.change(asked, command).await? {
             (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
-            (_, Outcome::Refused(refusal @ Refusal::TableExists)) => {
-                Err(Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {refusal}")))
-            }
+            (_, Outcome::Refused(Refusal::TableExists)) => Err(name_taken(&name)),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(too_many_columns()),
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
-                let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
-                let declare = |(name, definition)| {
-                    self.declare(Asked { at: snapshot, ..asked }, id, name, definition, true)
-                };
-                // The table is there and right without them, so their failure is not the client's.
-                join_all(defaults.into_iter().map(declare)).await;
+                let table = Table { id, name, schema, labels: Labels::default() };
+                self.declare_defaults(Asked { at: snapshot, ..asked }, &table).await;
                 Ok(snapshot)
             }
             (snapshot, _) => Ok(snapshot),
         }
+    }
+
+    /// The table is there and right without its default rollups, so their failure is not the client's.
+    pub(crate) async fn declare_defaults(&self, made: Asked, table: &Table) {
+        let declare = |(name, definition)| self.declare(made, table.id, name, definition, true);
+        join_all(rollup::defaults(table).into_iter().map(declare)).await;
     }
 
     pub(crate) async fn drop_table(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use catalog::{Command, Outcome, Purged, Undated, View};
 use layout::Snapshot;
 use parking_lot::Mutex;
-use sql::{Alteration, Statement, TrashOrder};
+use sql::{Alteration, Statement, Store, Target, TrashOrder};
 use tokio::time::Instant;
 
 use crate::access::Asked;
@@ -80,7 +80,10 @@ pub(crate) fn undated(statement: &Statement, view: &View) -> Option<Undated> {
         Statement::CreateView { view, .. } => {
             addition(Some(&view.name), None, view.reads.iter().map(|&(id, _)| id).collect())
         }
-        Statement::CreateTable { name, .. } => addition(Some(name), None, Vec::new()),
+        Statement::CreateTable { name, .. }
+        | Statement::Store(Store { target: Target::New { name, .. }, .. }) => {
+            addition(Some(name), None, Vec::new())
+        }
         Statement::CreateRollup { name, job, .. } => addition(None, Some(name), vec![job.table]),
         Statement::AlterTable { name, .. } => addition(None, None, vec![view.table(name)?.id]),
         Statement::Trash(TrashOrder::PurgeTable(table)) => Undated::Purge(table_to_purge(view, table).ok()?),

@@ -8,7 +8,9 @@
 
 mod early;
 mod errands;
+mod store;
 
+use std::borrow::Cow;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,7 +64,9 @@ impl Default for Options {
 pub struct Answer {
     pub snapshot: Snapshot,
     /// For DDL, which has no output, its tag: `CREATE TABLE`, say.
-    pub command: Option<&'static str>,
+    pub command: Option<Cow<'static, str>>,
+    /// Of a statement that has stored rows.
+    pub stored: Option<crate::Ack>,
     pub output: Output,
     pub stats: Stats,
     /// Whether it only lists tables or columns, as drivers do between the statements of their users.
@@ -84,7 +88,8 @@ impl Answer {
     fn done(snapshot: Snapshot, command: &'static str) -> Self {
         Self {
             snapshot,
-            command: Some(command),
+            command: Some(command.into()),
+            stored: None,
             output: Output::default(),
             stats: Stats::default(),
             reads_only_catalog: false,
@@ -104,7 +109,7 @@ impl Answer {
             network_bytes: report.network_bytes,
             report,
         };
-        Self { snapshot, command: None, output, stats, reads_only_catalog: false }
+        Self { snapshot, command: None, stored: None, output, stats, reads_only_catalog: false }
     }
 }
 
@@ -116,6 +121,13 @@ struct Confirmed {
     /// See [`Peer::with_all_definitions`].
     latest: Snapshot,
     view: Arc<View>,
+}
+
+fn halt(error: SqlError) -> Halt<Error> {
+    match error {
+        SqlError::Aborted => Halt::Aborted,
+        error => Halt::Failed(error.into()),
+    }
 }
 
 async fn output_of<F: Future>(mut future: Pin<&mut MaybeDone<F>>) -> F::Output {
@@ -187,7 +199,8 @@ impl Peer {
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
-        let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &text, tables, now);
+        let planned = text.clone();
+        let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
         let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
         let (tell, preview) = oneshot::channel();
         let mut confirming =
@@ -248,9 +261,12 @@ impl Peer {
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }
-            // After a pause this may run before its time limit is noticed, and `asked` may have been read since.
-            _ if start.elapsed() >= options.timeout => Err(Error::Timeout),
-            _ if !self.is_first(options.once).await? => Err(Error::SentBefore),
+            Statement::Store(store) => {
+                let request =
+                    store::Request { permit, text: &text, options, start, asked, snapshot, view: &view };
+                Box::pin(self.store(store, request)).await
+            }
+            _ if let Err(error) = self.check_still_wanted(options, start, true).await => Err(error),
             Statement::CreateTable { name, schema, plain, if_not_exists } => Ok(Answer::done(
                 self.create_table(asked, name, schema, plain, if_not_exists).await?,
                 "CREATE TABLE",
@@ -306,6 +322,23 @@ impl Peer {
         Ok(Confirmed { told_first, if_it_waited, latest, view })
     }
 
+    /// Just before a change. After a pause that may come before the time limit is noticed, and `asked` may have been read since.
+    async fn check_still_wanted(
+        &self,
+        options: &Options,
+        start: Instant,
+        spends_ticket: bool,
+    ) -> Result<(), Error> {
+        if start.elapsed() >= options.timeout {
+            return Err(Error::Timeout);
+        }
+        if self.is_first(options.once.filter(|_| spends_ticket)).await? {
+            Ok(())
+        } else {
+            Err(Error::SentBefore)
+        }
+    }
+
     /// Whether no other request has shown this ticket.
     async fn is_first(&self, ticket: Option<Ticket>) -> Result<bool, Error> {
         let Some(ticket) = ticket else { return Ok(true) };
@@ -344,10 +377,6 @@ impl Peer {
         snapshot: Snapshot,
         routing: query::Options,
     ) -> Result<(Output, Report), Error> {
-        let halt = |error| match error {
-            SqlError::Aborted => Halt::Aborted,
-            error => Halt::Failed(error.into()),
-        };
         self.0.engine.run(snapshot, routing, |scatter| query.run(scatter).map_err(halt)).await
     }
 

@@ -12,11 +12,13 @@ fn not_in_trash(InTrash { name, id }: &InTrash) -> Error {
     Error::NotInTrash(id.map_or_else(|| name.clone(), |id| format!("{name} with the id {}", id.0)))
 }
 
+fn named<'a>(view: &'a View, name: &str) -> impl Iterator<Item = &'a Trashed> {
+    view.trash().filter(move |it| it.table.name == name && it.cause != Cause::Unfinished)
+}
+
 /// Of several with the name, the one that went into the trash last.
 fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
-    let named = view
-        .trash()
-        .filter(|it| it.table.name == wanted.name && wanted.id.is_none_or(|id| id == it.table.id));
+    let named = named(view, &wanted.name).filter(|it| wanted.id.is_none_or(|id| id == it.table.id));
     named.max_by_key(|trashed| trashed.at).ok_or_else(|| {
         match SalvageStatus::of(view).and_then(|it| it.caveat()) {
             Some(caveat) => Error::BadSql(format!(
@@ -30,7 +32,7 @@ fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
 
 pub(crate) fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Error> {
     // Sent again after a lost reply, it would otherwise purge the next of that name.
-    if table.id.is_none() && view.trash().filter(|it| it.table.name == table.name).count() > 1 {
+    if table.id.is_none() && named(view, &table.name).count() > 1 {
         return Err(Error::BadSql(format!(
             "the trash has several tables {0}; say which with PURGE TABLE {0} ID n, as /v1/status lists them",
             table.name

@@ -257,6 +257,15 @@ pub enum Command {
         stripes: Vec<StripeId>,
         in_a_volume: u32,
     },
+    /// Puts an empty table into the trash, for a commit with a [`Creation`]. Gives [`Outcome::Table`]. See `state::unfinished`.
+    BeginTable {
+        name: String,
+        schema: Box<Schema>,
+    },
+    /// A creation has found this name taken, so no drop that was asked for earlier may follow. It is refused if the name is free by now.
+    HasRelation {
+        name: String,
+    },
 }
 
 /// A change whose request does not say when it was sent.
@@ -348,6 +357,15 @@ pub struct AppendRequest {
     /// How many of its rows are behind the horizon, as far as the writer has heard.
     pub expired: u64,
     pub generation: Option<crate::Generation>,
+    pub creates: Option<Creation>,
+}
+
+/// An append's table comes into being with its commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Creation {
+    /// It is refused if another change has dealt with the table's name since this snapshot.
+    pub asked: Snapshot,
+    pub retention: Option<Duration>,
 }
 
 /// Some of an append's rows were behind the horizon when it was committed.

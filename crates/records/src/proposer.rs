@@ -19,6 +19,8 @@ impl Command {
         match self {
             Command::CreateTable { .. }
             | Command::DropTable { .. }
+            | Command::BeginTable { .. }
+            | Command::HasRelation { .. }
             | Command::Undrop { .. }
             | Command::AddColumn { .. }
             | Command::SetRetention { .. }

@@ -21,6 +21,8 @@ pub enum Cause {
     Dropped,
     /// It has the rows that `recover` gave up. Their producers may have sent them again.
     GivenUp,
+    /// `CREATE TABLE AS` has not committed its rows, and may never. It has none, and nobody is told of it.
+    Unfinished,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -80,7 +80,7 @@ impl Output {
     }
 }
 
-fn cast(array: &ArrayRef, to: ValueType) -> Result<ArrayRef, SqlError> {
+pub(crate) fn cast(array: &ArrayRef, to: ValueType) -> Result<ArrayRef, SqlError> {
     let value = Expr { ty: ValueType::from_arrow(array.data_type())?, node: Node::Column(ColumnId(0)) };
     Ok(value.cast(to).evaluate(std::slice::from_ref(array), array.len())?)
 }

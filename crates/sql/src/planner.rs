@@ -97,6 +97,7 @@ pub enum Statement {
     },
     /// Of the table or view with this name.
     ShowCreate(String),
+    Store(crate::Store),
     Query(Query),
     Explain {
         analyze: bool,
@@ -109,6 +110,7 @@ impl Statement {
     pub(crate) fn into_query(self) -> Option<Query> {
         match self {
             Self::Query(query) | Self::Explain { query, .. } => Some(query),
+            Self::Store(store) => Some(store.query),
             _ => None,
         }
     }
@@ -174,6 +176,10 @@ impl Planner {
                     Err(error) => return Err(error),
                 }
             }
+            Parsed::Store { into, query } => {
+                let query = self.query(query, session, tables, now)?.written_as(text, session, now);
+                Statement::Store(crate::Store::new(into, query, tables)?)
+            }
             Parsed::Query(query) => {
                 Statement::Query(self.query(query, session, tables, now)?.written_as(text, session, now))
             }
@@ -200,7 +206,9 @@ impl Planner {
             });
         }
         let is_explained = matches!(parsed, Parsed::Explain { .. });
-        let (Parsed::Query(query) | Parsed::Explain { query, .. }) = parsed else {
+        let gives_rows = !matches!(parsed, Parsed::Store { .. });
+        let (Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. }) = parsed
+        else {
             return Ok(Description::default());
         };
         let bind = |query, unbound: &Unbound| {
@@ -211,7 +219,8 @@ impl Planner {
         let mut plan = bind(*query, &unbound)?;
         // Parsing it again is rare, where a copy would always take as much memory again.
         if let Some(corrected) = unbound.corrected()
-            && let Parsed::Query(query) | Parsed::Explain { query, .. } = parse(text, tables, session)?.0
+            && let Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } =
+                parse(text, tables, session)?.0
         {
             unbound = corrected;
             plan = bind(*query, &unbound)?;
@@ -232,7 +241,7 @@ impl Planner {
         };
         Ok(Description {
             parameters: unbound.types.take().into_iter().map(name).collect(),
-            columns: Some(columns),
+            columns: gives_rows.then_some(columns),
         })
     }
 

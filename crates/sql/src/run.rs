@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use aggregate::{Aggregation, Bound, Finished, Job, Scatter};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Fields};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -113,6 +113,29 @@ impl Query {
 
     /// Dropping the future stops all of the query's work.
     pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
+        let (batches, bounds) = self.rows(scatter, ANSWER_ROWS).await?;
+        Output::new(output::columns(self.written.schema(), bounds), &batches)
+    }
+
+    pub(crate) fn fields(&self) -> &Fields {
+        self.written.schema().fields()
+    }
+
+    /// The bounds that its columns have whatever its subqueries give.
+    pub(crate) fn known_bounds(&self) -> Vec<Option<Bound>> {
+        let of_gather = |gather: Arc<Gather>| Some((gather.number, gather.outline()?.bounds().ok()?));
+        bounds::of_plan(
+            &self.written,
+            &Leaf::all_of(&self.written).into_iter().filter_map(of_gather).collect(),
+        )
+    }
+
+    /// With their columns' bounds, and in the types of [`Self::fields`].
+    pub(crate) async fn rows(
+        &self,
+        scatter: Arc<dyn Scatter>,
+        most_rows: usize,
+    ) -> Result<(Vec<RecordBatch>, Vec<Option<Bound>>), SqlError> {
         let run = Run { scatter, started: Mutex::default(), narrowed: Mutex::default() };
         let gathered = run.gather_all(self.clone()).await;
         if gathered.is_err() && run.scatter.has_lost_rows() {
@@ -122,9 +145,9 @@ impl Query {
         let bounds = bounds_of(&rest.written, &gathered);
         let batches = Planner::shared()
             .above
-            .execute(Yield::Rows, &rest.runnable, gathered, ANSWER_ROWS, &*run.scatter)
+            .execute(Yield::Rows, &rest.runnable, gathered, most_rows, &*run.scatter)
             .await?;
-        Output::new(output::columns(self.written.schema(), bounds), &batches)
+        Ok((batches, bounds))
     }
 }
 

@@ -1,18 +1,14 @@
 //! One column being filled: what each of the table's types accepts.
 
-use std::ops::RangeInclusive;
-
 use arrow::array::{
     ArrayBuilder, ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int16Builder,
     Int32Builder, Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
 use arrow::datatypes::{DataType, Field, TimeUnit};
+use layout::DAYS;
 
 use super::text::{self, MICROS_A_DAY, Number};
 use super::{Epoch, Flaw, MAX_STRING_BYTES};
-
-/// The years 1 to 9999, which are those that RFC 3339 and every client can write.
-const DAYS: RangeInclusive<i64> = -719_162..=2_932_896;
 
 /// A value as its format gave it.
 #[derive(Clone, Copy)]

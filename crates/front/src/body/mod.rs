@@ -27,6 +27,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 pub use compression::Compression;
 pub use ipc::little_endian;
+use layout::MAX_STRING_BYTES;
 pub use reading::{Epoch, Ignored, Reading};
 
 /// The longest body, also once it is decompressed.
@@ -35,9 +36,6 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 const MAX_DECODED_BYTES: usize = 128 << 20;
 /// Encoding takes memory for each row, however narrow. The longest body of lines like `1,2` has no more.
 const MAX_ROWS: usize = 1 << 24;
-/// An operation of a query makes at most 4 MiB, and no row can be deleted. So a longer string would break queries on
-/// its column for good.
-const MAX_STRING_BYTES: usize = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {

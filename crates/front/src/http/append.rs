@@ -112,6 +112,7 @@ pub async fn append(
             },
             producer,
             generation,
+            creates: None,
             last_recovery: recovered_at,
             sent_after: table_id.is_none().then_some(sent_after),
         };

@@ -107,7 +107,7 @@ impl Question {
 
 /// In chunks, which need no room to grow. Each batch is freed as it is written, and each chunk as it is sent.
 fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<String>, Error> {
-    let Answer { snapshot, output, stats, .. } = answer;
+    let Answer { snapshot, output, stats, stored, .. } = answer;
     let horizons = stats.report.horizons.clone();
     let columns: Value = output.columns.iter().map(describe).collect();
     let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
@@ -149,6 +149,9 @@ fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<S
         stats["trace"] = trace;
     }
     out.push(']');
+    if let Some(ack) = stored {
+        out += &format!(r#","stored":{}"#, json!({"rows": ack.rows, "expired": ack.expired}));
+    }
     if !horizons.is_empty() {
         let text = |(table, time)| (table, Cell::Timestamp(time).text(Dialect::Json));
         out += &format!(r#","retained_from":{}"#, Value::from_iter(horizons.into_iter().map(text)));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::TableId;
+use layout::{MAX_PRODUCER_BYTES, TableId};
 use peer::{Fenced, Role};
 use serde::Deserialize;
 use serde_json::json;
@@ -14,9 +14,6 @@ use super::access::{Reply, read, read_as};
 use super::error::Refusal;
 use super::tables::Name;
 use super::{Bearer, Front, Ordered};
-
-/// The catalog keeps every producer's name.
-const MAX_PRODUCER_BYTES: usize = 200;
 
 pub fn checked_name(name: String) -> Result<String, Refusal> {
     // Bytes that are not UTF-8 have all become this one character by now, which would merge names.

@@ -47,6 +47,7 @@ pub enum Command<'a> {
     Define,
     /// `DROP`, `PURGE`, `RESUME EXPIRY`, or setting a retention.
     Delete,
+    Insert,
     /// Anything else, for the peer.
     Query,
 }
@@ -77,6 +78,7 @@ impl<'a> Command<'a> {
             "unlisten" if words.take("*") => Self::Unlisten,
             "alter" if words.reaches("set (") => return Ok(Self::Delete),
             "create" | "alter" | "undrop" => return Ok(Self::Define),
+            "insert" => return Ok(Self::Insert),
             "drop" | "purge" | "resume" => return Ok(Self::Delete),
             _ => return Ok(Self::Query),
         };

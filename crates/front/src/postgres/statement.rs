@@ -18,7 +18,7 @@ use crate::cells::{Cell, Dialect, bound_in_json};
 
 pub enum Outcome {
     /// With its tag, unless the statement was empty.
-    Done(Option<&'static str>),
+    Done(Option<Cow<'static, str>>),
     Rows(Rows),
     Copy(Rows, super::copy::Options),
 }
@@ -37,10 +37,12 @@ impl Session<'_> {
                 self.confirm_token().await?;
                 return Ok(Outcome::Rows(self.kept.cursor(&cursor)?.take(rows).fetched()));
             }
-            command @ (Command::Define | Command::Delete) => {
+            command @ (Command::Define | Command::Delete | Command::Insert) => {
                 self.state.allow_definition()?;
                 if command == Command::Delete {
-                    self.state.allow_deletion(is_last)?;
+                    self.state.allow_what_is_final("DROP and a retention", is_last)?;
+                } else if command == Command::Insert {
+                    self.state.allow_what_is_final("INSERTs", is_last)?;
                 }
                 let answer = self.ask(text, parameters, None).await?;
                 // The statements of one message do not stand in each other's way.
@@ -71,7 +73,7 @@ impl Session<'_> {
             }
             command => self.change(command, is_last)?,
         };
-        Ok(Outcome::Done(Some(tag)))
+        Ok(Outcome::Done(Some(tag.into())))
     }
 
     /// What [`Self::run`] would take and give.
@@ -92,6 +94,9 @@ impl Session<'_> {
                 columns: None,
                 ..self.attend(port.peer.describe(permit, &query, options)).await?
             },
+            Command::Define | Command::Insert if script::parameters(text).next().is_some() => {
+                self.attend(port.peer.describe(permit, text, options)).await?
+            }
             Command::Show(name) => only(self.shown(name)?.columns),
             Command::Fetch { cursor, .. } => only(self.kept.cursor(&cursor)?.columns.clone()),
             _ => Description::default(),

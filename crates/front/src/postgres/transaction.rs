@@ -1,6 +1,6 @@
 //! Transactions, and the snapshot that each statement reads.
 //!
-//! Nothing is written through this port but DDL, which takes effect at once. So a transaction holds no lock and nothing in
+//! Nothing is written through this port but DDL and `INSERT`, which take effect at once. So a transaction holds no lock and nothing in
 //! the cluster: it is the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
 //! transaction that only reads one snapshot is also serializable.
 //!
@@ -199,18 +199,15 @@ impl State {
         Ok(())
     }
 
-    /// Whoever deletes in a transaction may count on a rollback, and would lose rows for good. None can come after the
-    /// last statement of an implicit one.
-    pub fn allow_deletion(&self, is_last: bool) -> Result<()> {
+    /// Whoever deletes or inserts in a transaction may count on a rollback, and would lose rows or have them twice. None can
+    /// come after the last statement of an implicit one.
+    pub fn allow_what_is_final(&self, what: &str, is_last: bool) -> Result<()> {
         let advice = match (self.is_in_transaction(), is_last) {
             (true, _) => "they cannot run inside a transaction; turn on autocommit",
             (false, false) => "nothing may follow them in a message or a pipeline; send each by itself",
             (false, true) => return Ok(()),
         };
-        refuse(
-            state::ACTIVE_SQL_TRANSACTION,
-            format!("DROP and a retention cannot be rolled back, so {advice}"),
-        )
+        refuse(state::ACTIVE_SQL_TRANSACTION, format!("{what} cannot be rolled back, so {advice}"))
     }
 
     pub fn note_definition(&mut self) {

@@ -21,6 +21,8 @@ pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
         Refusal::TooMany => Error::TooManyProducers,
         Refusal::VoterFull => Error::DisksFull,
         Refusal::LookupFull => lookup::full(table),
+        Refusal::TableExists => crate::define::name_taken(&table.name),
+        Refusal::Overtaken => Error::Overtaken,
         Refusal::Revoked => Error::Unauthorized,
         Refusal::UnknownTable => Error::UnknownTable(table.name.clone()),
         _ => return None,
@@ -118,6 +120,7 @@ impl Peer {
             request: Some(AppendRequest {
                 body: envelope.body,
                 generation: envelope.generation,
+                creates: envelope.creates,
                 ..AppendRequest::default()
             }),
         }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use catalog::{AppendRequest, Author, Commit, Generation, Retention};
+use catalog::{AppendRequest, Author, Commit, Creation, Generation, Retention};
 use host::Host;
 use layout::{Snapshot, Table};
 use net::Net;
@@ -51,6 +51,7 @@ pub struct Envelope {
     pub permit: Option<Permit>,
     pub producer: Producer,
     pub generation: Option<Generation>,
+    pub creates: Option<Creation>,
     /// See [`Peer::recovered_at`]. The append is refused if there is a later recovery.
     pub last_recovery: Option<u64>,
     /// See [`AppendRequest::body`].
@@ -114,8 +115,17 @@ impl Peer {
         rows: RecordBatch,
         producer: Producer,
     ) -> Result<Ack, Error> {
+        self.append_in(table, rows, &Envelope { producer, ..Envelope::default() }).await
+    }
+
+    pub(crate) async fn append_in(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        envelope: &Envelope,
+    ) -> Result<Ack, Error> {
         let admission = self.admit_append(rows.get_array_memory_size()).await?;
-        self.append_admitted(&admission, table, rows, &Envelope { producer, ..Envelope::default() }).await
+        self.append_admitted(&admission, table, rows, envelope).await
     }
 
     /// Waits for a turn, for rows of about this size. Reading them only then makes a refusal cheap.
@@ -155,7 +165,12 @@ impl Peer {
 
     /// For rows that do not fit the table: they may have fitted, and been committed, before it got another column.
     pub async fn first_reply(&self, table: &Table, envelope: &Envelope) -> Result<Option<Ack>, Error> {
-        if envelope.producer.is_none() || table.schema.altered() == Snapshot(0) {
+        if table.schema.altered() == Snapshot(0) { Ok(None) } else { self.recall(table, envelope).await }
+    }
+
+    /// The first reply, if the producer's latest append had this sequence and body.
+    pub(crate) async fn recall(&self, table: &Table, envelope: &Envelope) -> Result<Option<Ack>, Error> {
+        if envelope.producer.is_none() {
             return Ok(None);
         }
         match self.commit_nowhere(table, 1, 0, envelope, None).await {
@@ -169,7 +184,7 @@ impl Peer {
     }
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<Ack, Error> {
-        let &Envelope { ref producer, last_recovery, body, sent_after, generation, .. } = envelope;
+        let &Envelope { ref producer, last_recovery, body, sent_after, generation, creates, .. } = envelope;
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, 0, 0, envelope, None).await;
         }
@@ -207,7 +222,7 @@ impl Peer {
                 producer: producer.clone(),
                 author: self.author_of(envelope.permit),
                 digest,
-                request: Some(AppendRequest { body, sent_after, expired, generation }),
+                request: Some(AppendRequest { body, sent_after, expired, generation, creates }),
             };
             match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),

@@ -17,6 +17,8 @@ use crate::Settings;
 const MOST_DELETIONS: usize = 1024;
 /// After an early purge, members have this long to delete their fragments and to find that they have room.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
+/// However short the trash's period, an unfinished table stays for longer than its append can take.
+const TO_FINISH: Duration = Duration::from_secs(60);
 
 /// Whether full disks leave the cell too few peers for an append. A disk that fails, and a peer that is down, are not full.
 pub(crate) fn lacks_room(view: &View, is_full: impl Fn(PeerId) -> bool) -> bool {
@@ -64,6 +66,7 @@ impl Purger {
             commands.push(Command::Purge { what: Purged::Unsalvaged, seen });
         }
         let mut tables = Vec::from_iter(view.trash().filter(|trashed| self.is_of_age(trashed.age)));
+        tables.retain(|trashed| trashed.cause != Cause::Unfinished || trashed.age >= TO_FINISH);
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
             let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);
             let here = dropped.filter(|trashed| view.has_stripes(trashed.table.id));

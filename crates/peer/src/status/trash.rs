@@ -59,12 +59,13 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
             age_seconds: age.as_secs(),
         }
     };
-    let tables = view.trash().map(|trashed| {
+    let tables = view.trash().filter_map(|trashed| {
         let cause = match trashed.cause {
             Cause::Dropped => "dropped",
             Cause::GivenUp => "given_up",
+            Cause::Unfinished => return None,
         };
-        entry(&trashed.table, cause, trashed.age)
+        Some(entry(&trashed.table, cause, trashed.age))
     });
     let expired = view
         .retentions()

@@ -23,6 +23,7 @@ mod sql_views;
 #[cfg(test)]
 mod tests;
 mod trash;
+mod unfinished;
 mod upgrade;
 mod volumes;
 
@@ -143,6 +144,8 @@ impl State {
                 | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::Undrop { .. }
+                | Command::BeginTable { .. }
+                | Command::HasRelation { .. }
                 | Command::Purge { .. }
                 | Command::ResumeExpiry
                 | Command::AddColumn { .. }
@@ -239,7 +242,14 @@ impl State {
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
-            Command::Commit(commit) => self.commit(commit),
+            Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {
+                Some(creation) => self.finish_table(commit, creation),
+                None => self.commit(commit),
+            },
+            Command::BeginTable { name, schema } => self.begin_table(name, *schema),
+            Command::HasRelation { name } => {
+                self.has_relation(&name).then_some(Outcome::Done).ok_or(Refusal::Overtaken)
+            }
             Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
             Command::Fence { table, producer, generation, author } => {
                 self.fence(table, &producer, generation, author)
@@ -297,13 +307,18 @@ impl State {
     }
 
     fn put_table(&mut self, table: Table) -> Result<(), Refusal> {
+        self.check_room_for(&table)?;
+        self.change_common(CommonChange::Table(Arc::new(table)));
+        Ok(())
+    }
+
+    fn check_room_for(&self, table: &Table) -> Result<(), Refusal> {
         let others = self.common.tables.values().filter(|other| other.id != table.id);
         let others: usize = others.map(|other| other.definition_bytes()).sum();
         let trash: usize = self.common.trash.values().map(crate::Trashed::bytes).sum();
         if others + trash + table.definition_bytes() > MOST_TABLE_BYTES {
             return Err(Refusal::TooMany);
         }
-        self.change_common(CommonChange::Table(Arc::new(table)));
         Ok(())
     }
 

@@ -138,6 +138,7 @@ impl State {
         Some(match command {
             Command::CreateTable { name, .. }
             | Command::Undrop { name, .. }
+            | Command::HasRelation { name }
             | Command::NoSuchRelation { name } => Subject::Name(name.clone()),
             Command::DropTable { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
             Command::CreateView { view, .. } => Subject::Name(view.name.clone()),

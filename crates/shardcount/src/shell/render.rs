@@ -76,11 +76,15 @@ pub fn csv(answer: &Exact) -> String {
 
 /// The snapshot, how the answer came about, the bound of each approximate column, and which rows have expired.
 pub fn footer(answer: &Exact) -> String {
-    let (rows, stats) = (answer.rows.len(), &answer.stats);
-    let what = match rows {
-        _ if answer.columns.is_empty() => "Done".into(),
-        1 => "1 row".into(),
-        _ => format!("{rows} rows"),
+    let (stats, count) =
+        (&answer.stats, |rows| if rows == 1 { "1 row".into() } else { format!("{rows} rows") });
+    let what = match answer.stored {
+        Some(it) if it.expired > 0 => {
+            format!("Stored {}, of which {} had expired,", count(it.rows), it.expired)
+        }
+        Some(it) => format!("Stored {}", count(it.rows)),
+        None if answer.columns.is_empty() => "Done".into(),
+        None => count(answer.rows.len() as u64),
     };
     let mut footer = format!("{what} at snapshot {}, in {:.1} ms", answer.snapshot, stats.elapsed_ms);
     if !stats.routes.is_empty() {

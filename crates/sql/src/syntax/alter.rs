@@ -20,7 +20,9 @@ pub(super) fn alter(parser: &mut Parser) -> Result<Statement, SqlError> {
     let name = name(parser)?;
     let change = match parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::SET, Keyword::RESET]) {
         Some(Keyword::ADD) => add_column(parser)?,
-        Some(verb) if parser.consume_token(&Token::LParen) => retention(parser, verb == Keyword::SET)?,
+        Some(verb) if parser.consume_token(&Token::LParen) => {
+            Alteration::Retention(retention(parser, verb == Keyword::SET)?)
+        }
         _ => {
             let offered = "ALTER TABLE can only ADD COLUMN, SET (retention = '90 days') or RESET (retention)";
             return Err(SqlError::Unsupported(offered.into()));
@@ -43,7 +45,7 @@ fn add_column(parser: &mut Parser) -> Result<Alteration, SqlError> {
 }
 
 /// `retention = 'period')`, or just `retention)`.
-fn retention(parser: &mut Parser, has_value: bool) -> Result<Alteration, SqlError> {
+pub(super) fn retention(parser: &mut Parser, has_value: bool) -> Result<Option<Duration>, SqlError> {
     let option = name(parser)?;
     if option != "retention" {
         return Err(SqlError::BadSql(format!("a table has no option {option}; its only one is retention")));
@@ -55,7 +57,7 @@ fn retention(parser: &mut Parser, has_value: bool) -> Result<Alteration, SqlErro
         period = Some(read_period(&parser.parse_literal_string()?)?);
     }
     parser.expect_token(&Token::RParen)?;
-    Ok(Alteration::Retention(period))
+    Ok(period)
 }
 
 /// Years and months are taken at their longest, so that no row expires before the calendar says.

@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use layout::{Schema, Type};
 
-use super::folded;
+use super::{Parsed, alter, folded, query};
+use crate::store::Destination;
 use crate::{SqlError, Statement};
 
 const MAX_NAME_BYTES: usize = 63;
@@ -26,42 +27,85 @@ const CONSTRAINTS: [Keyword; 9] = [
     Keyword::UNIQUE,
 ];
 
+/// A table as `CREATE TABLE` writes it.
+#[derive(Default)]
+pub(crate) struct NewTable {
+    pub name: String,
+    pub if_not_exists: bool,
+    /// Each with its type and whether it may be NULL, unless those are left to a query.
+    pub columns: Vec<(String, Option<(Type, bool)>)>,
+    is_lookup: bool,
+    families: Vec<Vec<String>>,
+    index: Vec<String>,
+}
+
+impl NewTable {
+    /// With these `columns`, and whether it is [plain](Statement::CreateTable).
+    pub fn schema(&self, columns: Vec<(String, Type, bool)>) -> Result<(Schema, bool), SqlError> {
+        let plain = self.families.is_empty() && self.index.is_empty();
+        let families = (!self.families.is_empty()).then(|| self.families.clone());
+        let schema = match (self.is_lookup, plain) {
+            (false, _) => Schema::new(columns, families, self.index.clone()),
+            (true, true) => Schema::lookup(columns),
+            (true, false) => {
+                return Err(SqlError::BadSql(
+                    "a look-up table is read whole; leave out FAMILY and INDEX".into(),
+                ));
+            }
+        };
+        Ok((schema.map_err(|error| SqlError::BadSql(error.to_string()))?, plain && !self.is_lookup))
+    }
+
+    /// What follows the opening parenthesis.
+    fn read_parts(&mut self, parser: &mut Parser) -> Result<(), SqlError> {
+        loop {
+            refuse_constraint(parser, "CREATE")?;
+            if clause(parser, "FAMILY")? {
+                self.families.push(names(parser)?);
+            } else if clause(parser, "INDEX")? {
+                self.index.append(&mut names(parser)?);
+            } else if matches!(parser.peek_nth_token_ref(1).token, Token::Comma | Token::RParen) {
+                self.columns.push((column_name(parser)?, None));
+            } else {
+                let (name, ty, nullable) = column(parser, "CREATE")?;
+                self.columns.push((name, Some((ty, nullable))));
+            }
+            if !parser.consume_token(&Token::Comma) {
+                parser.expect_token(&Token::RParen)?;
+                return Ok(());
+            }
+        }
+    }
+}
+
 /// What follows the word `CREATE`.
-pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
+pub(super) fn create(parser: &mut Parser) -> Result<Parsed, SqlError> {
     let is_lookup = word(parser, "LOOKUP");
     expect_table(parser, "CREATE")?;
-    let (table, if_not_exists) = new_name(parser)?;
-    crate::system::check_new_name(&table)?;
-    if parser.peek_keyword(Keyword::AS) {
-        return Err(SqlError::unsupported("CREATE TABLE AS"));
+    let (name, if_not_exists) = new_name(parser)?;
+    crate::system::check_new_name(&name)?;
+    let mut table = NewTable { name, if_not_exists, is_lookup, ..NewTable::default() };
+    let has_query = |parser: &Parser| parser.peek_keyword(Keyword::AS) || parser.peek_keyword(Keyword::WITH);
+    if !has_query(parser) {
+        parser.expect_token(&Token::LParen)?;
+        table.read_parts(parser)?;
     }
-    let (mut columns, mut families, mut index) = (Vec::new(), Vec::new(), Vec::new());
-    parser.expect_token(&Token::LParen)?;
-    loop {
-        refuse_constraint(parser, "CREATE")?;
-        if clause(parser, "FAMILY")? {
-            families.push(names(parser)?);
-        } else if clause(parser, "INDEX")? {
-            index.append(&mut names(parser)?);
-        } else {
-            columns.push(column(parser, "CREATE")?);
+    if has_query(parser) {
+        let mut retention = None;
+        if parser.parse_keyword(Keyword::WITH) {
+            parser.expect_token(&Token::LParen)?;
+            retention = alter::retention(parser, true)?;
         }
-        if !parser.consume_token(&Token::Comma) {
-            break;
-        }
+        parser.expect_keyword(Keyword::AS)?;
+        return Ok(Parsed::Store { into: Destination::New(table, retention), query: query(parser)? });
     }
-    parser.expect_token(&Token::RParen)?;
-    let plain = families.is_empty() && index.is_empty();
-    let families = (!families.is_empty()).then_some(families);
-    let schema = match (is_lookup, plain) {
-        (false, _) => Schema::new(columns, families, index),
-        (true, true) => Schema::lookup(columns),
-        (true, false) => {
-            return Err(SqlError::BadSql("a look-up table is read whole; leave out FAMILY and INDEX".into()));
-        }
+    let typed = |(name, definition): (String, Option<(Type, bool)>)| match definition {
+        Some((ty, nullable)) => Ok((name, ty, nullable)),
+        None => Err(SqlError::BadSql(format!("the column {name} needs a type"))),
     };
-    let schema = schema.map_err(|error| SqlError::BadSql(error.to_string()))?;
-    Ok(Statement::CreateTable { name: table, schema, plain: plain && !is_lookup, if_not_exists })
+    let columns = std::mem::take(&mut table.columns).into_iter().map(typed).collect::<Result<_, _>>()?;
+    let (schema, plain) = table.schema(columns)?;
+    Ok(Parsed::Ddl(Statement::CreateTable { name: table.name, schema, plain, if_not_exists }))
 }
 
 /// Consumes a word of ours, which the parser does not know as a keyword.
@@ -129,7 +173,10 @@ fn clause(parser: &mut Parser, word: &str) -> Result<bool, SqlError> {
 }
 
 pub(super) fn name(parser: &mut Parser) -> Result<String, SqlError> {
-    let name = folded(&parser.parse_identifier()?);
+    checked_name(folded(&parser.parse_identifier()?))
+}
+
+pub(crate) fn checked_name(name: String) -> Result<String, SqlError> {
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
         return Err(SqlError::BadSql(format!("a name must have 1 to {MAX_NAME_BYTES} bytes")));
     }
@@ -143,13 +190,18 @@ pub(super) fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
     Ok(names.iter().map(folded).collect())
 }
 
-pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, bool), SqlError> {
+fn column_name(parser: &mut Parser) -> Result<String, SqlError> {
     let is_quoted =
         !matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_none());
     let name = name(parser)?;
     if !is_quoted && VALUES.split(' ').any(|value| value == name) {
         return Err(SqlError::BadSql(format!("in a query {name} is a value; give the column another name")));
     }
+    Ok(name)
+}
+
+pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, bool), SqlError> {
+    let name = column_name(parser)?;
     let written = parser.parse_data_type()?;
     let ty = column_type(&written).ok_or_else(|| {
         SqlError::Unsupported(format!(

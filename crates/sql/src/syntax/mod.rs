@@ -1,6 +1,6 @@
 //! From text to a syntax tree that is safe to hand to DataFusion.
 //!
-//! Only queries, `EXPLAIN`, and creating, altering and dropping tables, views and rollups get past this module, so no
+//! Only queries, `EXPLAIN`, `INSERT`, and creating, altering and dropping tables, views and rollups get past this module, so no
 //! statement that reads a file or changes a setting ever reaches a planner.
 
 mod alter;
@@ -11,6 +11,7 @@ mod ddl;
 mod depth;
 mod dialect;
 mod escapes;
+mod insert;
 mod joins;
 mod names;
 mod numbers;
@@ -31,6 +32,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use crate::{Session, SqlError, Statement, Tables, system};
+pub(crate) use ddl::{NewTable, checked_name};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use parameters::{place as parameter_place, times_with_offsets};
@@ -42,12 +44,13 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 
 /// Statements of PostgreSQL's and DataFusion's that we know to be SQL, and do not offer.
 const NOT_OFFERED: &str = "ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
-    EXECUTE GRANT INSERT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UPDATE USE VACUUM";
+    EXECUTE GRANT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UPDATE USE VACUUM";
 
 pub(crate) enum Parsed {
     Ddl(Statement),
     Rollup { name: String, if_not_exists: bool, query: Box<ast::Query> },
     View { view: NewView, or_replace: bool },
+    Store { into: crate::store::Destination, query: Box<ast::Query> },
     Query(Box<ast::Query>),
     Explain { analyze: bool, query: Box<ast::Query> },
 }
@@ -79,7 +82,11 @@ pub(crate) fn parse(
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,
     })?;
-    if let Parsed::Rollup { query, .. } | Parsed::Query(query) | Parsed::Explain { query, .. } = &mut parsed {
+    if let Parsed::Rollup { query, .. }
+    | Parsed::Store { query, .. }
+    | Parsed::Query(query)
+    | Parsed::Explain { query, .. } = &mut parsed
+    {
         if names_system {
             system::rewrite(query, tables, session)?;
         }
@@ -121,7 +128,10 @@ fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
             parser.expect_keyword(Keyword::AS)?;
             return Ok(Parsed::Rollup { name, if_not_exists, query: query(parser)? });
         }
-        return view::create(parser, text)?.map_or_else(|| ddl::create(parser).map(Parsed::Ddl), Ok);
+        return view::create(parser, text)?.map_or_else(|| ddl::create(parser), Ok);
+    }
+    if parser.parse_keyword(Keyword::INSERT) {
+        return insert::insert(parser);
     }
     if parser.parse_keyword(Keyword::ALTER) {
         return alter::alter(parser).map(Parsed::Ddl);
@@ -155,6 +165,9 @@ fn query(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
         && let Some(name) = NOT_OFFERED.split(' ').find(|name| name.eq_ignore_ascii_case(&word.value))
     {
         return Err(SqlError::unsupported(name));
+    }
+    if parser.peek_keyword(Keyword::INSERT) {
+        return Err(SqlError::unsupported("INSERT inside another statement"));
     }
     Ok(parser.parse_query()?)
 }

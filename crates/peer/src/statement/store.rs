@@ -1,0 +1,171 @@
+//! `INSERT INTO` and `CREATE TABLE AS`: a query, and then one append of its rows.
+//!
+//! Nothing is visible before that append's commit, so the statement is atomic as any append is. A retry may find other rows,
+//! since its query sees a later snapshot. So the statement stands in for an append's body, and tells a retry by itself.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use catalog::{Command, Creation, Outcome, Purged, View};
+use futures::TryFutureExt;
+use layout::{Labels, Snapshot, Table, TableId};
+use query::Report;
+use sql::{Mistake, Output, Store, Target, Value};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{Answer, Options, halt};
+use crate::access::Asked;
+use crate::define::{name_taken, too_many_columns};
+use crate::{Ack, Envelope, Error, Peer, Permit};
+
+/// The request that brought the statement.
+pub(super) struct Request<'a> {
+    pub permit: Permit,
+    pub text: &'a str,
+    pub options: &'a Options,
+    pub start: Instant,
+    pub asked: Asked,
+    /// What the query reads.
+    pub snapshot: Snapshot,
+    pub view: &'a View,
+}
+
+impl Request<'_> {
+    fn envelope(&self) -> Envelope {
+        // A recovery may give up rows that the query has read.
+        let last_recovery = Some(self.view.recovered_at().unwrap_or_default().0);
+        Envelope { permit: Some(self.permit), last_recovery, ..Envelope::default() }
+    }
+
+    /// Of the statement and its parameters. The catalog stores it, so the function must never change.
+    fn digest(&self) -> u64 {
+        let add = |digest: u64, text: Option<&String>| {
+            text.map_or(!digest, |it| xxh3_64_with_seed(it.as_bytes(), digest))
+        };
+        let text = self.text.trim_matches(|end: char| end == ';' || end.is_whitespace());
+        self.options.session.parameters.iter().fold(xxh3_64(text.as_bytes()), |digest, parameter| {
+            let digest = xxh3_64(&digest.to_le_bytes());
+            match &parameter.value {
+                Value::Text(text) => add(digest, Some(text)),
+                Value::Array(texts) => texts.iter().map(Option::as_ref).fold(digest, add),
+                Value::Null | Value::Unbound => add(digest, None),
+            }
+        })
+    }
+}
+
+impl Answer {
+    /// PostgreSQL's `tag` for the statement ends in the number of rows.
+    fn stored(tag: &str, ack: Ack, report: Report) -> Self {
+        let command = Some(format!("{tag} {}", ack.rows).into());
+        Self { command, stored: Some(ack), ..Self::rows(ack.snapshot, Output::default(), report) }
+    }
+}
+
+impl Peer {
+    pub(super) async fn store(&self, store: Store, request: Request<'_>) -> Result<Answer, Error> {
+        match store.target.clone() {
+            Target::Old { table, producer } => {
+                let (ack, report) = self.insert(&store, table, producer, &request).await?;
+                Ok(Answer::stored("INSERT 0", ack, report))
+            }
+            Target::New { name, schema, plain, if_not_exists, retention } => {
+                let table = Table { id: TableId(0), name, schema, labels: Labels::default() };
+                match self
+                    .create_as(
+                        &store,
+                        table,
+                        plain,
+                        Creation { asked: request.asked.at, retention },
+                        &request,
+                    )
+                    .await
+                {
+                    Ok((ack, report)) => Ok(Answer::stored("SELECT", ack, report)),
+                    Err(Error::Mistaken(Mistake::NameTaken, _)) if if_not_exists => {
+                        Ok(Answer::done(self.0.catalog.latest().await?, "CREATE TABLE AS"))
+                    }
+                    Err(error) => Err(error),
+                }
+            }
+        }
+    }
+
+    async fn insert(
+        &self,
+        store: &Store,
+        table: Arc<Table>,
+        producer: Option<(String, u64)>,
+        request: &Request<'_>,
+    ) -> Result<(Ack, Report), Error> {
+        if request.view.defined_since(table.id) > request.asked.at {
+            return Err(Error::Overtaken);
+        }
+        let (sequence, Options { once, sent_after, .. }) =
+            (producer.as_ref().map(|it| it.1), request.options);
+        let (body, sent_after) = (sequence.map(|_| request.digest()), sent_after.filter(|_| once.is_none()));
+        let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
+        match self.recall(&table, &envelope).await {
+            Ok(Some(first)) => return Ok((first, Report::default())),
+            // Another wording may give the same rows.
+            Err(Error::StaleSequence { latest }) if Some(latest) == sequence => {}
+            other => drop(other?),
+        }
+        // A producer's copies all get the first reply, which tells more than a spent ticket would.
+        let (rows, report) = self.rows_to_store(store, request, sequence.is_none()).await?;
+        Ok((self.append_in(&table, rows, &envelope).await?, report))
+    }
+
+    /// The `table` has no id yet.
+    async fn create_as(
+        &self,
+        store: &Store,
+        table: Table,
+        plain: bool,
+        creation: Creation,
+        request: &Request<'_>,
+    ) -> Result<(Ack, Report), Error> {
+        let Table { name, schema, .. } = table.clone();
+        if request.view.table(&name).is_some() || request.view.sql_view(&name).is_some() {
+            // The catalog notes that the table was wanted: a drop that was given up must not follow.
+            self.change(request.asked, Command::HasRelation { name: name.clone() }).await?;
+            return Err(name_taken(&name));
+        }
+        let (rows, report) = self.rows_to_store(store, request, true).await?;
+        let begin = Command::BeginTable { name, schema: Box::new(schema) };
+        let (begun, Outcome::Table(id)) = self.change(request.asked, begin).await? else {
+            return Err(too_many_columns());
+        };
+        self.0.catalog.view_at(begun, None).await?;
+        let (table, envelope) =
+            (Arc::new(Table { id, ..table }), Envelope { creates: Some(creation), ..request.envelope() });
+        match self.append_in(&table, rows, &envelope).await {
+            Ok(ack) => {
+                self.look_for_a_pause(ack.snapshot);
+                if plain {
+                    self.declare_defaults(Asked { at: ack.snapshot, ..request.asked }, &table).await;
+                }
+                Ok((ack, report))
+            }
+            Err(error) => {
+                // If the commit is still on its way, whichever comes first wins.
+                let (peer, purge) = (self.clone(), Command::Purge { what: Purged::Table(id), seen: begun });
+                let asked = Asked { at: begun, ..request.asked };
+                tokio::spawn(async move { peer.change(asked, purge).await });
+                Err(error)
+            }
+        }
+    }
+
+    async fn rows_to_store(
+        &self,
+        store: &Store,
+        request: &Request<'_>,
+        spends_ticket: bool,
+    ) -> Result<(RecordBatch, Report), Error> {
+        let rows = |scatter| store.rows(scatter).map_err(halt);
+        let found = self.0.engine.run(request.snapshot, request.options.routing, rows).await?;
+        self.check_still_wanted(request.options, request.start, spends_ticket).await.map(|()| found)
+    }
+}

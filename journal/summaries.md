@@ -1,0 +1,1 @@
+# Storing an answer as a table
