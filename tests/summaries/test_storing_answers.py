@@ -33,7 +33,7 @@ def count(cluster, table, **options):
 
 def connect(cluster, **options):
     host, port = cluster.peers[0]["postgres"].rsplit(":", 1)
-    return psycopg.connect(host=host, port=port, user="admin", password=cluster.token, **options)
+    return psycopg.connect(host=host, port=port, user="admin", dbname="shardcount", password=cluster.token, **options)
 
 
 def test_a_new_table_comes_with_all_its_rows_at_one_snapshot(reference, cluster):
