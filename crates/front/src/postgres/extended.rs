@@ -362,8 +362,8 @@ impl Session<'_> {
                 Progress::Ran(outcome) => return Ok((outcome, portal)),
                 Progress::Bound(statement, parameters) => (statement, parameters),
             };
-        let is_last =
-            matches!(Command::read(&statement.text), Ok(Command::Delete)) && self.is_sync_next().await?;
+        let is_last = matches!(Command::read(&statement.text), Ok(Command::Delete | Command::Insert))
+            && self.is_sync_next().await?;
         self.settle_types(&statement, &mut parameters).await?;
         let outcome = self.run(&statement.text, parameters, is_last).await?;
         if let Outcome::Rows(rows) = &outcome
