@@ -154,6 +154,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_errands();
         peer.serve_as_usher();
         peer.serve_listings();
         peer.serve_escrows();

@@ -7,11 +7,13 @@
 mod leaders;
 mod pages;
 mod quantile;
+pub(crate) mod ranges;
 mod reach;
 pub(crate) mod screen;
 mod terse;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use layout::Table;
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +21,15 @@ use self::leaders::{Leaders, Standings};
 pub(crate) use self::leaders::{Ranking, leaders};
 pub use self::pages::PASS_BYTES;
 use self::pages::{Axis, Hashes, Source};
-pub(crate) use self::pages::{Groups, Pager};
+pub(crate) use self::pages::{Groups, Pager, at_least};
 use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
+use self::ranges::Dealt;
+pub use self::ranges::{Buckets, Deal, Weights};
+pub(crate) use self::ranges::{Ranged, Step};
 use crate::kernel::group::Union;
 use crate::state::{State, Tally};
-use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
+use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Repeats, Result};
 
 /// All that the distributed side offers.
 #[async_trait]
@@ -52,6 +57,16 @@ pub trait Scatter: Send + Sync {
     /// Runs work of the asker's that may take long.
     async fn compute(&self, _priority: host::Priority, work: host::Job) {
         work();
+    }
+
+    /// Has another peer do some of the asker's `work`, with a scatter like this one. `None` if none has done it.
+    async fn delegate(&self, _work: Bytes) -> Option<Bytes> {
+        None
+    }
+
+    /// Whether aggregates are to go by ranges whenever they can, or never. As a rule their size decides.
+    fn goes_by_ranges(&self) -> Option<bool> {
+        None
     }
 
     /// The rows of a look-up table, if an earlier query read the very same.
@@ -93,6 +108,7 @@ enum Question {
         windows: Vec<Window>,
     },
     Leaders(Leaders),
+    Ranged(Ranged),
 }
 
 impl From<Question> for Ask {
@@ -123,12 +139,17 @@ impl Ask {
     }
 
     /// If it is for the top groups, most keys will never be looked at. A task may then give a key several numbers, and
-    /// leave it to the answer to join them.
-    pub fn lets_keys_repeat(&self, job: &Job) -> bool {
+    /// leave it to the answer to join them. So it may if its groups might go by ranges, which are merged in any case.
+    pub fn lets_keys_repeat(&self, job: &Job) -> Repeats {
         let is_small = |measure: &Measure| {
             matches!(State::new(measure, 0), State::Counts(_) | State::Totals(_) | State::Least(_))
         };
-        self.is_for_leaders() && job.measures.iter().all(is_small)
+        match () {
+            () if self.is_last() || !job.measures.iter().all(is_small) => Repeats::Never,
+            () if self.is_for_leaders() => Repeats::Rare,
+            () if self.dealt_by().is_some() => Repeats::OfPastTimes,
+            () => Repeats::Never,
+        }
     }
 
     /// Questions of the same pass can be put to the same [`Partial::for_pass`].
@@ -159,6 +180,7 @@ pub struct Reply {
     cut: Option<(Axis, u64)>,
     source: Source,
     standings: Option<Standings>,
+    dealt: Option<Dealt>,
 }
 
 impl Kind {
@@ -186,6 +208,7 @@ impl Partial {
         let reply = match question {
             Question::Page(groups) => pages::of_groups(self, job, groups, page)?,
             Question::Leaders(leaders) => leaders.answer(self, job)?,
+            Question::Ranged(ranged) => return ranged.answer(self, job),
             Question::Frequencies { measure, .. } | Question::Histograms { measure, .. }
                 if self.lacks(*measure) =>
             {
@@ -230,7 +253,8 @@ impl From<Partial> for Reply {
 
 impl Reply {
     /// Replies may be merged in any order and grouping.
-    pub fn merge(replies: Vec<Self>) -> Result<Self> {
+    pub fn merge(mut replies: Vec<Self>) -> Result<Self> {
+        let dealt = replies.iter_mut().filter_map(|reply| reply.dealt.take()).reduce(Dealt::merge);
         let replies = leaders::alike(replies)?;
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
         let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
@@ -240,7 +264,7 @@ impl Reply {
         if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
             partials.clear();
         }
-        let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings };
+        let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings, dealt };
         pages::trim(&mut merged)?;
         leaders::trim(&mut merged);
         Ok(merged)
@@ -263,7 +287,9 @@ impl Reply {
     }
 
     pub fn bytes(&self) -> usize {
-        self.partial.bytes() + self.standings.as_ref().map_or(0, Standings::bytes)
+        self.partial.bytes()
+            + self.standings.as_ref().map_or(0, Standings::bytes)
+            + self.dealt.as_ref().map_or(0, Dealt::bytes)
     }
 
     /// The answer to [`Ask::All`].
