@@ -12,7 +12,7 @@ use crate::describe::Shape;
 use crate::encoded::Encoded;
 use crate::gather::{Errand, Help};
 use crate::lanes::Width;
-use crate::show::{Show, Shown, is_dense, is_rebuilt_whole};
+use crate::show::{Show, Shown, is_dense, is_rebuilt_whole, stand_in_of};
 use crate::summaries::Summaries;
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
@@ -97,7 +97,8 @@ impl Reader {
                 }
                 None => data.whole_if(&columns, rows, is_dense),
             };
-            batches.extend(data.plan(&context, family, &columns, rows, &whole));
+            let is_holder = scan.member(diagonal.holder(family, slice)) == self.net.me();
+            batches.extend(data.plan(&context, family, &columns, rows, &whole, is_holder));
         }
         let behind = (0..batches.len()).rev().map(|behind| u8::try_from(behind).unwrap_or(u8::MAX));
         let fetch = |(batch, behind)| data.fetch(self, &context, &errand, batch, behind, excepted);
@@ -210,10 +211,15 @@ impl SliceData {
         columns: &[ColumnId],
         rows: &[Selection],
         whole: &[Whole],
+        is_holder: bool,
     ) -> Vec<Batch> {
         let width = Width::guess(&self.table.schema, columns).symbols;
         let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
-        for (stripe, rows) in rows.iter().enumerate() {
+        // What a holder lacks comes from stand-ins. A batch goes to one of them, which has kept only its own stripes.
+        let stand_in = |stripe: usize| is_holder.then(|| stand_in_of(context.scan.stripes[stripe].id));
+        let mut stripes = Vec::from_iter(rows.iter().enumerate());
+        stripes.sort_by_key(|&(stripe, _)| self.own(stripe, family).is_none().then(|| stand_in(stripe)));
+        for (stripe, rows) in stripes {
             let Some(shape) = &self.shapes[stripe] else { continue };
             if self.own(stripe, family).is_some() || rows.is_empty() {
                 continue;
@@ -222,7 +228,11 @@ impl SliceData {
                 self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), shape.lines()));
             }
             match batches.last_mut() {
-                Some(last) if last.stripes.len() < BATCH_STRIPES && symbols < BATCH_SYMBOLS => {
+                Some(last)
+                    if last.stripes.len() < BATCH_STRIPES
+                        && symbols < BATCH_SYMBOLS
+                        && stand_in(last.stripes[0]) == stand_in(stripe) =>
+                {
                     last.stripes.push(stripe)
                 }
                 _ => {
