@@ -48,3 +48,24 @@ The hard case is that *all* peers stop, which must be quick and must leave a clu
 Listeners commit before the mark. A cell of 14 gives no append to a marked peer's only group.
 
 A planned stop gets no longer grace. The default is 15 minutes already, and a switch that a firmware has broken must be repaired like any other.
+
+## On running peers
+
+`tools/rollout.py`, with the benchmark's appends, each batch away for 1 s, and every answer checked. Single runs on a busy machine, with the upper crates hardly optimised.
+
+| peers | step | failed queries | longest query, append | older fragments copied |
+| --- | --- | --- | --- | --- |
+| 84, on 2 cores | rollout, 54 s | 0 of 83 | 0.75 s, 1.0 s | 14 of 854 |
+| 420, on 12 cores | rollout, 12 batches in 47 s | 0 of 208 | 0.57 s, 0.74 s | 266 of 4,592 |
+| the same cluster, afterwards | a zone frozen | 0 of 97 | 0.86 s, 1.8 s | 54 of 5,460 |
+| 420, anew, on busier cores | **no restart at all** | 0 of 208 | 3.0 s, 3.2 s | 280 of 4,788 |
+
+A batch of 36 stopped in 1.4 to 1.8 s.
+
+**The tool failed each of these runs for its copies.** The last row shows that restarts are not needed for them. They come in fourteens, as when rebalancing shifts whole stripes, and these cells passed 100 stripes during the step, at which they get a sixth home.
+On 18 peers with no appends, a rollout leaves every fragment's file as it was (`tests/sites/test_rollouts.py`). Under load, "nothing is copied" has not been shown yet.
+
+Two changes followed, and neither has been measured. Rebalancing waits while peers of the cell are stopped. And the tool's stripes are larger, so that no home falls due during a step; it still allows no copy.
+The one run after that ran out of time. Its first batch had all ended with status 0, but the tool went on waiting, probably for a pid that had been given out again. It now holds a descriptor for each. An append took 6 s in that run, on cores that builds had filled.
+
+1,000 peers have not been run.

@@ -53,6 +53,19 @@ Each look weighs about 256 candidates, since it runs on the leader's I/O thread.
 Up to 48 machines a twelfth is no more than four, and nothing is guessed. From 29 on, the founder of a single cell only spaces the first voters out over its seeds.
 It first did so for several cells too. Peers are dealt to cells in turn, so that put 10 of 13 voters into one cell of two, which three older tests noticed.
 
+## On running peers
+
+Single runs with 12 named zones, on a machine that others kept several times oversubscribed, and with the upper crates hardly optimised. No query failed in any, and every answer was checked.
+
+| peers | what was out | longest query | longest append, or pause between two |
+| --- | --- | --- | --- |
+| 60 in two cells, the promise check | three zones in turn: killed, frozen, cut off | 1.3 s | 1.7 s |
+| 60, formed by f03f0682 and given zones under load | the same | 1.2 s | 1.6 s |
+| 84, `tools/rollout.py` | the leader's zone, frozen | 0.9 s | 1.9 s |
+| 420, likewise | the same | 0.9 s | 1.8 s |
+
+Zones that are only guessed were tried in the model, and not in an outage of running peers.
+
 ## What is left
 
 - **Peers do not change cells.** A cell that was formed within one site stays there, and status says so. Moving a peer means draining it and having it join again, which an operator can do.

@@ -11,6 +11,7 @@ step outlasts the load.
 import argparse
 import json
 import os
+import select
 import signal
 import sys
 import tempfile
@@ -73,11 +74,13 @@ class Operator:
         print(f"{len(sizes)} batches of {sizes}")
 
     def restart(self, batch: list[int]) -> None:
-        began, ends = time.monotonic(), [Path(f"/proc/{self.cluster.peers[peer]['pid']}/exe") for peer in batch]
+        began, ends = time.monotonic(), [os.pidfd_open(self.cluster.peers[peer]["pid"]) for peer in batch]
         for peer in batch:
             self.cluster.signal(peer, signal.SIGTERM)
         self.cluster.dead |= set(batch)
-        eventually(lambda: not any(map(os.path.exists, ends)), "the batch to stop")
+        eventually(lambda: len(select.select(ends, [], [], 0)[0]) == len(ends), "the batch to stop")
+        for end in ends:
+            os.close(end)
         stopped = time.monotonic()
         time.sleep(self.arguments.down_seconds)
         self.start(batch)
