@@ -53,3 +53,7 @@ The heavy token pays 10 to 30% of its answers. Part of that is the work of more 
 ## A wrong guess
 
 The first runs showed the dashboard from rollups 11 times slower. Three of its panels, by hour, were in fact scans. The tool now checks their route.
+
+## A trap
+
+Whoever derives an id from a query's must keep its top bits. Large rebuilds queued under the id's complement, so one token would have counted as two, and turned busy. That was found by reading, and no test guards it.

@@ -56,7 +56,7 @@ It checks that the new message is sent only while it is active, and that the new
 | 20 | 557438 | 65 | 1,569 | 667 | 0 |
 | 36, in two cells | 485675 | 97 | 2,033 | 918 | 0 |
 
-Both passed at the first try. The second build took 80 s, incrementally and with little optimization. The tests in one process take 10 s.
+Both passed at the first try, before zones and the check of administrators' tokens were added. The second build took 80 s, incrementally and with little optimization. The tests in one process take 10 s.
 
 ## Left out
 

@@ -4,7 +4,8 @@
     tools/neighbours.py target/release/shardcount -- --threads 1
 
 Each dashboard has twelve panels, which it asks at once. Spells alone and beside the heavy sessions take turns, and every answer must
-equal the first. Give each peer a core, since no peer can steer how the kernel shares one. With --cpu-percent a dashboard alone runs on what its idle peers have saved up.
+equal the first. Give each peer a core, since no peer can steer how the kernel shares one.
+With --cpu-percent a dashboard alone runs on what its idle peers have saved up.
 """
 import argparse
 import statistics
