@@ -70,6 +70,35 @@ impl Aggregation {
         Ok(Finished { rows, columns, bounds })
     }
 
+    /// Gives `add` all the groups, a page at a time and in no order, so that they are never here together. It has keys.
+    pub async fn fold_pages<S: Send + 'static>(
+        &self,
+        scatter: &dyn Scatter,
+        mut state: S,
+        add: impl Fn(&mut S, Finished) -> Result<()> + Copy + Send + 'static,
+    ) -> Result<S> {
+        let ((job, recipes), all) = (self.plan()?, Groups::ALL);
+        let mut pager = Pager::new(scatter, &job, &all, None);
+        while let Some((partial, groups)) = pager.next().await? {
+            let (mut values, rows, keys) = (Vec::new(), partial.len(), job.keys.clone());
+            if rows == 0 {
+                continue;
+            }
+            for recipe in &recipes {
+                values.push(
+                    recipe.finish(Page { scatter, job: &job, partial: &partial, groups: &groups }).await?,
+                );
+            }
+            let work = move || {
+                let columns = [partial.keys.to_arrays(&keys)?, values].concat();
+                drop(partial);
+                add(&mut state, Finished { rows, bounds: vec![None; columns.len()], columns }).map(|()| state)
+            };
+            state = compute(scatter, Priority::Normal, work).await?;
+        }
+        Ok(state)
+    }
+
     fn ranking(&self, recipes: &[Recipe]) -> Option<(Ranking, usize)> {
         // The leaders might all fail a `HAVING`.
         let top =

@@ -39,7 +39,7 @@ pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
     Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose,
     ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target,
-    Ticket, Undated, Verifier, View, seats, seniority,
+    Ticket, Undated, Verifier, View, draft_name, seats, seniority,
 };
 pub use records::{Cause, Clock, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, StripeRef, Tally, UpgradeStep};

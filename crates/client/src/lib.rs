@@ -216,6 +216,18 @@ impl Client {
         self.send(&Request::post(&path, &fence)).await.0
     }
 
+    /// Begins a look-up table's draft, and gives its name and its id.
+    pub async fn begin_draft(&self, table: &str) -> Result<(String, u64), Failure> {
+        let draft = self.post_once(&format!("/v1/tables/{}/draft", escape(table)), &json!({})).await?;
+        Ok((field(draft.clone(), "table")?, field(draft, "id")?))
+    }
+
+    /// Puts a draft of so many rows in its table's place, and gives the snapshot at which that was done.
+    pub async fn replace(&self, table: &str, draft: u64, rows: u64) -> Result<u64, Failure> {
+        let path = format!("/v1/tables/{}/replace", escape(table));
+        field(self.send(&Request::post(&path, &json!({"draft": draft, "rows": rows}))).await.0?, "snapshot")
+    }
+
     /// Returns how many were forgotten.
     pub async fn forget_producers(&self, table: &str, prefix: &str) -> Result<u64, Failure> {
         let path = format!("/v1/tables/{}/producers/forget", escape(table));

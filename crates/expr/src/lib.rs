@@ -42,7 +42,7 @@ pub use self::functions::{argument_type, field_has_fraction, is_inside};
 pub use self::interval::Interval;
 pub use self::limits::{MAX_DEPTH, check_expressions, checkpoint};
 pub use self::map::Map;
-pub use self::map::{Index, KeyColumns, Search, push_address};
+pub use self::map::{Index, KeyColumns, MapName, PrefixList, Search, Sought, push_address};
 pub use self::numeric::{Numeric, Numerics};
 pub use self::steady::Clock;
 pub use self::subnet::Subnet;

@@ -20,6 +20,15 @@ impl Subnet {
         self.0.clone().into_inner()
     }
 
+    /// How many of an address's bits name it.
+    pub fn bits(&self) -> u8 {
+        match self.ends() {
+            (IpAddr::V4(first), IpAddr::V4(last)) => (first.to_bits() ^ last.to_bits()).leading_zeros() as u8,
+            (IpAddr::V6(first), IpAddr::V6(last)) => (first.to_bits() ^ last.to_bits()).leading_zeros() as u8,
+            _ => unreachable!("both ends are of one family"),
+        }
+    }
+
     pub fn ipv4(&self) -> Option<(u32, u32)> {
         let (IpAddr::V4(first), IpAddr::V4(last)) = (self.0.start(), self.0.end()) else { return None };
         Some((first.to_bits(), last.to_bits()))

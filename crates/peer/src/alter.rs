@@ -44,7 +44,13 @@ impl Peer {
         let (catalog, NewColumn { name, ty, .. }) = (&self.0.catalog, column);
         while table.schema.find(name).is_none() {
             let family = family_for(&table, column)?;
-            let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
+            let command = Command::AddColumn {
+                table: table.id,
+                name: name.clone(),
+                ty: *ty,
+                family,
+                has_more_room: true,
+            };
             let (snapshot, outcome) = self.change(asked, command).await?;
             match outcome {
                 Outcome::Done => return Ok(snapshot),
@@ -64,7 +70,13 @@ impl Peer {
             // The catalog refuses it, and notes that the table was wanted: a drop that was given up must not follow.
             true => {
                 let family = table.schema.column(table.schema.find(name).expect("the loop has ended")).family;
-                let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
+                let command = Command::AddColumn {
+                    table: table.id,
+                    name: name.clone(),
+                    ty: *ty,
+                    family,
+                    has_more_room: true,
+                };
                 Ok(self.change(asked, command).await?.0)
             }
             false => Err(Error::Mistaken(

@@ -17,6 +17,7 @@ mod metrics;
 mod names;
 mod pauses;
 mod producers;
+mod replace;
 mod running;
 mod salvage;
 pub mod scram;

@@ -96,6 +96,10 @@ impl Tables for Noting {
         self.view.columns_added_after(table, self.columns_of).len()
     }
 
+    fn id_in_views(&self, table: &Table) -> layout::TableId {
+        self.view.heir_of(table.id)
+    }
+
     fn all(&self) -> Vec<(Arc<Table>, usize)> {
         self.told.borrow_mut().listed_tables = true;
         self.view.tables_at(self.names_of())

@@ -14,6 +14,7 @@
 
 mod error;
 mod failover;
+mod maps;
 mod member;
 mod memory;
 mod merge;
@@ -98,6 +99,7 @@ struct Node {
     reader: Reader,
     partials: Arc<partials::Partials>,
     lookups: Arc<root::Lookups>,
+    maps: Arc<maps::Maps>,
     rollups: rollups::RollupStore,
     /// For how long a rollup waits for members that are down, if it cannot be read without them.
     grace: Duration,
@@ -126,6 +128,7 @@ impl Engine {
             rollups: rollups::RollupStore::new(host.clone()),
             partials: host.memory().enrol(partials::Partials::default()),
             lookups: host.memory().enrol(root::Lookups::default()),
+            maps: host.memory().enrol(maps::Maps::default()),
             inboxes: member::Inboxes::default(),
             found: member::Found::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
@@ -142,7 +145,10 @@ impl Engine {
                 let serving = node.clone();
                 node.net.serve(move |from, request: $request| {
                     let node = serving.clone();
-                    async move { request.run(&node, from).await }
+                    async move {
+                        maps::fill(&node, &request, from).await?;
+                        request.run(&node, from).await
+                    }
                 });
             )*};
         }
@@ -153,6 +159,7 @@ impl Engine {
                     let node = serving.clone();
                     async move {
                         step.portion.await_news(&node).await;
+                        maps::fill(&node, &step, lead).await?;
                         step.run(&node, lead).await
                     }
                 });
@@ -161,6 +168,7 @@ impl Engine {
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
         serve!(Round, Census, Sum, Batch, Spent, member::Screen);
         serve!(Arrange, Classify, Forward, Piece);
+        serve!(maps::Chunk);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));
@@ -177,6 +185,7 @@ impl Engine {
         self.0.rollups.shed_cache();
         self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
+        self.0.maps.rest();
     }
 
     /// Gives `work` a [`Scatter`] over exactly the appends that `snapshot` contains.

@@ -54,6 +54,11 @@ pub enum CommonChange {
     Clock(crate::Clock),
     Gate(format::Gate),
     Salvage(Option<Box<crate::Salvage>>),
+    Replaced {
+        table: TableId,
+        draft: TableId,
+        at: Snapshot,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +133,7 @@ impl Common {
             CommonChange::TrashAged { since, passed } => self.age_trash(*since, *passed),
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Gate(gate) => self.gate = *gate,
+            CommonChange::Replaced { table, draft, at } => self.replace(*table, *draft, *at),
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {

@@ -48,6 +48,9 @@ pub enum Command {
         name: String,
         ty: Type,
         family: Family,
+        /// Whether a look-up table may grow past 16 MiB. Logs of version 22 have `false`.
+        #[serde(default)]
+        has_more_room: bool,
     },
     AdmitLabels {
         table: TableId,
@@ -248,6 +251,16 @@ pub enum Command {
         stripes: Vec<StripeId>,
         in_a_volume: u32,
     },
+    /// Makes an empty look-up table with this one's columns, in the place of any earlier draft. Gives [`Outcome::Table`].
+    BeginDraft {
+        table: TableId,
+    },
+    /// Gives the draft its table's name and views, if it has so many `rows`. See `replaced`.
+    Replace {
+        table: TableId,
+        draft: TableId,
+        rows: Option<u64>,
+    },
 }
 
 /// A change whose request does not say when it was sent.
@@ -424,6 +437,8 @@ pub enum Refusal {
     Overtaken,
     #[error("the request may have been held up on its way, and must be sent again")]
     MayBeLate,
+    #[error("the draft has {rows} rows")]
+    OtherRows { rows: u64 },
 }
 
 /// A command as it is stored in the log.

@@ -152,6 +152,15 @@ impl Past {
         self.forgotten = self.forgotten.max(trim(&mut self.only_listed, MOST_ONLY_LISTED_BYTES));
     }
 
+    /// Has the former views read `new` where they read `old`.
+    pub fn redirect(&mut self, old: TableId, new: TableId) {
+        for former in self.readable.iter_mut() {
+            if let Definition::View(view) = &mut former.definition {
+                crate::replaced::redirect(view, old, new);
+            }
+        }
+    }
+
     fn ended_after(&self, snapshot: Snapshot) -> impl Iterator<Item = &Former> {
         self.readable.iter().chain(&self.only_listed).filter(move |former| former.until > snapshot)
     }
@@ -167,11 +176,12 @@ impl View {
     /// The earliest snapshot at which a table or a view may be read. For a table it is when it was made. A view has no rows
     /// of its own, so it may be read back to when its name, or one that it reads, last stood for something else.
     pub fn defined_since(&self, id: TableId) -> Snapshot {
-        self.common.dates.get(&id).map(|dates| dates.since).unwrap_or_default()
+        self.dates_of(id).map(|dates| dates.since).unwrap_or_default()
     }
 
     pub fn table_at(&self, name: &str, snapshot: Snapshot) -> Option<&Arc<Table>> {
-        self.table(name).filter(|table| self.defined_since(table.id) <= snapshot)
+        let table = self.table(name)?;
+        if self.defined_since(table.id) <= snapshot { Some(table) } else { self.version_at(table, snapshot) }
     }
 
     /// The view that has this name at `snapshot`, unless its text has been forgotten.
@@ -182,7 +192,7 @@ impl View {
 
     /// When each of the table's columns that `snapshot` lacks was added, in order. They are its last ones.
     pub fn columns_added_after(&self, table: &Table, snapshot: Snapshot) -> &[Snapshot] {
-        self.common.dates.get(&table.id).map_or(&[], |dates| dates.added_after(snapshot))
+        self.dates_of(table.id).map_or(&[], |dates| dates.added_after(snapshot))
     }
 
     /// Before this snapshot, [`Self::tables_at`] and [`Self::sql_views_at`] may lack some.

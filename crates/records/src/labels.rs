@@ -12,6 +12,10 @@ const LABEL_BYTES: usize = 16 << 20;
 impl Common {
     /// A table must leave as much free as it holds, so that one cannot take all from the others.
     pub(crate) fn room_for_labels(&self, table: TableId) -> usize {
+        // The former versions of a look-up table would each keep theirs.
+        if self.tables.get(&table).is_some_and(|table| crate::replaced::is_draft(table)) {
+            return 0;
+        }
         let stored = self.tables.values().chain(self.trash.values().map(|trashed| &trashed.table));
         let all: usize = stored.map(|table| table.labels.bytes()).sum();
         let own = self.tables.get(&table).map_or(0, |table| table.labels.bytes());

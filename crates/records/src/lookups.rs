@@ -7,10 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::View;
 
-/// A root holds all of a look-up table's rows while it answers a query.
-pub const MAX_LOOKUP_BYTES: u64 = 16 << 20;
+/// A root may hold all of a look-up table's rows while it answers a query.
+pub const MAX_LOOKUP_BYTES: u64 = 64 << 20;
 
-/// What a value counts towards that, NULL or not. A string counts its length too.
+/// A command from a log of version 22 keeps the limit that it was decided by.
+pub(crate) fn lookup_limit(is_of_version_22: bool) -> u64 {
+    if is_of_version_22 { 16 << 20 } else { MAX_LOOKUP_BYTES }
+}
+
+/// What a value counts towards the limit, NULL or not. A string counts its length too.
 pub(crate) fn lookup_width(ty: Type) -> u64 {
     match ty {
         Type::Boolean | Type::Varchar => 1,
@@ -29,7 +34,7 @@ pub struct Contents {
 impl View {
     /// The earliest snapshot that is known to see the same rows of a look-up table as `snapshot`.
     pub fn lookup_unchanged_since(&self, table: TableId, snapshot: Snapshot) -> Snapshot {
-        match self.common.lookups.get(&table) {
+        match self.common.lookups.get(&table).or_else(|| self.trashed(table)?.lookup.as_ref()) {
             Some(contents) if snapshot <= self.snapshot => snapshot.min(contents.last_append),
             _ => snapshot,
         }

@@ -21,6 +21,8 @@ pub enum Cause {
     Dropped,
     /// It has the rows that `recover` gave up. Their producers may have sent them again.
     GivenUp,
+    /// It is a former version of a look-up table, which the snapshots that had it still read.
+    Replaced,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,11 +37,22 @@ pub struct Trashed {
     pub(crate) lookup: Option<Contents>,
     /// Only their definitions are kept. They are built again if the table comes back.
     pub(crate) rollups: Vec<Arc<Rollup>>,
+    /// Set if it was replaced.
+    pub(crate) version: Option<crate::replaced::Version>,
 }
 
 impl Trashed {
     pub fn new(table: Arc<Table>, cause: Cause, at: Snapshot) -> Trashed {
-        Trashed { table, cause, at, age: Duration::ZERO, retention: None, lookup: None, rollups: Vec::new() }
+        Trashed {
+            table,
+            cause,
+            at,
+            age: Duration::ZERO,
+            retention: None,
+            lookup: None,
+            rollups: Vec::new(),
+            version: None,
+        }
     }
 
     /// About how much memory its definitions take on every peer. Labels have a budget of their own.

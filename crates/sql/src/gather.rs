@@ -59,7 +59,14 @@ impl Join {
     pub fn lower(&self, other: Vec<ArrayRef>) -> Result<join::Join, SqlError> {
         let (filter, columns) =
             (convert_all(&self.filter, &self.input)?, convert_all(&self.columns, &self.input)?);
-        Ok(join::Join { filter, columns, kind: self.kind, other, on: convert_all(&self.on, &self.output)? })
+        let (on, networks) = (convert_all(&self.on, &self.output)?, None);
+        Ok(join::Join { filter, columns, kind: self.kind, other, on, networks })
+    }
+
+    /// If the join reads its look-up table by itself. The root then does not run `other`.
+    pub fn networks(&self) -> Option<join::Networks> {
+        let on = convert_all(&self.on, &self.output).ok()?;
+        join::Networks::new(crate::lookup::Selection::of(&self.other)?, self.kind, self.columns.len(), &on)
     }
 }
 
@@ -68,7 +75,7 @@ fn convert(expr: &Expr, input: &DFSchema) -> Result<expr::Expr, SqlError> {
     Ok(from_logical(expr, input, &place)?)
 }
 
-fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<expr::Expr>, SqlError> {
+pub(crate) fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<expr::Expr>, SqlError> {
     exprs.iter().map(|expr| convert(expr, input)).collect()
 }
 

@@ -1,4 +1,4 @@
-//! Reads all the rows of a look-up table.
+//! Reads the rows of a look-up table.
 //!
 //! They are asked for as an aggregate, grouped by every column, so they are read as any table is: at a snapshot, and
 //! rebuilt if a holder is out.
@@ -8,20 +8,47 @@ use std::sync::Arc;
 
 use aggregate::{Aggregate, Aggregation, Finished, Function, Job, Scatter, Wanted};
 use arrow::array::{ArrayRef, AsArray, Float64Array, UInt32Array};
-use arrow::compute::take;
+use arrow::compute::{SortOptions, take};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use expr::{Comparison, Error, Expr, Op, Result, ValueType};
-use layout::Table;
+use datafusion::logical_expr::LogicalPlan;
+use expr::{Comparison, Error, Expr, Op, Result, ValueType, checkpoint};
+use layout::{ColumnId, Table};
+
+use crate::gather::{Leaf, convert_all};
 
 /// In an order that depends on their values alone.
 pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finished> {
-    assert!(table.schema.is_lookup(), "the rows of a log are never gathered");
     if let Some(rows) = scatter.cached_lookup(table) {
         // Nothing is answered from a stripe that has fewer than ten fragments, whatever is remembered of it.
         scatter.check_reach(&Job::of_rows(table.id, &[])).await?;
         return Ok(rows);
     }
-    let columns: Vec<_> = table.schema.ids().map(|column| Expr::column(table, column)).collect();
+    let (aggregation, signs) = grouped_by(table, &Vec::from_iter(table.schema.ids()))?;
+    // The catalog has bounded them, though by another count. Only memory may refuse them, which the operator can raise.
+    let groups = aggregation.run_within(usize::MAX, scatter).await?;
+    let rows = with_duplicates(with_signs(groups, signs)?, |bytes| scatter.make_room(bytes))?;
+    scatter.cache_lookup(table, &rows);
+    Ok(rows)
+}
+
+/// Gives `add` these columns of all the rows, some at a time and in no order.
+pub async fn fold_lookup<S: Send + 'static>(
+    table: &Table,
+    columns: &[ColumnId],
+    scatter: &dyn Scatter,
+    state: S,
+    add: fn(&mut S, Finished) -> Result<()>,
+) -> Result<S> {
+    let (aggregation, signs) = grouped_by(table, columns)?;
+    let add =
+        move |state: &mut S, groups| add(state, with_duplicates(with_signs(groups, signs)?, checkpoint)?);
+    aggregation.fold_pages(scatter, state, add).await
+}
+
+/// Its keys are so many signs, and then the columns.
+fn grouped_by(table: &Table, columns: &[ColumnId]) -> Result<(Aggregation, usize)> {
+    assert!(table.schema.is_lookup(), "the rows of a log are never gathered");
+    let columns: Vec<_> = columns.iter().map(|&column| Expr::column(table, column)).collect();
     let doubles = columns.iter().filter(|column| column.ty == ValueType::Double);
     let signs = doubles.map(is_negative).collect::<Result<Vec<_>>>()?;
     let aggregation = Aggregation {
@@ -31,11 +58,51 @@ pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finishe
         aggregates: vec![Aggregate { function: Function::Count, argument: None, filter: None }],
         wanted: Wanted::default(),
     };
-    // The catalog has bounded them, though by another count. Only memory may refuse them, which the operator can raise.
-    let groups = aggregation.run_within(usize::MAX, scatter).await?;
-    let rows = with_duplicates(with_signs(groups, signs.len())?, scatter)?;
-    scatter.cache_lookup(table, &rows);
-    Ok(rows)
+    Ok((aggregation, signs.len()))
+}
+
+/// What a plan gives that only filters, sorts and computes from the rows of one look-up table. Its expressions read that table's columns.
+#[derive(Clone, PartialEq)]
+pub struct Selection {
+    pub table: Arc<Table>,
+    pub filter: Vec<Expr>,
+    pub order: Vec<(Expr, SortOptions)>,
+    pub columns: Vec<Expr>,
+}
+
+impl Selection {
+    pub fn of(plan: &LogicalPlan) -> Option<Self> {
+        if let Some(gather) = Leaf::of(plan) {
+            let table = Some(gather.table.clone()).filter(|table| table.schema.is_lookup())?;
+            let columns = table.schema.ids().map(|column| Expr::column(&table, column)).collect();
+            return Some(Self { table, filter: Vec::new(), order: Vec::new(), columns });
+        }
+        let [input] = plan.inputs()[..] else { return None };
+        let mut rows = Self::of(input)?;
+        let restated =
+            |exprs: &[_]| Expr::substitute_all(&convert_all(exprs, input.schema()).ok()?, &rows.columns).ok();
+        match plan {
+            LogicalPlan::Projection(projection) => {
+                let columns = restated(&projection.expr)?.into_iter().zip(plan.schema().fields());
+                let typed = columns
+                    .map(|(column, field)| Some(column.cast(ValueType::from_arrow(field.data_type()).ok()?)));
+                rows.columns = typed.collect::<Option<_>>()?;
+            }
+            LogicalPlan::Filter(filter) => {
+                rows.filter.extend(restated(std::slice::from_ref(&filter.predicate))?)
+            }
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
+                let keys = restated(&Vec::from_iter(sort.expr.iter().map(|key| key.expr.clone())))?;
+                let ways = sort
+                    .expr
+                    .iter()
+                    .map(|key| SortOptions { descending: !key.asc, nulls_first: key.nulls_first });
+                rows.order.splice(..0, keys.into_iter().zip(ways));
+            }
+            _ => return None,
+        }
+        Some(rows)
+    }
 }
 
 /// True of -0 too, which as a key becomes 0.
@@ -65,13 +132,13 @@ fn with_signs(mut groups: Finished, count: usize) -> Result<Finished> {
 /// Repeats each group as often as its last column says, and leaves that column out.
 fn with_duplicates(
     Finished { mut rows, mut columns, .. }: Finished,
-    scatter: &dyn Scatter,
+    make_room: impl FnOnce(usize) -> Result<()>,
 ) -> Result<Finished> {
     let counts = columns.pop().ok_or(Error::Mismatch)?;
     let counts = counts.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?.values();
     let total = counts.iter().sum::<i64>() as usize;
     if total > rows {
-        scatter.make_room(total * size_of::<u32>() * (1 + columns.len()))?;
+        make_room(total * size_of::<u32>() * (1 + columns.len()))?;
         let groups = (0..).zip(counts).flat_map(|(group, &count)| repeat_n(group, count as usize));
         let groups = UInt32Array::from_iter_values(groups);
         columns = columns.iter().map(|column| take(column, &groups, None)).collect::<Result<_, _>>()?;

@@ -29,6 +29,11 @@ pub trait Tables {
         0
     }
 
+    /// The id by which views know a table. That of a look-up table which has been replaced is its heir's.
+    fn id_in_views(&self, table: &Table) -> layout::TableId {
+        table.id
+    }
+
     /// What `pg_catalog` lists: each table, with so many of its columns.
     fn all(&self) -> Vec<(Arc<Table>, usize)> {
         Vec::new()

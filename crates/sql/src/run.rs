@@ -146,6 +146,14 @@ impl Run {
         }
         let (mut answers, mut inner) = (Vec::new(), bounds::OfGathers::new());
         for plan in gather.parts.subqueries() {
+            if gather.parts.joins.get(answers.len()).is_some() {
+                let (gather, place) = (gather.clone(), answers.len());
+                let is_of_networks = move || gather.parts.joins[place].networks().is_some();
+                if compute(&*self.scatter, Priority::Urgent, is_of_networks).await {
+                    answers.push((plan, Ok(Vec::new())));
+                    continue;
+                }
+            }
             let above = &Planner::shared().above;
             let written = (*plan).clone();
             let runnable = compute(&*self.scatter, Priority::Urgent, move || above.prepare(written)).await?;

@@ -59,6 +59,16 @@ pub trait Scatter: Send + Sync {
     }
 
     fn cache_lookup(&self, _table: &Table, _rows: &Finished) {}
+
+    /// What `make` makes of a look-up table's rows, or has made of the very same rows under this name.
+    async fn maps_of_lookup(
+        &self,
+        _table: &Table,
+        _name: Vec<u8>,
+        make: futures::future::BoxFuture<'_, Result<Vec<expr::Map>>>,
+    ) -> Result<Vec<expr::Map>> {
+        make.await
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

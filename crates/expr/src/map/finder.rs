@@ -21,7 +21,7 @@ fn prefix(key: &[u8]) -> u64 {
 }
 
 impl Finder {
-    pub fn new(Entries { index, places, values }: &Entries, keys: &KeyColumns) -> Self {
+    pub fn new(Entries { index, places, values, .. }: &Entries, keys: &KeyColumns) -> Self {
         let prefixes: Vec<u64> = index.bounds.iter().flatten().map(prefix).collect();
         match (&prefixes[..], index.search, keys.only_words()) {
             (&[first, .., last], Search::Equal, Some(_))

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Entries, Index, Search};
-use crate::{Error, Result, checkpoint};
+use super::{ENTRIES, Entries, Index, Search};
+use crate::Result;
 
 #[derive(Serialize, Deserialize)]
 struct Packed<'a> {
@@ -37,7 +37,7 @@ pub(super) fn pack(entries: &Entries) -> Bytes {
     try_pack(entries).expect("arrays of our types can be encoded in memory")
 }
 
-fn try_pack(Entries { index, places, values }: &Entries) -> Result<Bytes, Box<dyn std::error::Error>> {
+fn try_pack(Entries { index, places, values, .. }: &Entries) -> Result<Bytes, Box<dyn std::error::Error>> {
     let (mut lengths, mut suffixes, mut previous) = (Vec::new(), Vec::new(), &[][..]);
     for bound in index.bounds.iter().flatten() {
         let shared = bound.iter().zip(previous).take_while(|(ours, theirs)| ours == theirs).count();
@@ -46,12 +46,31 @@ fn try_pack(Entries { index, places, values }: &Entries) -> Result<Bytes, Box<dy
         previous = bound;
     }
     let (codes, values) = deduplicate(&take(values, places, None)?)?;
-    let values = RecordBatch::try_from_iter([("", values)])?;
-    let mut stream = StreamWriter::try_new(Vec::new(), &values.schema())?;
-    stream.write(&values)?;
     let packed =
-        Packed { search: index.search, lengths, suffixes: &suffixes, codes, values: &stream.into_inner()? };
-    Ok(zstd::bulk::compress(&postcard::to_stdvec(&packed)?, zstd::DEFAULT_COMPRESSION_LEVEL)?.into())
+        Packed { search: index.search, lengths, suffixes: &suffixes, codes, values: &write_array(values)? };
+    Ok(compressed(&[ENTRIES], &postcard::to_stdvec(&packed)?))
+}
+
+/// The `head` stays as it is.
+pub(super) fn compressed(head: &[u8], bytes: &[u8]) -> Bytes {
+    let frame =
+        zstd::bulk::compress(bytes, zstd::DEFAULT_COMPRESSION_LEVEL).expect("any bytes can be compressed");
+    [head, &frame].concat().into()
+}
+
+/// As an Arrow stream.
+pub(super) fn write_array(values: ArrayRef) -> Result<Vec<u8>> {
+    const AROUND_BYTES: usize = 4 << 10;
+    let room = values.to_data().get_slice_memory_size()? + values.len() / 4 + AROUND_BYTES;
+    let values = RecordBatch::try_from_iter([("", values)])?;
+    let mut stream = StreamWriter::try_new(Vec::with_capacity(room), &values.schema())?;
+    stream.write(&values)?;
+    Ok(stream.into_inner()?)
+}
+
+pub(super) fn read_array(stream: &[u8]) -> Option<ArrayRef> {
+    let batch = StreamReader::try_new(stream, None).ok()?.next()?.ok()?;
+    batch.columns().first().map(Arc::clone)
 }
 
 fn deduplicate(values: &ArrayRef) -> Result<(Vec<u32>, ArrayRef)> {
@@ -68,11 +87,8 @@ fn deduplicate(values: &ArrayRef) -> Result<(Vec<u32>, ArrayRef)> {
     Ok((codes, take(values, &UInt32Array::from(firsts), None)?))
 }
 
-pub(super) fn unpack(bytes: &[u8]) -> Result<Entries> {
-    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().ok_or(Error::Mismatch)? as usize;
-    checkpoint(size.saturating_mul(4))?;
-    let bytes = zstd::bulk::decompress(bytes, size).map_err(|_| Error::Mismatch)?;
-    postcard::from_bytes(&bytes).ok().and_then(Packed::entries).ok_or(Error::Mismatch)
+pub(super) fn unpack(bytes: &[u8]) -> Option<Entries> {
+    postcard::from_bytes(bytes).ok().and_then(Packed::entries)
 }
 
 impl Packed<'_> {
@@ -87,10 +103,9 @@ impl Packed<'_> {
         let mut unused = 0..;
         let places = self.codes.iter().filter_map(|code| code.checked_sub(1).or_else(|| unused.next()));
         let places = UInt32Array::from_iter_values(places.collect::<Vec<_>>());
-        let batch = StreamReader::try_new(self.values, None).ok()?.next()?.ok()?;
-        let values = Arc::clone(batch.columns().first()?);
+        let values = read_array(self.values)?;
         let fits = index.bounds.len() == index.bounds_of_each() * places.len()
             && places.values().iter().all(|&place| (place as usize) < values.len());
-        fits.then_some(Entries { index, places, values })
+        fits.then_some(Entries { index, places, values, finders: Default::default() })
     }
 }

@@ -11,6 +11,7 @@ mod error;
 mod intake;
 mod members;
 mod producers;
+mod replace;
 mod tables;
 mod trace;
 mod upgrade;
@@ -75,6 +76,8 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/producers/forget", post(producers::forget))
         .route("/v1/tables/{table}/producers/fence", post(producers::fence))
+        .route("/v1/tables/{table}/draft", post(replace::draft))
+        .route("/v1/tables/{table}/replace", post(replace::replace))
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))

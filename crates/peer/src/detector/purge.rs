@@ -1,7 +1,7 @@
 //! What to purge from the trash. No I/O.
 //!
 //! Rows are purged once the catalog has counted the trash's period for them. A cell whose disks are too full for appends
-//! purges sooner, a little at a time: first the rows that expired because time passed, and then dropped tables, oldest
+//! purges sooner, a little at a time: first the rows that expired because time passed, and then dropped or replaced tables, oldest
 //! first. Nothing else is purged early, since a slip, a wrong clock or a recovery put it there.
 
 use std::time::Duration;
@@ -64,9 +64,11 @@ impl Purger {
         if view.salvage().is_some_and(|salvage| salvage.age >= self.period) {
             commands.push(Command::Purge { what: Purged::Unsalvaged, seen });
         }
-        let mut tables = Vec::from_iter(view.trash().filter(|trashed| trashed.age >= self.period));
+        let mut tables =
+            Vec::from_iter(view.trash().filter(|it| it.age >= self.period && !view.is_recent_version(it)));
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
-            let dropped = view.trash().filter(|trashed| trashed.cause == Cause::Dropped);
+            let dropped =
+                view.trash().filter(|trashed| matches!(trashed.cause, Cause::Dropped | Cause::Replaced));
             let here = dropped.filter(|trashed| view.has_stripes(trashed.table.id));
             if let Some(oldest) = here.min_by_key(|trashed| trashed.at) {
                 tracing::warn!(

@@ -62,6 +62,7 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
     let tables = view.trash().map(|trashed| {
         let cause = match trashed.cause {
             Cause::Dropped => "dropped",
+            Cause::Replaced => "replaced",
             Cause::GivenUp => "given_up",
         };
         entry(&trashed.table, cause, trashed.age)

@@ -34,7 +34,7 @@ const SAMPLED_WORDS: usize = 16;
 pub(crate) struct Peek {
     pub portion: Portion,
     rows: Rows,
-    keys: Vec<Expr>,
+    pub keys: Vec<Expr>,
     depth: Depth,
 }
 
@@ -48,7 +48,7 @@ impl Request for Peek {
 pub(crate) struct Grade {
     pub portion: Portion,
     rows: Rows,
-    argument: Expr,
+    pub argument: Expr,
     nulls_first: bool,
 }
 

@@ -120,7 +120,7 @@ impl Round {
     async fn gather(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
         assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
         self.check(view)?;
-        let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
+        let table = view.readable_table(self.job.table).ok_or(Failure::Dropped)?;
         if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
         }

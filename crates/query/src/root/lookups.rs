@@ -8,11 +8,11 @@ use layout::{Snapshot, TableId};
 use parking_lot::Mutex;
 
 /// Room for a full look-up table as Arrow holds it, and for small ones beside it.
-const BUDGET: usize = 2 * catalog::MAX_LOOKUP_BYTES as usize;
+const BUDGET: usize = 3 * catalog::MAX_LOOKUP_BYTES as usize / 2;
 
 /// Names one set of rows for ever, so no entry is ever stale.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Version {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Version {
     pub table: TableId,
     /// Names the columns. Their count would not, since `recover` can give one up.
     pub altered: Snapshot,

@@ -20,8 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use self::lookups::Lookups;
-use self::lookups::Version;
+pub(crate) use self::lookups::{Lookups, Version};
 pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
@@ -94,7 +93,7 @@ impl Root {
 
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
     async fn round_of_retained(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
-        let catalog = &self.node.catalog;
+        let (catalog, _offered) = (&self.node.catalog, self.node.maps.offer(job));
         let mut view = self.view_at(self.snapshot).await?;
         loop {
             if let Some(horizon) = self.horizon(&view, job)? {
@@ -129,7 +128,7 @@ impl Root {
             _ = catalog.view_at(latest, None).await;
         }
         let view = self.view_at(self.snapshot).await?;
-        view.table_by_id(job.table).ok_or(Failure::Dropped)?;
+        view.readable_table(job.table).ok_or(Failure::Dropped)?;
         self.horizon(&view, job).map(drop)
     }
 
@@ -151,7 +150,7 @@ impl Root {
             false => self.rounds.fetch_add(1, Ordering::Relaxed),
         };
         let origin = Origin { claim, round: number, options: self.options };
-        let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
+        let altered = self.tables.readable_table(job.table).map(|it| it.schema.altered()).unwrap_or_default();
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
@@ -286,7 +285,7 @@ impl Root {
     }
 
     fn table_name(&self, job: &Job) -> String {
-        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
+        self.tables.readable_table(job.table).map(|table| table.name.clone()).unwrap_or_default()
     }
 
     fn version_of(&self, lookup: &Table) -> Version {
@@ -330,6 +329,20 @@ impl Scatter for Root {
 
     fn cache_lookup(&self, table: &Table, rows: &Finished) {
         self.node.lookups.put(self.version_of(table), rows.clone());
+    }
+
+    async fn maps_of_lookup(
+        &self,
+        table: &Table,
+        name: Vec<u8>,
+        make: futures::future::BoxFuture<'_, aggregate::Result<Vec<expr::Map>>>,
+    ) -> aggregate::Result<Vec<expr::Map>> {
+        let (maps, has_read) = self.node.maps.made((self.version_of(table), name), make).await?;
+        if !has_read {
+            // Nothing is answered from a stripe that has fewer than ten fragments, whatever is remembered of it.
+            self.check_reach(&Job::of_rows(table.id, &[])).await?;
+        }
+        Ok(maps)
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {

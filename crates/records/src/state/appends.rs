@@ -9,7 +9,7 @@ use super::producers::Producer;
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
-use crate::lookups::{Contents, MAX_LOOKUP_BYTES, lookup_width};
+use crate::lookups::{Contents, lookup_limit, lookup_width};
 use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -121,7 +121,7 @@ impl State {
             }
             self.check_times(table, no_rows_in)?;
             self.vet_append(&commit)?;
-            self.grow_lookup(table, rows, lookup_bytes)?;
+            self.grow_lookup(table, rows, lookup_bytes, lookup_limit(commit.request.is_none()))?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
                 && would_overflow(&self.stripe(filling)?.summary, &summary, columns)
             {
@@ -203,31 +203,35 @@ impl State {
         }
     }
 
-    fn grow_lookup(&mut self, table: TableId, rows: u64, text_bytes: u64) -> Result<(), Refusal> {
+    fn grow_lookup(&mut self, table: TableId, rows: u64, text_bytes: u64, limit: u64) -> Result<(), Refusal> {
         let Some(lookup) = self.common.tables.get(&table).filter(|it| it.schema.is_lookup()) else {
             return Ok(());
         };
         let width: u64 = lookup.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();
         let added = rows * width + text_bytes;
         let bytes = added + self.common.lookups.get(&table).map_or(0, |contents| contents.bytes);
-        if bytes > MAX_LOOKUP_BYTES {
+        if bytes > limit {
             return Err(Refusal::LookupFull);
         }
         self.change_common(CommonChange::Lookup(table, Contents { bytes, last_append: self.snapshot }));
         Ok(())
     }
 
-    /// A new column takes room in the rows that are there. `None` for a log, and for a look-up table without rows.
-    pub(super) fn lookup_with_column(&self, table: TableId, ty: Type) -> Result<Option<Contents>, Refusal> {
-        let Some(&contents) = self.common.lookups.get(&table) else { return Ok(None) };
+    pub(super) fn rows_of_lookup(&self, table: TableId) -> u64 {
         let cohorts = self.holdings.values().flat_map(|holdings| holdings.stripes.cohorts_of(table));
-        let rows: u64 = cohorts.map(|cohort| cohort.tally.rows).sum();
-        let bytes = contents.bytes + rows * lookup_width(ty);
-        if bytes > MAX_LOOKUP_BYTES {
-            Err(Refusal::LookupFull)
-        } else {
-            Ok(Some(Contents { bytes, ..contents }))
-        }
+        cohorts.map(|cohort| cohort.tally.rows).sum()
+    }
+
+    /// A new column takes room in the rows that are there. `None` for a log, and for a look-up table without rows.
+    pub(super) fn lookup_with_column(
+        &self,
+        table: TableId,
+        ty: Type,
+        limit: u64,
+    ) -> Result<Option<Contents>, Refusal> {
+        let Some(&contents) = self.common.lookups.get(&table) else { return Ok(None) };
+        let bytes = contents.bytes + self.rows_of_lookup(table) * lookup_width(ty);
+        if bytes > limit { Err(Refusal::LookupFull) } else { Ok(Some(Contents { bytes, ..contents })) }
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {

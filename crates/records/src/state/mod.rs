@@ -16,6 +16,7 @@ mod parts;
 mod producers;
 mod recent;
 mod recovery;
+mod replace;
 mod retention;
 mod rollups;
 mod salvage;
@@ -143,6 +144,8 @@ impl State {
                 | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::Undrop { .. }
+                | Command::BeginDraft { .. }
+                | Command::Replace { .. }
                 | Command::Purge { .. }
                 | Command::ResumeExpiry
                 | Command::AddColumn { .. }
@@ -198,7 +201,11 @@ impl State {
     fn decide(&mut self, command: Command, born: Snapshot) -> Decision {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
-            Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
+            Command::AddColumn { table, name, ty, family, has_more_room } => {
+                self.add_column(table, name, ty, family, crate::lookups::lookup_limit(!has_more_room))
+            }
+            Command::BeginDraft { table } => self.begin_draft(table),
+            Command::Replace { table, draft, rows } => self.replace(table, draft, rows),
             Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
@@ -308,12 +315,12 @@ impl State {
         self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
     }
 
-    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family) -> Decision {
+    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family, limit: u64) -> Decision {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         let (altered, contents) =
-            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty)?);
+            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty, limit)?);
         self.put_table(altered)?;
         if let Some(contents) = contents {
             self.change_common(CommonChange::Lookup(table, contents));

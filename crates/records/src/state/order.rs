@@ -139,6 +139,8 @@ impl State {
             | Command::Undrop { name, .. }
             | Command::NoSuchRelation { name } => Subject::Name(name.clone()),
             Command::DropTable { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
+            Command::BeginDraft { table } => Subject::Name(crate::draft_name(*table)),
+            Command::Replace { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
             Command::CreateView { view, .. } => Subject::Name(view.name.clone()),
             Command::DropView { view, .. } => Subject::Name(common.sql_views.get(view)?.name.clone()),
             Command::SetRetention { table, .. } => Subject::Retention(*table),

@@ -35,6 +35,7 @@ impl State {
         } else {
             self.forget_rows(id);
         }
+        self.drop_draft_and_versions(id, to_trash);
         Ok(Outcome::Done)
     }
 

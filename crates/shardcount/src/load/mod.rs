@@ -1,7 +1,7 @@
 //! `shardcount load`: files of any size, as appends.
 //!
 //! The files are cut into chunks (`cut`), which are checked (`check`) and then appended (`send`, which says why resuming
-//! is safe). Each append is atomic; the load as a whole is not.
+//! is safe). Each append is atomic; the load as a whole is not, unless it is to `replace` a look-up table.
 
 mod arrow_file;
 mod arrow_stream;
@@ -13,11 +13,12 @@ mod digest;
 mod infer;
 mod lines;
 mod progress;
+mod replace;
 mod send;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use client::{Client, Table};
 use indicatif::HumanCount;
 
@@ -60,6 +61,11 @@ pub struct Args {
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then
     #[arg(long, value_name = "NAME")]
     resume: Option<String>,
+    // Off by default, since it takes rows away. Turn it on to change a look-up table. It gains no speed.
+    // See journal/replacing-lookups.md.
+    /// Put these rows in the place of all that a look-up table has, at one snapshot. It needs an administrator's token
+    #[arg(long, conflicts_with_all = ["create", "resume"])]
+    replace: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -73,12 +79,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn load(args: &Args) -> anyhow::Result<()> {
-    let (began, interruption) = (std::time::Instant::now(), bench::cluster::interruption());
+    let (began, client, table) = (std::time::Instant::now(), args.connect.client()?, &args.table);
+    let (rows, snapshot) = match args.replace {
+        true => replace::replace(args, client).await?,
+        false => append_all(args, client, (table, None)).await?,
+    };
+    println!(
+        "{table} has all {} rows at snapshot {snapshot}, after {:.1?}",
+        HumanCount(rows),
+        began.elapsed()
+    );
+    Ok(())
+}
+
+/// A table's name, and the id that it must have.
+type Destination<'a> = (&'a str, Option<u64>);
+
+/// Gives the number of rows, and the first snapshot that has them all.
+async fn append_all(args: &Args, client: Client, to: Destination<'_>) -> anyhow::Result<(u64, u64)> {
+    let interruption = bench::cluster::interruption();
     let name = args.resume.clone().unwrap_or_else(|| format!("{:012x}", rand::random::<u64>() >> 16));
-    let opened = interruption.run_until_cancelled(open(args, args.connect.client()?, &name)).await;
+    let opened = interruption.run_until_cancelled(open(args, client, to, &name)).await;
     let (mut sender, mut chunks) = opened.context("interrupted")??;
     // Said now, since a load that is killed says nothing later.
-    chunks.bar.suspend(|| eprintln!("If this load stops, add `--resume {name}` to go on."));
+    if !args.replace {
+        chunks.bar.suspend(|| eprintln!("If this load stops, add `--resume {name}` to go on."));
+    }
     let outcome = interruption.run_until_cancelled(sender.send_all(&mut chunks)).await;
     chunks.bar.finish_and_clear();
 
@@ -96,10 +122,8 @@ async fn load(args: &Args) -> anyhow::Result<()> {
     let Tally { stored, in_doubt, expired, snapshot } = sender.tally;
     let (table, rows) = (&args.table, HumanCount(stored));
     match (&outcome, in_doubt) {
-        (Ok(()), _) => {
-            println!("{table} has all {rows} rows at snapshot {snapshot}, after {:.1?}", began.elapsed())
-        }
-        (Err(error), _) if voids_tally(error) => {}
+        (Ok(()), _) => {}
+        (Err(error), _) if args.replace || voids_tally(error) => {}
         (Err(_), 0) => eprintln!("The first {rows} rows are stored, and no others."),
         (Err(_), _) => eprintln!("{rows} rows are stored, and {} more may be.", HumanCount(in_doubt)),
     }
@@ -112,18 +136,25 @@ async fn load(args: &Args) -> anyhow::Result<()> {
     for (path, rows) in chunks.bad_rows.iter().flat_map(BadRowsFiles::counts) {
         eprintln!("{} bad rows are set aside in {}.", HumanCount(rows), path.display());
     }
-    outcome
+    outcome.map(|()| (stored, snapshot))
 }
 
-async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender, Chunks)> {
+async fn open(
+    args: &Args,
+    client: Client,
+    to: Destination<'_>,
+    name: &str,
+) -> anyhow::Result<(Sender, Chunks)> {
     let files = args.files.iter().map(|path| {
         let format = args.format.or_else(|| Format::of(path));
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
     let files = files.collect::<anyhow::Result<_>>()?;
-    let (Table { id, columns, closed_times, recovered_at }, unchecked) = table(args, &client, files).await?;
+    let (Table { id, columns, closed_times, recovered_at }, unchecked) =
+        table(args, &client, to.0, files).await?;
+    ensure!(to.1.is_none_or(|wanted| wanted == id), "another replacement has begun");
     let rules = Rules { schema: check::schema(&columns)?, closed_times };
-    let table = Target { name: args.table.clone(), id, recovered_at, schema: rules.schema.clone() };
+    let table = Target { name: to.0.into(), id, recovered_at, schema: rules.schema.clone() };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
     let run = match args.resume {
@@ -141,18 +172,19 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
 async fn table(
     args: &Args,
     client: &Client,
+    name: &str,
     files: Vec<(PathBuf, Format)>,
 ) -> anyhow::Result<(Table, Unchecked)> {
     let read = |schema| Unchecked::read(files, schema, args.batch_rows as usize);
-    match client.table(&args.table).await {
+    match client.table(name).await {
         Err(failure) if is_unknown_table(&failure) && args.create && args.resume.is_none() => {
             let mut chunks = read(None)?;
             let first = chunks.first().await?;
-            let create = infer::create_table(&args.table, first, args.bad_rows.is_some())
+            let create = infer::create_table(name, first, args.bad_rows.is_some())
                 .with_context(|| format!("cannot guess a table from {}", first.file))?;
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;
-            let table = client.table(&args.table).await?;
+            let table = client.table(name).await?;
             if table.columns.iter().all(|column| column.ty != "TIMESTAMP") {
                 eprintln!(
                     "Note: no column holds times such as 2027-01-04 09:15:00, so the table has no time column."

@@ -123,7 +123,8 @@ impl Binder<'_> {
         let source = self.context.get_table_source(name.clone())?;
         let table = &source.downcast_ref::<Source>().expect("every table is a Source").table;
         let names = table.schema.columns().iter().map(|column| &column.name);
-        let names = self.nesting.visible(table.id, names, self.context.tables.hidden_columns(table));
+        let tables = self.context.tables;
+        let names = self.nesting.visible(tables.id_in_views(table), names, tables.hidden_columns(table));
         let scan = LogicalPlanBuilder::scan(qualifier, source, None)?;
         Ok(Relation::new(self.typed(scan.build()?)?, Some(name.table()), names))
     }

@@ -11,6 +11,8 @@ pub(super) struct Condition {
     pub within: Option<(Expr, Span)>,
     /// In the order written.
     pub rest: Vec<Expr>,
+    /// Whether `within` only follows from the first of those that is [`inside`].
+    pub is_implied: bool,
 }
 
 /// Of the right side.
@@ -38,10 +40,11 @@ impl Condition {
             }
             _ => true,
         });
-        let within = take_subnet(&mut rest, width)
-            .or_else(|| implied_subnet(&rest, width))
-            .or_else(|| take_between(&mut rest, width));
-        let mut condition = Self { keys, within, rest };
+        let subnet = take_subnet(&mut rest, width);
+        let implied = if subnet.is_none() { implied_subnet(&rest, width) } else { None };
+        let is_implied = implied.is_some();
+        let within = subnet.or(implied).or_else(|| take_between(&mut rest, width));
+        let mut condition = Self { keys, within, rest, is_implied };
         condition.guard(&guards)?;
         Ok(condition)
     }
@@ -136,13 +139,16 @@ fn take_subnet(tests: &mut Vec<Expr>, width: usize) -> Option<(Expr, Span)> {
     Some((test.operands()[0].clone(), Span::Subnet(test.operands()[1].clone())))
 }
 
+/// The parts of a test that something of the left side is inside a network of the right.
+pub(super) fn inside(test: &Expr, width: usize) -> Option<(&Expr, Inside, &Expr)> {
+    let (Node::Apply(Op::Call(name), _), [inner, outer]) = (&test.node, test.operands()) else { return None };
+    Some((inner, Inside::of_operator(name).filter(|_| are_across(inner, outer, width))?, outer))
+}
+
 /// A network can lie inside another only if its address does. The test stays, to compare their lengths.
 fn implied_subnet(tests: &[Expr], width: usize) -> Option<(Expr, Span)> {
     tests.iter().find_map(|test| {
-        let (Node::Apply(Op::Call(name), _), [inner, outer]) = (&test.node, test.operands()) else {
-            return None;
-        };
-        Inside::of_operator(name).filter(|_| are_across(inner, outer, width))?;
+        let (inner, _, outer) = inside(test, width)?;
         let address = Expr::apply(ValueType::Inet, Op::Cast { or_null: true }, vec![inner.clone()]);
         let host = Expr::apply(ValueType::Varchar, Op::Call("host".into()), vec![address]);
         Some((host, Span::Subnet(outer.clone().cast(ValueType::Varchar))))

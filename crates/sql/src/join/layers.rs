@@ -19,7 +19,7 @@ use expr::{
 use layout::{ColumnId, TableId};
 
 use super::condition::{Condition, Span};
-use super::test;
+use super::{Layered, test};
 
 /// Each is a scan of the log.
 pub(super) const MAX_BRANCHES: usize = 64;
@@ -164,20 +164,6 @@ impl Layers {
         (!condition.sought().is_empty()).then_some(Self { other, width, condition, ends: Vec::new(), layers })
     }
 
-    pub fn len(&self) -> usize {
-        self.layers.len()
-    }
-
-    /// Whether every candidate is a match.
-    pub fn index_decides(&self) -> bool {
-        self.condition.rest.is_empty()
-    }
-
-    /// The columns of a row's candidate in this layer, or NULLs.
-    pub fn columns(&self, layer: usize) -> Result<Vec<Expr>> {
-        self.other.0.iter().map(|(ty, values)| self.lookup(layer, *ty, values)).collect()
-    }
-
     pub fn row_number(&self, layer: usize) -> Result<Expr> {
         self.lookup(layer, ValueType::BigInt, &self.other.row_numbers()?)
     }
@@ -185,19 +171,25 @@ impl Layers {
     fn lookup(&self, layer: usize, ty: ValueType, values: &ArrayRef) -> Result<Expr> {
         self.layers[layer].lookup(self.condition.sought(), ty, values)
     }
+}
 
-    /// The conjuncts that a row passes if it has a match in this layer, with ranges by which zones can be skipped.
-    pub fn tests(&self, layer: usize) -> Result<Vec<Expr>> {
+impl Layered for Layers {
+    fn len(&self) -> usize {
+        self.layers.len()
+    }
+
+    fn index_decides(&self) -> bool {
+        self.condition.rest.is_empty()
+    }
+
+    fn columns(&self, layer: usize) -> Result<Vec<Expr>> {
+        self.other.0.iter().map(|(ty, values)| self.lookup(layer, *ty, values)).collect()
+    }
+
+    fn tests(&self, layer: usize) -> Result<Vec<Expr>> {
         let ranges = self.condition.sought().into_iter().zip(&self.ends);
         let ranges = ranges.filter_map(|(sought, ends)| range(&sought, ends, &self.layers[layer].rows));
         Ok(ranges.flatten().chain(self.conjuncts(layer)?).collect())
-    }
-
-    /// Whether a row has a match in this layer. It is never NULL.
-    pub fn matches(&self, layer: usize) -> Result<Expr> {
-        let truth = Expr::literal(ValueType::Boolean, Literal::Number(1));
-        let holds = |conjunct| test(Op::Compare(Comparison::NotDistinct), vec![conjunct, truth.clone()]);
-        Ok(test(Op::And, self.conjuncts(layer)?.into_iter().map(holds).collect()))
     }
 
     fn conjuncts(&self, layer: usize) -> Result<Vec<Expr>> {
@@ -210,7 +202,7 @@ impl Layers {
 }
 
 /// Writes in the columns from `width` on.
-fn with_right_side(expr: &Expr, width: usize, columns: &[Expr]) -> Expr {
+pub(super) fn with_right_side(expr: &Expr, width: usize, columns: &[Expr]) -> Expr {
     match &expr.node {
         &Node::Column(ColumnId(id)) if let Some(place) = usize::from(id).checked_sub(width) => {
             columns[place].clone()

@@ -6,9 +6,12 @@
 //!
 //! Otherwise the other side is cut into [`layers`], of which that is true. The join is then a union of *branches*, each a
 //! job of its own, whose replies merge as those of different cells do ([`union`]).
+//!
+//! A join by subnet to a look-up table has maps of its own, which are far smaller ([`networks`]).
 
 mod condition;
 mod layers;
+mod networks;
 mod split;
 mod union;
 
@@ -21,6 +24,7 @@ use expr::{Comparison, Error, Expr, Literal, Node, Op, Result, ValueType};
 use layout::{ColumnId, Table};
 
 use self::layers::{Layers, MAX_BRANCHES, Other, too_many_matches};
+pub use self::networks::Networks;
 use self::union::{Branch, Source, Union, compute};
 
 /// The rows so far, which at first are the log's, are the left side.
@@ -34,6 +38,35 @@ pub struct Join {
     pub other: Vec<ArrayRef>,
     /// Conjuncts over the columns of both sides.
     pub on: Vec<Expr>,
+    /// If it is set, `other` has no rows and is not used.
+    pub networks: Option<Networks>,
+}
+
+/// The right side of a join, in layers. Its expressions read the columns of the left side.
+trait Layered {
+    /// There is at least one, which may be empty.
+    fn len(&self) -> usize;
+
+    /// Whether every candidate is a match.
+    fn index_decides(&self) -> bool;
+
+    /// The columns of a row's candidate in this layer, or NULLs.
+    fn columns(&self, layer: usize) -> Result<Vec<Expr>>;
+
+    /// The tests that a row passes if it has a match in this layer.
+    fn conjuncts(&self, layer: usize) -> Result<Vec<Expr>>;
+
+    /// The same, perhaps with ranges by which zones can be skipped.
+    fn tests(&self, layer: usize) -> Result<Vec<Expr>> {
+        self.conjuncts(layer)
+    }
+
+    /// Whether a row has a match in this layer. It is never NULL.
+    fn matches(&self, layer: usize) -> Result<Expr> {
+        let truth = Expr::literal(ValueType::Boolean, Literal::Number(1));
+        let holds = |conjunct| test(Op::Compare(Comparison::NotDistinct), vec![conjunct, truth.clone()]);
+        Ok(test(Op::And, self.conjuncts(layer)?.into_iter().map(holds).collect()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +88,13 @@ pub async fn run_on_join(
     scatter: &dyn Scatter,
 ) -> Result<Finished> {
     let mut branches = vec![Branch::of_log(table)];
-    for join in joins {
-        branches = join.apply(branches, table, scatter).await?;
+    let measured = aggregation.aggregates.iter().flat_map(|it| it.argument.iter().chain(&it.filter));
+    let at_last =
+        aggregation.filter.iter().chain(&aggregation.keys).chain(measured).flat_map(Expr::columns).collect();
+    let by_join = |join: &Join| join.filter.iter().chain(&join.columns).flat_map(Expr::columns).collect();
+    let read_after: Vec<Vec<_>> = joins.iter().skip(1).map(by_join).chain([at_last]).collect();
+    for (join, read) in joins.into_iter().zip(read_after) {
+        branches = join.apply(branches, &read, table, scatter).await?;
     }
     Union::aggregate(branches, aggregation.clone(), table, scatter).await
 }
@@ -64,7 +102,7 @@ pub async fn run_on_join(
 /// The shape of what the peers will be asked, for `EXPLAIN`. Each join's other side need only be a row of NULLs.
 pub fn outline_on_join(aggregation: &Aggregation, table: &Table, joins: &[Join]) -> Option<Aggregation> {
     let mut branch = Branch::of_log(table);
-    for Join { filter, columns, kind, other, on } in joins {
+    for Join { filter, columns, kind, other, on, .. } in joins {
         let layers = Layers::outline(Other::new(other).ok()?, columns.len(), on)?;
         let before = branch.filtered(filter).and_then(|branch| branch.projected(columns)).ok()?;
         branch = joined(&before, *kind, &layers).ok()?.pop()?;
@@ -82,18 +120,25 @@ pub fn outline_on_join(aggregation: &Aggregation, table: &Table, joins: &[Join])
 }
 
 impl Join {
+    /// `read` has the columns of its result that anything after it reads.
     async fn apply(
         self,
         before: Vec<Branch>,
+        read: &[ColumnId],
         table: &Arc<Table>,
         scatter: &dyn Scatter,
     ) -> Result<Vec<Branch>> {
-        let Self { filter, columns, kind, other, on } = self;
+        let Self { filter, columns, kind, other, on, networks } = self;
         let nulls: Vec<_> = columns.iter().map(|column| Expr::literal(column.ty, Literal::Null)).collect();
+        let width = columns.len();
+        let project =
+            move || before.iter().map(|branch| branch.filtered(&filter)?.projected(&columns)).collect();
+        if let Some(networks) = networks {
+            return networks.join(compute(scatter, project).await?, read, scatter).await;
+        }
         let prepare = move || {
-            let layers = Layers::new(Other::new(&other)?, columns.len(), &on, kind == JoinKind::First)?;
-            let before = before.iter().map(|branch| branch.filtered(&filter)?.projected(&columns));
-            let before = before.collect::<Result<Vec<_>>>()?;
+            let layers = Layers::new(Other::new(&other)?, width, &on, kind == JoinKind::First)?;
+            let before: Vec<Branch> = project()?;
             if before.len() * if kind == JoinKind::First { 1 } else { layers.len() } > MAX_BRANCHES {
                 return Err(too_many_matches());
             }
@@ -112,23 +157,31 @@ fn each(before: &[Branch], after: impl Fn(&Branch) -> Result<Vec<Branch>>) -> Re
 }
 
 fn joined(branch: &Branch, kind: JoinKind, layers: &Layers) -> Result<Vec<Branch>> {
+    if kind == JoinKind::First {
+        Ok(vec![first(branch, layers)?])
+    } else {
+        inner_or_left(branch, kind, layers)
+    }
+}
+
+/// All the rows of a join that have a left side.
+fn inner_or_left(branch: &Branch, kind: JoinKind, layers: &impl Layered) -> Result<Vec<Branch>> {
     match kind {
-        JoinKind::Inner | JoinKind::Right => inner(branch, layers, 0),
         JoinKind::Left | JoinKind::Full => {
             Ok([vec![first_or_none(branch, layers)?], inner(branch, layers, 1)?].concat())
         }
-        JoinKind::First => Ok(vec![first(branch, layers)?]),
+        _ => inner(branch, layers, 0),
     }
 }
 
 /// The pairs that match, from one layer on.
-fn inner(branch: &Branch, layers: &Layers, from: usize) -> Result<Vec<Branch>> {
+fn inner(branch: &Branch, layers: &impl Layered, from: usize) -> Result<Vec<Branch>> {
     let of_layer = |layer| branch.filtered(&layers.tests(layer)?)?.extended(&layers.columns(layer)?);
     (from..layers.len()).map(of_layer).collect()
 }
 
 /// The rows that match in the first layer, and those that match in none.
-fn first_or_none(branch: &Branch, layers: &Layers) -> Result<Branch> {
+fn first_or_none(branch: &Branch, layers: &impl Layered) -> Result<Branch> {
     let (matches, mut columns) = (layers.matches(0)?, layers.columns(0)?);
     if !layers.index_decides() {
         columns = columns.into_iter().map(|column| only_if(matches.clone(), column)).collect();

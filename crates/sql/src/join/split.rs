@@ -1,6 +1,6 @@
 //! Splits a job whose maps are large into several jobs, each for a range of the join's keys.
 //!
-//! A relay holds a copy of a job for every peer that it is sending to. So a large look-up table costs more scans, one
+//! Such a map takes many times its packed size where it is evaluated. So a large look-up table costs more scans, one
 //! after another, and not more memory.
 
 use aggregate::Job;
@@ -38,10 +38,13 @@ struct Lookup<'a> {
 fn lookups(job: &Job) -> Result<Vec<Lookup<'_>>> {
     let (mut pending, mut found) = (job.expressions().collect::<Vec<_>>(), Vec::new());
     while let Some(expr) = pending.pop() {
-        if let Node::Apply(Op::Lookup(map), key) = &expr.node {
-            let bytes = match map.known_len() {
-                Some(entries) if entries > MOST_ENTRIES => entries * (2 * PART_BYTES / MOST_ENTRIES),
-                _ => map.packed_bytes()?,
+        if let Node::Apply(Op::Lookup(map), key) = &expr.node
+            && let Some(entries) = map.known_len()
+        {
+            let bytes = if entries > MOST_ENTRIES {
+                entries * (2 * PART_BYTES / MOST_ENTRIES)
+            } else {
+                map.packed_bytes()?
             };
             found.push(Lookup { map, key, bytes });
         }
@@ -110,6 +113,7 @@ impl Part<'_> {
     fn trim(&self, expr: &mut Expr) -> Result<()> {
         let Node::Apply(op, operands) = &mut expr.node else { return Ok(()) };
         if let Op::Lookup(map) = op
+            && map.known_len().is_some()
             && operands == self.of.key
             && map.is_by_address()? == self.of.map.is_by_address()?
         {

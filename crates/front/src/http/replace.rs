@@ -1,0 +1,37 @@
+//! Replacing a look-up table: `POST /v1/tables/TABLE/draft`, and then `POST /v1/tables/TABLE/replace`.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Json;
+use layout::TableId;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::access::{Reply, read};
+use super::error::Refusal;
+use super::tables::Name;
+use super::{Front, Ordered};
+
+pub async fn draft(State(front): State<Arc<Front>>, Ordered(order): Ordered, name: Name) -> Reply {
+    let (table, id) = front.peer.begin_draft(order, &name.map_err(Refusal::bad_request)?).await?;
+    Ok(Json(json!({"table": table, "id": id.0})))
+}
+
+pub async fn replace(
+    State(front): State<Arc<Front>>,
+    Ordered(order): Ordered,
+    name: Name,
+    body: Body,
+) -> Reply {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct With {
+        draft: u64,
+        rows: Option<u64>,
+    }
+    let (name, With { draft, rows }) =
+        (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
+    Ok(Json(json!({"snapshot": front.peer.replace(order, &name, TableId(draft), rows).await?.0})))
+}

@@ -1,0 +1,68 @@
+//! Replacing a look-up table's rows at one snapshot: a draft is begun, filled by appends, and put in the table's place.
+
+use std::sync::Arc;
+
+use catalog::{Command, Outcome, Refusal, View, draft_name};
+use layout::{Snapshot, Table, TableId};
+use sql::Mistake;
+
+use crate::define::too_many_columns;
+use crate::{Error, Order, Peer};
+
+fn read_by_a_view(table: &Table) -> Error {
+    Error::Mistaken(Mistake::HasDependents, format!("a view reads {}; drop it first", draft_name(table.id)))
+}
+
+/// When a draft took the place of the table with this name, if it has.
+fn replaced_at(view: &View, name: &str, draft: TableId) -> Option<Snapshot> {
+    (view.table(name)?.id == view.heir_of(draft)).then(|| view.defined_since(draft))
+}
+
+impl Peer {
+    async fn lookup_table(&self, name: &str) -> Result<Arc<Table>, Error> {
+        let table = Some(self.table(name).await?).filter(|table| table.schema.is_lookup());
+        table.ok_or_else(|| {
+            Error::BadRequest(format!("{name} holds logs, and only a look-up table can be replaced"))
+        })
+    }
+
+    /// Makes an empty table with the same columns, and gives its name and its id. The table's earlier draft is dropped.
+    pub async fn begin_draft(&self, order: Order, name: &str) -> Result<(String, TableId), Error> {
+        let asked = self.begin_change(order).await?;
+        let table = self.lookup_table(name).await?;
+        match self.change(asked, Command::BeginDraft { table: table.id }).await?.1 {
+            Outcome::Table(draft) => Ok((draft_name(table.id), draft)),
+            Outcome::Refused(Refusal::TooMany) => Err(too_many_columns()),
+            Outcome::Refused(Refusal::HasDependents) => Err(read_by_a_view(&table)),
+            _ => Err(Error::Overtaken),
+        }
+    }
+
+    /// Gives the first snapshot that has the draft's rows under the name, also if that was done before. If `rows` is
+    /// given, the draft must have so many.
+    pub async fn replace(
+        &self,
+        order: Order,
+        name: &str,
+        draft: TableId,
+        rows: Option<u64>,
+    ) -> Result<Snapshot, Error> {
+        let asked = self.begin_change(order).await?;
+        let table = self.lookup_table(name).await?;
+        let (snapshot, outcome) =
+            self.change(asked, Command::Replace { table: table.id, draft, rows }).await?;
+        let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
+        if let Some(earlier) = replaced_at(&*self.0.catalog.view_at(snapshot, None).await?, name, draft) {
+            return Ok(earlier);
+        }
+        let why = match refusal {
+            Refusal::HasDependents => return Err(read_by_a_view(&table)),
+            Refusal::OtherRows { rows: had } => {
+                format!("its draft has {had} rows, and not {}", rows.unwrap_or(0))
+            }
+            Refusal::Outdated => "it or its draft has got another column; begin again".into(),
+            _ => format!("it has no draft {}, perhaps since another was begun; begin again", draft.0),
+        };
+        Err(Error::BadRequest(format!("{name} was not replaced: {why}")))
+    }
+}

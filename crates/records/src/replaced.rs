@@ -1,0 +1,104 @@
+//! Look-up tables that have been replaced.
+//!
+//! The new rows go to a *draft*, which is a look-up table like any other. One change then gives the draft the table's name
+//! and its views. The old table goes to the trash, where the snapshots that had it can still read it. No stripe changes.
+
+use std::sync::Arc;
+
+use layout::{Snapshot, SqlView, Table, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::dates::Dates;
+use crate::{Cause, Common, Trashed, View};
+
+/// SQL makes no table whose name begins so.
+const DRAFT: &str = "pg_shardcount_draft_";
+/// So many former versions of a table stay in the trash however old they are.
+const KEPT_VERSIONS: usize = 30;
+
+/// What the trash keeps of a replaced table, besides what it keeps of any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Version {
+    /// The table that has its name and its views now, or had them last.
+    heir: TableId,
+    pub dates: Dates,
+}
+
+pub fn draft_name(table: TableId) -> String {
+    format!("{DRAFT}{}", table.0)
+}
+
+pub(crate) fn is_draft(table: &Table) -> bool {
+    table.name.starts_with(DRAFT)
+}
+
+/// Has the view read `new` where it read `old`.
+pub(crate) fn redirect(view: &mut Arc<SqlView>, old: TableId, new: TableId) {
+    if view.depends_on(old) {
+        let reads = &mut Arc::make_mut(view).reads;
+        reads.iter_mut().filter(|(id, _)| *id == old).for_each(|(id, _)| *id = new);
+        reads.sort_unstable();
+    }
+}
+
+impl Common {
+    pub(crate) fn replace(&mut self, old: TableId, new: TableId, at: Snapshot) {
+        let [(table, dates), (draft, of_draft)] = [old, new]
+            .map(|id| self.tables.remove(&id).zip(self.dates.remove(&id)).expect("both tables are known"));
+        // In this order, since a table that is only listed takes the former views that read it along.
+        self.past.keep_table(&draft, of_draft, at);
+        self.past.redirect(old, new);
+        self.past.keep_table(&table, dates.clone(), at);
+        for id in Vec::from_iter(self.sql_views.keys().copied()) {
+            redirect(&mut self.sql_views[&id], old, new);
+        }
+        for id in Vec::from_iter(self.trash.keys().copied()) {
+            self.trash[&id].version.iter_mut().filter(|it| it.heir == old).for_each(|it| it.heir = new);
+        }
+        self.tables.insert(new, Arc::new(Table { name: table.name.clone(), ..Table::clone(&draft) }));
+        self.dates.insert(new, Dates { since: at, made: at, added: Vec::new() });
+        let (lookup, version) = (self.lookups.remove(&old), Some(Version { heir: new, dates }));
+        self.trash.insert(old, Trashed { lookup, version, ..Trashed::new(table, Cause::Replaced, at) });
+    }
+
+    /// The tables that this one has replaced, directly or not, oldest first.
+    pub(crate) fn versions_of(&self, heir: TableId) -> impl DoubleEndedIterator<Item = &Trashed> {
+        self.trash.values().filter(move |it| it.version.as_ref().is_some_and(|version| version.heir == heir))
+    }
+}
+
+impl View {
+    /// The table that views name in the place of this one.
+    pub fn heir_of(&self, table: TableId) -> TableId {
+        self.trashed(table).and_then(|it| it.version.as_ref()).map_or(table, |version| version.heir)
+    }
+
+    /// A table that some snapshot may be asked about: one in use, or one that was replaced.
+    pub fn readable_table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.table_by_id(id).or_else(|| Some(&self.trashed(id).filter(|it| it.version.is_some())?.table))
+    }
+
+    pub(crate) fn dates_of(&self, id: TableId) -> Option<&Dates> {
+        self.common.dates.get(&id).or_else(|| Some(&self.trashed(id)?.version.as_ref()?.dates))
+    }
+
+    /// The version of a table in use that an earlier snapshot had, if it is still in the trash.
+    pub(crate) fn version_at(&self, table: &Table, snapshot: Snapshot) -> Option<&Arc<Table>> {
+        let had = |it: &&Trashed| {
+            it.table.name == table.name && (self.defined_since(it.table.id)..it.at).contains(&snapshot)
+        };
+        self.common.versions_of(table.id).find(had).map(|it| &it.table)
+    }
+
+    /// Whether it is one of the latest versions of a table that is in use. Age alone does not purge those.
+    pub fn is_recent_version(&self, trashed: &Trashed) -> bool {
+        let heir = self.table_by_id(self.heir_of(trashed.table.id));
+        heir.is_some_and(|heir| {
+            self.common
+                .versions_of(heir.id)
+                .rev()
+                .take(KEPT_VERSIONS)
+                .any(|it| it.table.id == trashed.table.id)
+        })
+    }
+}

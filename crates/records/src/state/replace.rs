@@ -1,0 +1,62 @@
+//! Beginning a look-up table's draft, and putting it in the table's place. See [`crate::replaced`].
+//!
+//! A table has one draft at a time, and a replacement names its draft by id. So one that is late, or comes twice, finds
+//! that draft gone and changes nothing.
+
+use layout::{Schema, Table, TableId, Type};
+
+use super::{Decision, State};
+use crate::change::CommonChange;
+use crate::{Outcome, Purged, Refusal, draft_name};
+
+fn columns_of(table: &Table) -> Vec<(String, Type, bool)> {
+    table.schema.columns().iter().map(|it| (it.name.clone(), it.ty, it.nullable)).collect()
+}
+
+impl State {
+    fn draft_of(&self, table: TableId) -> Option<TableId> {
+        let name = draft_name(table);
+        self.common.tables.values().find(|it| it.name == name).map(|draft| draft.id)
+    }
+
+    pub(super) fn begin_draft(&mut self, id: TableId) -> Decision {
+        let table =
+            self.common.tables.get(&id).filter(|it| it.schema.is_lookup()).ok_or(Refusal::UnknownTable)?;
+        let schema = Schema::lookup(columns_of(table)).expect("they are a look-up table's columns");
+        if let Some(earlier) = self.draft_of(id) {
+            self.drop_table(earlier, false, false)?;
+        }
+        self.create_table(draft_name(id), schema)
+    }
+
+    pub(super) fn replace(&mut self, table: TableId, draft: TableId, rows: Option<u64>) -> Decision {
+        let old = self.common.tables.get(&table).filter(|_| self.draft_of(table) == Some(draft));
+        let old = old.ok_or(Refusal::UnknownTable)?.clone();
+        if columns_of(&old) != columns_of(&self.common.tables[&draft]) {
+            return Err(Refusal::Outdated);
+        }
+        if rows.is_some_and(|rows| rows != self.rows_of_lookup(draft)) {
+            return Err(Refusal::OtherRows { rows: self.rows_of_lookup(draft) });
+        }
+        self.drop_dependents(draft, false)?;
+        self.freed_names.note(draft_name(table), self.snapshot);
+        self.change_common(CommonChange::Replaced { table, draft, at: self.snapshot });
+        // An append to the draft that is still on its way must not turn up in the table.
+        self.restored.remove(&table);
+        self.restored.insert(draft, self.snapshot);
+        self.last_appends.note_drop(&old.name, self.producers.of(table), self.snapshot);
+        self.close_stripes_of(table)?;
+        self.close_stripes_of(draft).map(|()| Outcome::Done)
+    }
+
+    /// After a table has been dropped. A draft that a view reads stays, as any table would.
+    pub(super) fn drop_draft_and_versions(&mut self, table: TableId, to_trash: bool) {
+        if let Some(draft) = self.draft_of(table) {
+            _ = self.drop_table(draft, false, to_trash);
+        }
+        let versions = self.common.versions_of(table).filter(|_| !to_trash).map(|it| it.table.id);
+        for version in Vec::from_iter(versions) {
+            _ = self.purge(Purged::Table(version), self.snapshot);
+        }
+    }
+}
