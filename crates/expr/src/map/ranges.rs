@@ -34,7 +34,7 @@ impl Map {
 
     /// A map that is the same for the keys from `start` on, and before `end` if there is one.
     pub fn part(&self, start: &[u8], end: Option<&[u8]>) -> Result<Self> {
-        let Entries { index, places, values } = self.entries()?;
+        let Entries { index, places, values, .. } = self.entries()?;
         let each = index.bounds_of_each();
         let first = index.rank(start) / each;
         let count = end.map_or(places.len(), |end| index.rank(end).div_ceil(each)) - first;
