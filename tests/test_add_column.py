@@ -117,8 +117,9 @@ def test_a_look_up_table_and_a_table_of_two_columns_take_columns_too(cluster):
 def test_a_look_up_table_gets_no_column_that_would_overfill_it(cluster):
     cluster.ask("CREATE LOOKUP TABLE notes (id INT, note VARCHAR)")
     # This leaves room for 17 bytes in each row.
-    rows = 100_000
-    cluster.deliver("notes", "id,note\n" + "".join(f"{n},{n:0145}\n" for n in range(rows)))
+    rows = 400_000
+    for first in range(0, rows, 100_000):
+        cluster.deliver("notes", "id,note\n" + "".join(f"{n},{n:0145}\n" for n in range(first, first + 100_000)))
     for name in "ab":
         cluster.ask(f"ALTER TABLE notes ADD COLUMN {name} DECIMAL(10, 2)")
     assert refused(cluster.ask, "ALTER TABLE notes ADD COLUMN c SMALLINT").code == "too_large"
@@ -133,14 +134,14 @@ def test_an_append_to_a_look_up_table_is_charged_for_columns_that_come_while_it_
 
     def body():
         yield b"id\n"
-        for n in range(10):
+        for n in range(40):
             cluster.ask(f"ALTER TABLE ids ADD COLUMN c{n} BIGINT")
         yield b"1\n" * 250_000
 
     assert refused(cluster.append, "ids", body(), peer=0).code == "too_large"
 
 
-def test_a_full_look_up_table_of_nulls_can_be_read(start_cluster):
+def test_a_look_up_table_with_16_mib_of_nulls_can_be_read(start_cluster):
     """Its rows take four times as much in memory as they count."""
     cluster = start_cluster(flags=["--memory-mib", 1024])
     cluster.ask(f"CREATE LOOKUP TABLE names (id INT{''.join(f', c{n} VARCHAR' for n in range(100))})")

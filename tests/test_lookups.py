@@ -198,12 +198,13 @@ def test_a_peer_that_has_read_one_sees_each_append_and_each_old_snapshot(cluster
     assert names()["rows"] == []
 
 
-def test_one_holds_16_mib_and_no_more(cluster, both):
+def test_one_holds_64_mib_and_no_more(cluster, both):
     cluster.ask("CREATE LOOKUP TABLE notes (id INT, note VARCHAR)")
     # Each row counts 4 bytes, and 59 and one more.
     rows = lambda ids: "id,note\n" + "".join(f"{id},{id:059}\n" for id in ids)
-    most = (16 << 20) // 64
-    cluster.deliver("notes", rows(range(most - 1)))
+    most = (64 << 20) // 64
+    for first in range(0, most, most // 4):
+        cluster.deliver("notes", rows(range(first, min(first + most // 4, most - 1))))
     assert refused(cluster.append, "notes", rows([-1, -2])).code == "too_large"
     last = cluster.append("notes", rows([most]), producer="p", sequence=1)
     assert cluster.append("notes", rows([most]), producer="p", sequence=1) == last

@@ -11,7 +11,7 @@ So did one of 100 strings that were all NULL, with no `ALTER`. That breaks promi
 
 **Cost.** A nearly full look-up table takes no new column. The fullest may need more than the default `memory_mib`.
 
-**Tests.** `test_a_look_up_table_gets_no_column_that_would_overfill_it` and `test_a_full_look_up_table_of_nulls_can_be_read` in `test_add_column.py`.
+**Tests.** `test_a_look_up_table_gets_no_column_that_would_overfill_it` and `test_a_look_up_table_with_16_mib_of_nulls_can_be_read` in `test_add_column.py`.
 
 **Attacked.** Columns that were added while an append was under way were not charged for its rows, and the table reached 156 MiB. The catalog now counts the widths itself, by the columns that it has at the commit. That has a test too.
 Six full tables were readable with the default memory, but their peer reached 306 MiB for a moment, as it had 298 before.

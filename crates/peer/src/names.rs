@@ -46,6 +46,9 @@ impl Told {
             return Err(Error::ListForgotten { since: view.listed_since().0 });
         }
         let unknown = self.views.iter().filter(|(_, told)| told.is_none()).map(|(name, _)| name);
+        let is_table =
+            |name: &String| self.tables.iter().any(|(known, told)| known == name && told.is_some());
+        let unknown = unknown.filter(|name| !is_table(name));
         let newest = |name| view.table(name).map(|it| it.id).or_else(|| Some(view.sql_view(name)?.id));
         match unknown.filter_map(|name| Some((view.defined_since(newest(name)?), name))).max() {
             Some((since, name)) if since > snapshot => {

@@ -10,6 +10,9 @@ use crate::View;
 /// A root may hold all of a look-up table's rows while it answers a query.
 pub const MAX_LOOKUP_BYTES: u64 = 64 << 20;
 
+/// No query reads more rows of one. Under the limit of version 22 no table could have more.
+pub(crate) const MAX_LOOKUP_ROWS: u64 = 16 << 20;
+
 /// A command from a log of version 22 keeps the limit that it was decided by.
 pub(crate) fn lookup_limit(is_of_version_22: bool) -> u64 {
     if is_of_version_22 { 16 << 20 } else { MAX_LOOKUP_BYTES }

@@ -248,15 +248,17 @@ fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<join::
         return Ok((gather.lower(&gather.parts)?, Vec::new()));
     }
     let parts = gather.parts.clone().try_map(|expr| inline(expr, answers))?;
-    let joins = parts.joins.iter().zip(answers).map(|(join, (plan, answer))| {
-        let batches = answer.as_ref().map_err(SqlError::clone)?;
-        checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
-        let rows = concat_batches(
-            &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
-            batches,
-        )?;
-        join.lower(rows.columns().to_vec())
-    });
+    let joins =
+        parts.joins.iter().zip(&gather.parts.joins).zip(answers).map(|((join, written), (plan, answer))| {
+            let batches = answer.as_ref().map_err(SqlError::clone)?;
+            checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
+            let rows = concat_batches(
+                &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
+                batches,
+            )?;
+            join.lower(rows.columns().to_vec())
+                .map(|lowered| join::Join { networks: written.networks(), ..lowered })
+        });
     Ok((gather.lower(&parts)?, joins.collect::<Result<_, _>>()?))
 }
 

@@ -13,7 +13,7 @@ pub(super) fn text_bytes(rows: &RecordBatch) -> u64 {
 
 pub(super) fn full(table: &Table) -> Error {
     Error::TooLarge(format!(
-        "the look-up table {} would be over {} MiB and nothing was stored; keep logs in a plain table",
+        "the look-up table {} would be over {} MiB or 16,777,216 rows, and nothing was stored; keep logs in a plain table",
         table.name,
         MAX_LOOKUP_BYTES >> 20
     ))

@@ -63,7 +63,8 @@ impl Purger {
         if view.salvage().is_some_and(|salvage| self.is_of_age(salvage.age)) {
             commands.push(Command::Purge { what: Purged::Unsalvaged, seen });
         }
-        let mut tables = Vec::from_iter(view.trash().filter(|it| self.is_of_age(it.age) && !view.is_recent_version(it)));
+        let mut tables =
+            Vec::from_iter(view.trash().filter(|it| self.is_of_age(it.age) && !view.is_recent_version(it)));
         if lacks_room && tables.is_empty() && self.made_room.is_none_or(|then| now - then >= WAIT_FOR_ROOM) {
             let dropped =
                 view.trash().filter(|trashed| matches!(trashed.cause, Cause::Dropped | Cause::Replaced));

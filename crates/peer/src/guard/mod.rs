@@ -139,8 +139,10 @@ impl Leader {
                 view.salvage().is_some_and(|salvage| self.purger.is_of_age(salvage.age))
             }
             Command::Purge { what: Purged::Table(table), .. } => match view.trashed(table) {
-                Some(trashed) if self.purger.is_of_age(trashed.age) => true,
-                Some(trashed) => trashed.cause == Cause::Dropped && self.is_in_the_way(state, table).await,
+                Some(trashed) if self.purger.is_of_age(trashed.age) && !view.is_recent_version(trashed) => {
+                    true
+                }
+                Some(trashed) => trashed.cause != Cause::GivenUp && self.is_in_the_way(state, table).await,
                 None => false,
             },
             // Any peer may be the only one to remember a revocation that was given up.

@@ -9,7 +9,7 @@ use super::producers::Producer;
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
-use crate::lookups::{Contents, lookup_limit, lookup_width};
+use crate::lookups::{Contents, MAX_LOOKUP_ROWS, lookup_limit, lookup_width};
 use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -210,7 +210,7 @@ impl State {
         let width: u64 = lookup.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();
         let added = rows * width + text_bytes;
         let bytes = added + self.common.lookups.get(&table).map_or(0, |contents| contents.bytes);
-        if bytes > limit {
+        if bytes > limit || self.rows_of_lookup(table) + rows > MAX_LOOKUP_ROWS {
             return Err(Refusal::LookupFull);
         }
         self.change_common(CommonChange::Lookup(table, Contents { bytes, last_append: self.snapshot }));

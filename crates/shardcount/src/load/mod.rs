@@ -146,7 +146,12 @@ async fn append_all(args: &Args, client: Client, to: Destination<'_>) -> anyhow:
     outcome.map(|()| (stored, snapshot))
 }
 
-async fn open(args: &Args, client: Client, to: Destination<'_>, name: &str) -> anyhow::Result<(Sender, Chunks)> {
+async fn open(
+    args: &Args,
+    client: Client,
+    to: Destination<'_>,
+    name: &str,
+) -> anyhow::Result<(Sender, Chunks)> {
     let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     let ignored = args.ignore.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     let files = args.files.iter().map(|path| {
@@ -154,7 +159,8 @@ async fn open(args: &Args, client: Client, to: Destination<'_>, name: &str) -> a
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
     let files = files.collect::<anyhow::Result<_>>()?;
-    let (Table { id, columns, closed_times, recovered_at }, unchecked) = table(args, &client, to.0, files).await?;
+    let (Table { id, columns, closed_times, recovered_at }, unchecked) =
+        table(args, &client, to.0, files).await?;
     ensure!(to.1.is_none_or(|wanted| wanted == id), "another replacement has begun");
     let reading = Reading { schema: check::schema(&columns)?, epoch, ignored: ignored.unwrap_or_default() };
     let rules = Rules { reading: reading.clone(), closed_times };

@@ -14,8 +14,8 @@ use arrow::array::{
 };
 use arrow::compute::{SortOptions, concat, filter, take};
 use expr::{
-    Error, Expr, Inside, Literal, Map, Node, Op, PrefixList, Result, Sought, Subnet, ValueType, checkpoint,
-    comparable, conform, holds,
+    Error, Expr, Literal, Map, Op, PrefixList, Result, Sought, Subnet, ValueType, checkpoint, comparable,
+    conform, holds,
 };
 use futures::FutureExt;
 use layout::ColumnId;
