@@ -46,7 +46,7 @@ use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope};
-pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket, UpgradeStep};
+pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
 pub use error::Error;
@@ -55,9 +55,9 @@ pub use format::Version;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
-pub use running::RunningQuery;
+pub use running::{CostedQuery, Listing, RunningQuery};
 pub use statement::{Answer, Options, Stats};
-pub use status::{Map, Status};
+pub use status::{Map, Rollout, Status, Whereabouts};
 
 #[derive(Clone)]
 pub struct Peer(Arc<Parts>);
@@ -75,6 +75,7 @@ struct Parts {
     definitions: salvage::Definitions,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
+    ticks: status::Ticks,
     pauses: pauses::Pauses,
     heard: late::Heard,
     statements: Semaphore,
@@ -102,7 +103,7 @@ impl Peer {
         let host = host.with_disk(Arc::new(disk));
         let floor = catalog::check_saved_gate(&host, program).await?;
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
-        let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
+        let Config { id, listen, advertise, credentials, domain, zone, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
@@ -110,8 +111,14 @@ impl Peer {
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &host, &store);
         let cell = upkeep::cell_of_most(&store);
-        let catalog =
-            catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
+        let catalog = catalog::Config {
+            domain,
+            zone,
+            cell,
+            seeds,
+            founding: config.founding,
+            settings: settings.catalog,
+        };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
@@ -130,6 +137,7 @@ impl Peer {
             definitions: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
+            ticks: Default::default(),
             heard: Default::default(),
             pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
@@ -148,6 +156,7 @@ impl Peer {
         peer.serve_status();
         peer.serve_kills();
         peer.serve_as_usher();
+        peer.serve_listings();
         peer.serve_escrows();
         peer.serve_gates();
         peer.start_upkeep();
@@ -183,15 +192,22 @@ impl Peer {
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
     }
 
+    /// Gives its vote and its other duties to peers that stay, if there are any. The process must end afterwards.
+    pub async fn hand_over_duties(&self) {
+        self.0.catalog.hand_over().await;
+    }
+
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.
     pub async fn forked(&self) {
         self.0.catalog.forked().await;
     }
 
-    /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
+    /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again. It is
+    /// not ready once it has begun to stop.
     pub fn is_ready(&self) -> bool {
         let view = self.0.catalog.view();
-        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell()) && self.0.catalog.is_caught_up()
+        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell() && !me.stopping)
+            && self.0.catalog.is_caught_up()
     }
 
     /// The table as this peer last heard of it, without waiting if it has. It may since have been altered, or

@@ -84,6 +84,10 @@ pub struct Options {
     // See journal/cost-of-a-stripe.md.
     /// How many stripes a relay takes at a time.
     pub wave: Option<NonZeroU16>,
+    // Off by default, when a step may fetch 2.6 million lines and 128 MiB. Set it to test on few rows that a larger one
+    // is asked in chunks. It gains nothing. See journal/what-a-slow-query-waits-for.md.
+    /// Divides the limits on what one step fetches.
+    pub fetch_divisor: Option<NonZeroU16>,
 }
 
 impl Options {
@@ -167,8 +171,7 @@ impl Engine {
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
         serve!(Round, Census, Sum, Batch, Spent, member::Screen);
-        serve!(Arrange, Classify, Forward, Piece);
-        serve!(maps::Chunk);
+        serve!(Arrange, Classify, Forward, Piece, relay::Doubts, maps::Chunk);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));
@@ -207,6 +210,6 @@ impl Engine {
                 (Err(Halt::Failed(error)), None) => Ok(Err(error)),
             }
         };
-        crowd.run(host.memory(), || host.random(), attempt).await?
+        crowd.run(host.memory(), || host.new_query_id(), attempt).await?
     }
 }

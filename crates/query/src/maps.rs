@@ -88,17 +88,19 @@ impl Entry {
 }
 
 impl Maps {
-    fn find<T>(&self, pick: impl Fn(&Entry) -> Option<T>) -> Option<T> {
+    /// Of the entries from which something is picked, the one whose pick weighs most.
+    fn find<T>(&self, pick: impl Fn(&Entry) -> Option<T>, weight: impl Fn(&T) -> usize) -> Option<T> {
         let mut entries = self.entries.lock();
-        let (place, found) =
-            entries.iter().enumerate().rev().find_map(|(place, it)| Some((place, pick(it)?)))?;
+        let picks = entries.iter().enumerate().filter_map(|(place, it)| Some((place, pick(it)?)));
+        let (place, found) = picks.max_by_key(|(_, found)| weight(found))?;
         let entry = entries.remove(place)?;
         entries.push_back(Entry { used: Instant::now(), ..entry });
         Some(found)
     }
 
+    /// Several recipes may have made the same map. A copy that has been unpacked is preferred, so that no other is.
     fn get(&self, name: MapName) -> Option<Map> {
-        self.find(|entry| entry.maps.iter().find(|map| map.name() == Some(name)).cloned())
+        self.find(|entry| entry.maps.iter().find(|map| map.name() == Some(name)).cloned(), Map::bytes)
     }
 
     fn put(&self, recipe: Option<Recipe>, maps: &[Map]) {
@@ -125,14 +127,17 @@ impl Maps {
     ) -> expr::Result<(Vec<Map>, bool)> {
         let maker = shared(&self.makers, recipe.clone());
         let _turn = maker.lock().await;
-        if let Some(maps) =
-            self.find(|entry| (entry.recipe.as_ref() == Some(&recipe)).then(|| entry.maps.clone()))
-        {
-            return Ok((maps, false));
-        }
-        let maps = make.await?;
-        self.put(Some(recipe), &maps);
-        Ok((maps, true))
+        let known =
+            self.find(|entry| (entry.recipe.as_ref() == Some(&recipe)).then(|| entry.maps.clone()), Vec::len);
+        let is_new = known.is_none();
+        let maps = match known {
+            Some(maps) => maps,
+            None => make.await.inspect(|maps| self.put(Some(recipe), maps))?,
+        };
+        Ok((
+            maps.into_iter().map(|map| map.name().and_then(|name| self.get(name)).unwrap_or(map)).collect(),
+            is_new,
+        ))
     }
 
     /// For a peer that is idle.
@@ -274,5 +279,5 @@ evaluates! {
     Forward: |it| it.keys.iter().chain(it.step.expressions());
     crate::member::Grade: |it| std::iter::once(&it.argument);
     crate::member::Screen: |it| it.number.expressions();
-    Census, Sum, Spent, Trim, Piece, Chunk, rollups::Read, rollups::Put, rollups::Merge: |_| std::iter::empty();
+    Census, Sum, Spent, Trim, Piece, Chunk, crate::relay::Doubts, rollups::Read, rollups::Put, rollups::Merge: |_| std::iter::empty();
 }

@@ -12,6 +12,7 @@ use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::{Ledger, PeerId, Request};
 use pack::{Packed, Selection};
+use rebuild::Encoded;
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
@@ -86,8 +87,16 @@ pub(crate) enum Aim {
     SecondOpinion,
 }
 
-/// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.
-pub(crate) type Avoided = BTreeMap<(GroupId, Slice, u8), SlotSet>;
+/// The tasks that were not done as planned, by [`Portion::key`]. That says which leads have their partial results.
+pub(crate) type Avoided = BTreeMap<(StripeId, Slice, u8), Dealt>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Dealt {
+    /// The members that it was done without.
+    pub avoid: SlotSet,
+    /// It is one stand-in's stripes of a planned task.
+    pub is_cut: bool,
+}
 
 // From a relay to the members of a group.
 
@@ -95,7 +104,7 @@ pub(crate) type Avoided = BTreeMap<(GroupId, Slice, u8), SlotSet>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Census {
     pub table: TableId,
-    pub lists: Vec<Arc<StripeList>>,
+    pub lists: Vec<Encoded<StripeList>>,
 }
 
 /// Some stripes of one group, in a byte or two each. Nothing is decoded from them, so they need not be named in full.
@@ -103,21 +112,31 @@ pub(crate) struct Census {
 pub(crate) struct StripeList {
     pub group: GroupId,
     pub snapshot: Snapshot,
-    /// Each id less the one before it.
-    gaps: Vec<u64>,
+    /// Each id less the one before it, in postcard.
+    gaps: Vec<u8>,
+    #[serde(skip)]
+    last: u64,
 }
 
 impl StripeList {
-    pub fn new(group: GroupId, snapshot: Snapshot, ids: impl Iterator<Item = StripeId>) -> Self {
-        let mut last = 0;
-        let gaps = ids.map(|id| id.0.wrapping_sub(std::mem::replace(&mut last, id.0))).collect();
-        Self { group, snapshot, gaps }
+    pub fn of(group: GroupId) -> Self {
+        Self { group, snapshot: Snapshot::default(), gaps: Vec::new(), last: 0 }
+    }
+
+    /// Members need that `snapshot` to name the stripe.
+    pub fn push(&mut self, id: StripeId, snapshot: Snapshot) {
+        let gap = id.0.wrapping_sub(std::mem::replace(&mut self.last, id.0));
+        postcard::to_io(&gap, &mut self.gaps).expect("a vector takes any number");
+        self.snapshot = snapshot.max(self.snapshot);
     }
 
     pub fn ids(&self) -> impl Iterator<Item = StripeId> {
-        self.gaps.iter().scan(0u64, |last, &gap| {
-            *last = last.wrapping_add(gap);
-            Some(StripeId(*last))
+        let (mut rest, mut last) = (&self.gaps[..], 0u64);
+        std::iter::from_fn(move || {
+            let gap;
+            (gap, rest) = postcard::take_from_bytes(rest).ok()?;
+            last = last.wrapping_add(gap);
+            Some(StripeId(last))
         })
     }
 }
@@ -126,7 +145,7 @@ impl StripeList {
 /// member has the stripes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sum {
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub lanes: Vec<Lane>,
 }
 
@@ -169,7 +188,7 @@ pub(crate) struct Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Portion {
     pub origin: Origin,
-    pub share: Arc<Share>,
+    pub share: Encoded<Share>,
     pub slice: Slice,
     /// See [`crate::plan::Needs::hourly`].
     pub hourly: bool,
@@ -246,12 +265,12 @@ pub(crate) struct Numbered {
 /// By stripe, one for each selected row. `None` if there are no keys.
 pub(crate) type Numbers = Option<Arc<Vec<Packed>>>;
 
-/// Has a stand-in rebuild the columns of a [`Fold`] while the lead is still numbering its rows.
+/// Has a stand-in rebuild the columns of a later step, while the lead is still at the earlier ones.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub portion: Portion,
     pub rows: Rows,
-    pub measures: Vec<Measure>,
+    pub expressions: Vec<Expr>,
 }
 
 /// Aggregates `rows` under their group numbers.

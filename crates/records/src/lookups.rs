@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::View;
 
 /// A root may hold all of a look-up table's rows while it answers a query.
-pub const MAX_LOOKUP_BYTES: u64 = 64 << 20;
+pub const MAX_LOOKUP_BYTES: u64 = 40 << 20;
 
 /// No query reads more rows of one. Under the limit of version 22 no table could have more.
 pub(crate) const MAX_LOOKUP_ROWS: u64 = 16 << 20;

@@ -34,7 +34,14 @@ fn fleet(cells: u32) -> State {
             (format!("10.1.{}.{}:7400", peer.0 / 250, peer.0 % 250), format!("switch-{peer}"));
         run(
             &mut state,
-            Command::Join { peer, address, domain, cell: None, program: Some(Default::default()) },
+            Command::Join {
+                peer,
+                address,
+                domain,
+                cell: None,
+                zone: None,
+                program: Some(Default::default()),
+            },
         );
     }
     run(&mut state, Command::Admit(peers().map(|peer| (peer, CellId(peer.0 % cells))).collect()));

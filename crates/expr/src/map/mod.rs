@@ -170,10 +170,19 @@ impl Map {
         }
     }
 
+    /// About the most memory that packing it takes.
+    pub fn room_to_pack(&self) -> usize {
+        if let Some(Unpacked::Entries(entries)) = self.0.unpacked.get() {
+            packed::room_to_pack(entries)
+        } else {
+            0
+        }
+    }
+
     /// Its size on the wire. The first call packs and names it.
     pub fn packed_bytes(&self) -> Result<usize> {
-        if let (Some(Unpacked::Entries(entries)), None) = (self.0.unpacked.get(), self.0.packed.get()) {
-            checkpoint(packed::room_to_pack(entries))?;
+        if self.0.packed.get().is_none() {
+            checkpoint(self.room_to_pack())?;
         }
         self.name();
         self.packed().map(Bytes::len).ok_or(Error::Mismatch)

@@ -7,21 +7,24 @@ use std::time::Duration;
 use aggregate::{Between, Job};
 use expr::Expr;
 use host::Priority;
-use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table, Zone};
+use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, StripeId, Table, Zone};
 use net::PeerId;
 use pack::Selection;
-use rebuild::{Local, ReadError};
+use rebuild::{Fetching, Local, ReadError};
 use tokio::time::timeout;
 
 use super::pace::Pace;
 use super::source::Source;
 use super::steps::count;
+use super::timed::Timed;
 use crate::error::{Failure, unable};
 use crate::plan::{Needs, Reach, SMALL_STEP, STRIPE_ROWS, fits};
 use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
 
+/// The most that one step may bring here.
+const MOST_FETCHED_BYTES: usize = 128 << 20;
 /// A step of fewer rows and stripes than these is tried on the I/O thread.
 const FEW_ROWS: usize = 16_384;
 pub(super) const FEW_STRIPES: usize = 64;
@@ -50,9 +53,9 @@ impl Portion {
         digest_of(&(claim.query, job, share, slice, hourly, part))
     }
 
-    /// Shared by the tasks that are dealt to one lead, and hedged together.
-    pub fn key(&self) -> (GroupId, Slice, u8) {
-        (self.share.scan.group, self.slice, self.part)
+    /// Shared by a task and the first of the parts that it may be cut into.
+    pub fn key(&self) -> (StripeId, Slice, u8) {
+        (self.share.scan.stripes.first().map_or(StripeId(0), |name| name.id), self.slice, self.part)
     }
 
     /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.
@@ -204,14 +207,22 @@ impl Portion {
         work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
         let families = self.needs(&table).families_of(columns.iter().copied());
+        let fetch_divisor = self.origin.options.fetch_divisor.map_or(1, |divisor| divisor.get().into());
         if !families.is_empty() && !self.is_awaited_from(node.net.me(), &table, families) {
-            crate::memory::to_fetch(&rows)?;
+            crate::memory::to_fetch(&rows, fetch_divisor)?;
         }
         let avoid = self.avoid_for(&table, families);
-        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
+        let found = count(&rows);
+        let claim = matches!(self.priority(found), Priority::Scan(_)).then_some(self.origin.claim);
+        let how = Fetching { avoid, claim, most_bytes: MOST_FETCHED_BYTES / fetch_divisor };
+        let fetching = Timed::begin(self, "fetch", node.net.me());
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, how).await;
+        drop(fetching);
+        let _timed = Timed::begin(self, "scan", node.net.me());
         let data = data.map_err(|error| self.failure(node, error))?;
-        let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
-        let (found, (pace, _waiting)) = (count(&rows), self.pace(node));
+        let mut effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
+        effort.traffic.add(data.helpers().collect());
+        let (pace, _waiting) = self.pace(node);
         let source = Source { table, columns, data, pace };
         let value = match self.priority(found) {
             Priority::Urgent if found < FEW_ROWS => {

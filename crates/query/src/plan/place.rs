@@ -3,6 +3,7 @@
 //! A step runs only at a peer that is blind to none of its families (invariant 1). The holder comes
 //! first, then the family's parity slots, which can stand in for it.
 
+use aggregate::Job;
 use layout::{Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
@@ -14,6 +15,21 @@ use crate::protocol::{Portion, Task};
 /// An expression over all families but one has too few places in its group to survive any four
 /// losses, so this many peers from outside the group may stand in.
 const OUTSIDERS: usize = 5;
+
+impl Portion {
+    /// Whether it is to be done without the holder of one of these `families`.
+    pub fn lacks_holder(&self, table: &Table, families: FamilySet) -> bool {
+        families.iter().any(|family| self.avoid.contains(table.schema.diagonal().holder(family, self.slice)))
+    }
+
+    /// Whether more of it is rebuilt than the times at the window's edges.
+    pub fn rebuilds_much(&self, table: &Table, job: &Job) -> bool {
+        let tested =
+            job.ranges.iter().map(|range| range.column).filter(|&id| Some(id) != table.schema.time());
+        let needs = self.needs(table);
+        self.lacks_holder(table, needs.families(job.expressions()).union(needs.families_of(tested)))
+    }
+}
 
 /// `spread` varies the choice among equals, so that rebuilding falls on all the survivors. Of a family's parity slots
 /// it names the first to ask, whoever else is out: see [`rebuild::stand_in_of`].
@@ -60,6 +76,26 @@ pub(crate) fn candidates(
         peers.splice(members..members, outsiders.filter(fit).take(OUTSIDERS));
     }
     peers
+}
+
+/// The holder, if there is just one and it is not to be avoided. It is then the first of the [`candidates`].
+fn usual_place(table: &Table, portion: &Portion, families: FamilySet) -> Option<PeerId> {
+    let family = families.iter().next().filter(|_| families.len() == 1)?;
+    let holder = table.schema.diagonal().holder(family, portion.slice);
+    (!portion.avoid_for(table, families).contains(holder)).then(|| portion.share.scan.member(holder))
+}
+
+/// The first of the [`candidates`]. A relay asks this a thousand times for one dashboard.
+pub(crate) fn first_place(node: &Node, table: &Table, task: &Task, families: FamilySet) -> PeerId {
+    usual_place(table, &task.portion, families)
+        .unwrap_or_else(|| candidates(node, table, &task.portion, families, task.spread)[0])
+}
+
+/// The first of the [`leads`], if that is a holder which is not to be avoided.
+pub(crate) fn usual_lead(table: &Table, portion: &Portion, steps: &Steps) -> Option<PeerId> {
+    let tallied = steps.tallies.iter().map(|tally| tally.families).filter(|families| !families.is_empty());
+    let mut places = [steps.anchor].into_iter().chain(tallied).map(|it| usual_place(table, portion, it));
+    places.find(|place| place.is_none_or(|peer| !is_blind_lead(table, portion, steps, peer)))?
 }
 
 /// Who may lead a task, best first: one that does a step of it anyway, and may see all that it will be shown.

@@ -169,7 +169,12 @@ struct Gathered {
 
 impl Gathered {
     fn add(&mut self, page: Finished) -> Result<()> {
-        checkpoint(page.columns.iter().map(|column| column.get_buffer_memory_size()).sum())?;
+        // The lists may double.
+        checkpoint(
+            size_of_val(&self.v4[..])
+                + size_of_val(&self.v6[..])
+                + page.rows * size_of::<(Ipv6Addr, u8, u32)>(),
+        )?;
         let width = self.columns.last().map_or(0, |last| last.0 + 1);
         for first in (0..page.rows).step_by(ROWS_AT_ONCE) {
             // Any column will do in the place of one that is not read.

@@ -12,6 +12,8 @@ const PART_BYTES: usize = 1 << 20;
 const MOST_BYTES: usize = 8 << 20;
 /// A longer map is split however well it would compress, since packing and unpacking it would take too much memory.
 const MOST_ENTRIES: usize = 1 << 20;
+/// Likewise one that would take more memory than this to pack.
+const MOST_ROOM: usize = 96 << 20;
 /// A split helps only the maps of one join, and only if their values are of even length.
 const SPLITS: usize = 2;
 
@@ -41,10 +43,10 @@ fn lookups(job: &Job) -> Result<Vec<Lookup<'_>>> {
         if let Node::Apply(Op::Lookup(map), key) = &expr.node
             && let Some(entries) = map.known_len()
         {
-            let bytes = if entries > MOST_ENTRIES {
-                entries * (2 * PART_BYTES / MOST_ENTRIES)
-            } else {
-                map.packed_bytes()?
+            let bytes = match (entries / (MOST_ENTRIES + 1), map.room_to_pack() / MOST_ROOM) {
+                (0, 0) => map.packed_bytes()?,
+                (_, 0) => entries * (2 * PART_BYTES / MOST_ENTRIES),
+                _ => map.room_to_pack() / (MOST_ROOM / 4) * PART_BYTES,
             };
             found.push(Lookup { map, key, bytes });
         }

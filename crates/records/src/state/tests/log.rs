@@ -31,6 +31,7 @@ fn admitted_by_hand() -> Script {
             domain: String::new(),
             cell: None,
             program: None,
+            zone: None,
         });
     }
     script.run(Command::Admit((0..44).map(|peer| (PeerId(peer), CellId(peer / 30))).collect()));
