@@ -149,6 +149,16 @@ impl Engine {
                 let serving = node.clone();
                 node.net.serve(move |from, request: $request| {
                     let node = serving.clone();
+                    async move { request.run(&node, from).await }
+                });
+            )*};
+        }
+        // For those that have expressions, which may name maps that this peer lacks.
+        macro_rules! serve_with_maps {
+            ($($request:ty),*) => {$(
+                let serving = node.clone();
+                node.net.serve(move |from, request: $request| {
+                    let node = serving.clone();
                     async move {
                         maps::fill(&node, &request, from).await?;
                         request.run(&node, from).await
@@ -170,8 +180,8 @@ impl Engine {
             )*};
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
-        serve!(Round, Census, Sum, Batch, Spent, member::Screen);
-        serve!(Arrange, Classify, Forward, Piece, relay::Doubts, maps::Chunk);
+        serve_with_maps!(Round, Batch, member::Screen, Arrange, Classify, Forward);
+        serve!(Census, Sum, Spent, Piece, relay::Doubts, maps::Chunk);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));

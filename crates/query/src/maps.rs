@@ -18,11 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::error::Failure;
-use crate::protocol::{
-    Arrange, Batch, Census, Classify, Filter, Fold, Forward, Number, Piece, Prepare, Round, Spent, Sum, Trim,
-};
+use crate::protocol::{Arrange, Batch, Classify, Filter, Fold, Forward, Number, Prepare, Round, Trim};
 use crate::root::Version;
-use crate::{Node, memory, rollups};
+use crate::{Node, memory};
 
 /// For those that no query is using. A routing table takes about 25 MiB with one column.
 const BUDGET: usize = 64 << 20;
@@ -274,10 +272,11 @@ evaluates! {
     Round, Batch, Arrange: |it| it.job.expressions();
     Filter: |it| it.test.filters.iter();
     Number: |it| it.keys.iter().chain(of_measures(&it.measures));
-    Prepare, Fold: |it| of_measures(&it.measures);
+    Prepare: |it| it.expressions.iter();
+    Fold: |it| of_measures(&it.measures);
     Classify, crate::member::Peek: |it| it.keys.iter();
     Forward: |it| it.keys.iter().chain(it.step.expressions());
     crate::member::Grade: |it| std::iter::once(&it.argument);
     crate::member::Screen: |it| it.number.expressions();
-    Census, Sum, Spent, Trim, Piece, Chunk, crate::relay::Doubts, rollups::Read, rollups::Put, rollups::Merge: |_| std::iter::empty();
+    Trim: |_| std::iter::empty();
 }
