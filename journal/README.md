@@ -83,7 +83,10 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [`numeric` as a type](numeric.md)
 - [The SQL of the field](field-sql.md)
 - [Look-up tables, joins under the aggregate, and views](lookups.md)
+- [Replacing a look-up table](replacing-lookups.md)
+- [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
+- [Making analysts' tools work unchanged](analysts-tools.md)
 - [The console](console.md)
 
 ## Answering a query

@@ -54,9 +54,9 @@ bitmaps and group numbers between the steps cannot express.
 
 ## What is left
 
-Each round sends its maps again. A right join to the 500,000 subscribers asks which of them matched, in many pages, and moved 256 MB. A top 3 by
+Each round sent its maps again. A right join to the 500,000 subscribers asks which of them matched, in many pages, and moved 256 MB. A top 3 by
 20 random letters of each moved 713 MB in 4 s. The root peaked at about 220 MiB in those. Peers
-could keep maps by digest and fetch those they lack. The planner never rewrites a join to be over the aggregate, even where it would be quicker or has too many layers.
+now [keep maps by digest](routing-tables.md) and fetch those they lack. The planner never rewrites a join to be over the aggregate, even where it would be quicker or has too many layers.
 
 ## Views
 
