@@ -2,7 +2,7 @@
 
 **The problem.** Superset's SQL Lab, pgjdbc's and psqlODBC's lists of columns, ADBC, Polars and DuckDB each failed at their first steps.
 
-**How we knew what they need.** `tools/clients` runs each against a cluster and against PostgreSQL 16, whose log gave the statements. All 49 steps now report the same on both:
+**How we knew what they need.** `tools/clients` runs each against a cluster and against PostgreSQL 16, whose log gave the statements. All 50 steps now report the same on both:
 psql, pgjdbc 42.5, psqlODBC 13, Polars 2.2 with connectorx and ADBC, ADBC 1.13, DuckDB 2.0 and Superset. Grafana was in no registry, so its statements are still only replayed.
 
 ## The catalog

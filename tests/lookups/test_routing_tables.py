@@ -3,10 +3,10 @@ import random
 from collections import Counter
 
 import pytest
+from routing_table import RoutingTable
 
 from cluster import eventually, refused
 from postgres_oracle import postgres  # noqa: F401
-from routing_table import RoutingTable
 
 LONGEST = ["SELECT asn FROM routes WHERE in_subnet(dst_ip, cidr) ORDER BY bits DESC LIMIT 1",
            "SELECT asn FROM routes WHERE dst_ip::inet <<= cidr::cidr ORDER BY masklen(cidr::cidr) DESC LIMIT 1"]
@@ -56,8 +56,10 @@ def oracle(cluster, postgres):
     """Networks that nest and repeat, and addresses of which some are networks themselves."""
     rng = random.Random(2)
     network = lambda: rng.choice(["", "0.0.0.0/0", "10.0.0.0/8", "2001:db8::/32", *[f"10.{rng.randrange(9)}.0.0/16"] * 4,
-                                  *[f"10.{rng.randrange(9)}.{rng.randrange(4)}.0/24"] * 12, f"10.1.1.{rng.randrange(3)}/32", f"2001:db8:{rng.randrange(9)}::/48"])
-    address = lambda: rng.choice([network(), f"10.{rng.randrange(10)}.{rng.randrange(4)}.{rng.randrange(3)}", f"2001:db{rng.choice('89')}:{rng.randrange(9)}::1"])
+                                  *[f"10.{rng.randrange(9)}.{rng.randrange(4)}.0/24"] * 12, f"10.1.1.{rng.randrange(3)}/32",
+                                  f"2001:db8:{rng.randrange(9)}::/48"])
+    address = lambda: rng.choice([network(), f"10.{rng.randrange(10)}.{rng.randrange(4)}.{rng.randrange(3)}",
+                                  f"2001:db{rng.choice('89')}:{rng.randrange(9)}::1"])
     tables = {
         "LOOKUP TABLE nets (id INT, cidr VARCHAR, cost INT, owner VARCHAR, lat FLOAT8)":
             "id,cidr,cost,owner,lat\n" + "".join(f"{id},{network()},{rng.choice(['', 1, 2])},{rng.choice(['', 'a', 'b'])},{id / 4}\n" for id in range(70)),
