@@ -45,6 +45,21 @@ At 40 MiB they are answered, with a peak of 252 MiB, of which 69 were the pages 
 
 The root also reached 259 MiB after three spellings of one join, since it unpacked the same map once for each. It now uses the copy that is unpacked already.
 
+## Peak memory
+
+The steps of `test_a_full_routing_table_is_sent_once_and_answers_through_four_losses`, in MiB of `VmHWM`. The binary was built at `opt-level = 1`, and 74 to 78 MiB of the root's figures are its pages.
+
+| After | Root | Largest other peer |
+|---|---|---|
+| One spelling of the longest prefix | 201 | 138 |
+| Both spellings | 228 | 170 |
+| A join with every match | 234 | 177 |
+| An aggregate over the whole look-up table | **293** | 177 |
+| Four losses, and a query at a new root | 293 | 242 |
+
+Every answer was right, but with that binary the test fails its bound of 256 at the fourth step. A release build has fewer pages, and was not measured.
+If it fails too, try dropping the remembered maps before a large table is read whole.
+
 ## What is left
 
 - A join by equality, or by subnet and an equality, still reads the whole table at the root and makes its maps for each query. They are only not sent again.
