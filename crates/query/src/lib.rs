@@ -14,6 +14,7 @@
 
 mod error;
 mod failover;
+mod maps;
 mod member;
 mod memory;
 mod merge;
@@ -109,6 +110,7 @@ struct Node {
     reader: Reader,
     partials: Arc<partials::Partials>,
     lookups: Arc<root::Lookups>,
+    maps: Arc<maps::Maps>,
     rollups: rollups::RollupStore,
     /// For how long a rollup waits for members that are down, if it cannot be read without them.
     grace: Duration,
@@ -138,6 +140,7 @@ impl Engine {
             rollups: rollups::RollupStore::new(host.clone()),
             partials: host.memory().enrol(partials::Partials::default()),
             lookups: host.memory().enrol(root::Lookups::default()),
+            maps: host.memory().enrol(maps::Maps::default()),
             inboxes: member::Inboxes::default(),
             found: member::Found::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
@@ -159,6 +162,19 @@ impl Engine {
                 });
             )*};
         }
+        // For those that have expressions, which may name maps that this peer lacks.
+        macro_rules! serve_with_maps {
+            ($($request:ty),*) => {$(
+                let serving = node.clone();
+                node.net.serve(move |from, request: $request| {
+                    let node = serving.clone();
+                    async move {
+                        maps::fill(&node, &request, from).await?;
+                        request.run(&node, from).await
+                    }
+                });
+            )*};
+        }
         macro_rules! serve_steps {
             ($($step:ty),*) => {$(
                 let serving = node.clone();
@@ -166,14 +182,15 @@ impl Engine {
                     let node = serving.clone();
                     async move {
                         step.portion.await_news(&node).await;
+                        maps::fill(&node, &step, lead).await?;
                         step.run(&node, lead).await
                     }
                 });
             )*};
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
-        serve!(Round, Census, Sum, Batch, Spent, member::Screen);
-        serve!(Arrange, Classify, Forward, Piece, relay::Doubts);
+        serve_with_maps!(Round, Batch, member::Screen, Arrange, Classify, Forward);
+        serve!(Census, Sum, Spent, Piece, relay::Doubts, maps::Chunk);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));
@@ -190,6 +207,7 @@ impl Engine {
         self.0.rollups.shed_cache();
         self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
+        self.0.maps.rest();
     }
 
     /// Gives `work` a [`Scatter`] over exactly the appends that `snapshot` contains.

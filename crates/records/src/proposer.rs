@@ -22,6 +22,8 @@ impl Command {
             | Command::BeginTable { .. }
             | Command::HasRelation { .. }
             | Command::Undrop { .. }
+            | Command::BeginDraft { .. }
+            | Command::Replace { .. }
             | Command::AddColumn { .. }
             | Command::SetRetention { .. }
             | Command::ResumeExpiry

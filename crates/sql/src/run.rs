@@ -267,6 +267,14 @@ impl Run {
     async fn make_ready(&self, gather: Arc<Gather>) -> Result<Ready, SqlError> {
         let (mut answers, mut inner) = (Vec::new(), bounds::OfGathers::new());
         for plan in gather.parts.subqueries() {
+            if gather.parts.joins.get(answers.len()).is_some() {
+                let (gather, place) = (gather.clone(), answers.len());
+                let is_of_networks = move || gather.parts.joins[place].networks().is_some();
+                if compute(&*self.scatter, Priority::Urgent, is_of_networks).await {
+                    answers.push((plan, Ok(Vec::new())));
+                    continue;
+                }
+            }
             let (above, scatter, written) = (&Planner::shared().above, &*self.scatter, plan.clone());
             let subquery = compute(scatter, Priority::Urgent, move || Query::prepare(written)).await?;
             let (rest, gathered) = self.gather_all(subquery).await?;
@@ -363,15 +371,17 @@ fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<join::
         return Ok((gather.lower(&gather.parts)?, Vec::new()));
     }
     let parts = gather.parts.clone().try_map(|expr| inline(expr, answers))?;
-    let joins = parts.joins.iter().zip(answers).map(|(join, (plan, answer))| {
-        let batches = answer.as_ref().map_err(SqlError::clone)?;
-        checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
-        let rows = concat_batches(
-            &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
-            batches,
-        )?;
-        join.lower(rows.columns().to_vec())
-    });
+    let joins =
+        parts.joins.iter().zip(&gather.parts.joins).zip(answers).map(|((join, written), (plan, answer))| {
+            let batches = answer.as_ref().map_err(SqlError::clone)?;
+            checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
+            let rows = concat_batches(
+                &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
+                batches,
+            )?;
+            join.lower(rows.columns().to_vec())
+                .map(|lowered| join::Join { networks: written.networks(), ..lowered })
+        });
     Ok((gather.lower(&parts)?, joins.collect::<Result<_, _>>()?))
 }
 
