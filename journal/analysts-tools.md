@@ -42,6 +42,22 @@ Five new forms changed its random draws, and it found two older cases. `width_bu
 The other was the fuzzer's own mistake: it gives PostgreSQL constants in the place of columns, which changes the type of a literal after `IN`. We first "mended" our typing, to no
 effect, and then saw that PostgreSQL refuses `i IN (d, '1.5')` on real columns as we do. The fuzzer now asks it so.
 
+## Timings
+
+8 million rows on 14 peers, on a busy machine, with a binary built at `opt-level = 1`.
+
+| | ms | CPU-ms |
+|---|---|---|
+| `$__timeGroup` by the hour, before | 615 | 1,116 |
+| Now, from the rollup, as with `date_trunc` | 21 | 26 |
+| By 20 minutes, which that rollup does not answer | 691 | 1,266 |
+| `LIMIT 0` | 6 | 4 |
+| `SHOW CREATE TABLE` | 8 | 4 |
+| `EXPLAIN` that counts keys (4 ms before, without the count) | 1,160 to 2,075 | 1,310 to 1,414 |
+| A million rows by `SELECT` | 3,332 | 943 |
+| By `COPY`: text, CSV, binary | 1,491, 1,119, 555 | 1,277, 960, 417 |
+| Over HTTP | 2,690 | 1,027 |
+
 ## Left out
 
 - **Superset's virtual datasets of raw rows.** It learns their columns with `LIMIT 1`, which is a raw record. An empty answer would be a wrong one. A view works.
