@@ -14,6 +14,7 @@
 
 mod error;
 mod failover;
+mod maps;
 mod member;
 mod memory;
 mod merge;
@@ -25,6 +26,8 @@ mod relay;
 mod report;
 mod rollups;
 mod root;
+mod shelves;
+mod spill;
 mod traffic;
 
 use std::num::NonZeroU16;
@@ -48,6 +51,7 @@ use crate::protocol::{
 };
 pub use crate::relay::is_linear;
 pub use crate::report::{Decoding, Report, Route};
+pub use crate::root::Errand;
 use crate::root::Root;
 
 /// One peer's part in every query: root, relay, lead and member.
@@ -73,8 +77,15 @@ pub struct Options {
     // the bytes: set it to time the plain way. `true` only costs, and is for tests. See journal/screening.md.
     /// Whether a top-k's tasks bound their groups first, and number only the rows that matter.
     pub screen: Option<bool>,
+    // Unset by default, since an aggregate of 262,144 groups or more then goes by ranges. `false` refuses what does not fit
+    // at the root: set it to time that way. `true` only costs, and is for tests. See journal/ranges.md.
+    /// Whether what is computed from an aggregate's groups is computed for a range of them at a time.
+    pub ranges: Option<bool>,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
+    /// Of the client that asks. It travels in the query's id.
+    #[serde(skip)]
+    pub token: flow::TokenTag,
     // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
     // 6,985 bytes, not 6,955. Turn it on to see who did the work. It gains no speed. See journal/console.md.
     /// The report names the peers that took part. Other queries are spared those bytes.
@@ -102,12 +113,14 @@ struct Node {
     reader: Reader,
     partials: Arc<partials::Partials>,
     lookups: Arc<root::Lookups>,
+    maps: Arc<maps::Maps>,
     rollups: rollups::RollupStore,
     /// For how long a rollup waits for members that are down, if it cannot be read without them.
     grace: Duration,
     inboxes: member::Inboxes,
     found: member::Found,
     pages: Semaphore,
+    errands: Semaphore,
     crowd: memory::Crowd,
     rows_scanned: Arc<AtomicU64>,
 }
@@ -130,9 +143,11 @@ impl Engine {
             rollups: rollups::RollupStore::new(host.clone()),
             partials: host.memory().enrol(partials::Partials::default()),
             lookups: host.memory().enrol(root::Lookups::default()),
+            maps: host.memory().enrol(maps::Maps::default()),
             inboxes: member::Inboxes::default(),
             found: member::Found::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
+            errands: Semaphore::new(root::ERRANDS_AT_ONCE),
             crowd: memory::Crowd::default(),
             host,
             net,
@@ -150,6 +165,19 @@ impl Engine {
                 });
             )*};
         }
+        // For those that have expressions, which may name maps that this peer lacks.
+        macro_rules! serve_with_maps {
+            ($($request:ty),*) => {$(
+                let serving = node.clone();
+                node.net.serve(move |from, request: $request| {
+                    let node = serving.clone();
+                    async move {
+                        maps::fill(&node, &request, from).await?;
+                        request.run(&node, from).await
+                    }
+                });
+            )*};
+        }
         macro_rules! serve_steps {
             ($($step:ty),*) => {$(
                 let serving = node.clone();
@@ -157,14 +185,15 @@ impl Engine {
                     let node = serving.clone();
                     async move {
                         step.portion.await_news(&node).await;
+                        maps::fill(&node, &step, lead).await?;
                         step.run(&node, lead).await
                     }
                 });
             )*};
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
-        serve!(Round, Census, Sum, Batch, Spent, member::Screen);
-        serve!(Arrange, Classify, Forward, Piece, relay::Doubts);
+        serve_with_maps!(Round, Batch, member::Screen, Arrange, Classify, Forward);
+        serve!(Census, Sum, Spent, Piece, relay::Doubts, maps::Chunk);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));
@@ -181,6 +210,7 @@ impl Engine {
         self.0.rollups.shed_cache();
         self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
+        self.0.maps.rest();
     }
 
     /// Gives `work` a [`Scatter`] over exactly the appends that `snapshot` contains.
@@ -194,7 +224,7 @@ impl Engine {
     ) -> Result<(T, Report), E> {
         let (Node { host, crowd, .. }, work) = (&*self.0, &work);
         let attempt = |id| async move {
-            let root = Root::new(self.0.clone(), id, snapshot, options);
+            let root = Root::new(self.0.clone(), id, snapshot, options, Duration::ZERO);
             match (work(root.clone()).await, root.aborted.lock().take()) {
                 (Ok(output), _) => Ok(Ok((output, root.take_report()))),
                 (Err(_), Some(why)) => Err(why),
@@ -202,6 +232,6 @@ impl Engine {
                 (Err(Halt::Failed(error)), None) => Ok(Err(error)),
             }
         };
-        crowd.run(host.memory(), || host.new_query_id(), attempt).await?
+        crowd.run(host.memory(), || host.new_query_id(options.token), attempt).await?
     }
 }

@@ -48,6 +48,9 @@ pub enum Command {
         name: String,
         ty: Type,
         family: Family,
+        /// Whether a look-up table may grow past 16 MiB. Logs of version 22 have `false`.
+        #[serde(default)]
+        has_more_room: bool,
     },
     AdmitLabels {
         table: TableId,
@@ -257,6 +260,25 @@ pub enum Command {
         stripes: Vec<StripeId>,
         in_a_volume: u32,
     },
+    /// Puts an empty table into the trash, for a commit with a [`Creation`]. Gives [`Outcome::Table`]. See `state::unfinished`.
+    BeginTable {
+        name: String,
+        schema: Box<Schema>,
+    },
+    /// A creation has found this name taken, so no drop that was asked for earlier may follow. It is refused if the name is free by now.
+    HasRelation {
+        name: String,
+    },
+    /// Makes an empty look-up table with this one's columns, in the place of any earlier draft. Gives [`Outcome::Table`].
+    BeginDraft {
+        table: TableId,
+    },
+    /// Gives the draft its table's name and views, if it has so many `rows`. See `replaced`.
+    Replace {
+        table: TableId,
+        draft: TableId,
+        rows: Option<u64>,
+    },
 }
 
 /// A change whose request does not say when it was sent.
@@ -348,6 +370,15 @@ pub struct AppendRequest {
     /// How many of its rows are behind the horizon, as far as the writer has heard.
     pub expired: u64,
     pub generation: Option<crate::Generation>,
+    pub creates: Option<Creation>,
+}
+
+/// An append's table comes into being with its commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Creation {
+    /// It is refused if another change has dealt with the table's name since this snapshot.
+    pub asked: Snapshot,
+    pub retention: Option<Duration>,
 }
 
 /// Some of an append's rows were behind the horizon when it was committed.
@@ -436,6 +467,8 @@ pub enum Refusal {
     Overtaken,
     #[error("the request may have been held up on its way, and must be sent again")]
     MayBeLate,
+    #[error("the draft has {rows} rows")]
+    OtherRows { rows: u64 },
 }
 
 /// A command as it is stored in the log.

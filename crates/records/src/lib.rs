@@ -26,6 +26,7 @@ pub mod panel;
 mod placement;
 mod proposer;
 mod records;
+mod replaced;
 mod retention;
 mod rollups;
 mod runs;
@@ -43,8 +44,8 @@ pub use batches::{Batches, GroupOutline};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
 pub use command::{
-    AppendRequest, Behind, Command, Commit, Outcome, Proposal, Purpose, Receipt, Refusal, Target, Ticket,
-    Undated,
+    AppendRequest, Behind, Command, Commit, Creation, Outcome, Proposal, Purpose, Receipt, Refusal, Target,
+    Ticket, Undated,
 };
 pub use feeders::seniority;
 pub use generation::{Fenced, Generation, Note};
@@ -54,6 +55,7 @@ pub use panel::Panels;
 pub use placement::Loads;
 pub use proposer::Proposer;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
+pub use replaced::draft_name;
 pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use runs::Run;

@@ -19,7 +19,11 @@ impl Command {
         match self {
             Command::CreateTable { .. }
             | Command::DropTable { .. }
+            | Command::BeginTable { .. }
+            | Command::HasRelation { .. }
             | Command::Undrop { .. }
+            | Command::BeginDraft { .. }
+            | Command::Replace { .. }
             | Command::AddColumn { .. }
             | Command::SetRetention { .. }
             | Command::ResumeExpiry

@@ -6,6 +6,7 @@
 //!
 //! A query passes through `syntax` (with `system`), `bind` (with `context` and `typing`), `cut`, `above` and `run`.
 //! `convert` turns what runs on the peers into [`expr::Expr`]s, and `join` writes subqueries and look-up tables into those.
+//! Where an aggregate has many groups, `ranges` runs what is above it on some of them at a time.
 
 mod above;
 mod algebra;
@@ -22,8 +23,10 @@ mod join;
 mod lookup;
 mod output;
 mod planner;
+mod ranges;
 mod run;
 mod session;
+mod store;
 mod syntax;
 mod system;
 mod top;
@@ -36,7 +39,9 @@ pub use error::{Mistake, SqlError, advice_for_unknown_table, place_of_error};
 pub use functions::{scalar_functions, signatures};
 pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
+pub use ranges::Errand;
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
+pub use store::{Store, Target};
 pub use syntax::{InTrash, TrashOrder};
 pub use write::{write_census, write_rollup, write_table, write_view};

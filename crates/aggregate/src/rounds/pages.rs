@@ -14,9 +14,10 @@ use std::ops::Range;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Ask, Part, Question, Reply, Scatter};
+use super::{Ask, Part, Question, Ranged, Reply, Scatter};
 use crate::kernel::group::Fingerprints;
 use crate::kernel::words::indices;
 use crate::state::{State, Tally};
@@ -32,6 +33,10 @@ const MOST_FLYING: usize = 8;
 const FIRST_PAGE_PARTS: usize = 8;
 /// A pass should leave no peer with more partial results than this.
 pub const PASS_BYTES: usize = 40 << 20;
+/// A page is a fair sample of the groups. From one of so many, the guess of their number is off by 3% on average.
+const SAMPLE_GROUPS: usize = 1024;
+/// So there are surely this part of as many as were guessed.
+const SURE_PART: f64 = 0.8;
 
 /// Ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +117,11 @@ impl Groups {
         Self { range, ..Self::ALL }
     }
 
+    /// What part of all hashes their range has.
+    pub fn share(&self) -> f64 {
+        ((self.range.last - self.range.first) as f64 + 1.0) / 2f64.powi(64)
+    }
+
     /// Which of `keys` these are, each with its hash.
     pub(super) fn select(&self, keys: &Keys) -> Vec<(u32, u64)> {
         let mut listed: Vec<u64> = self.listed.iter().flatten().copied().map(u64::from_le_bytes).collect();
@@ -130,6 +140,23 @@ impl Groups {
         let hashes = keys.take(&likely).hashes();
         likely.into_iter().zip(hashes).filter(|&(_, hash)| is_wanted(hash)).collect()
     }
+}
+
+/// How many groups there surely are, if so many were `seen` in this `share` of the hashes.
+pub(crate) fn at_least(seen: usize, share: f64) -> usize {
+    if seen < SAMPLE_GROUPS { seen } else { seen.max((seen as f64 / share * SURE_PART) as usize) }
+}
+
+/// How many distinct keys there surely are.
+pub(super) fn distinct_at_least(keys: &Keys) -> usize {
+    if !keys.repeats {
+        return keys.len();
+    }
+    let sample = Groups::within(Hashes { first: 0, last: u64::MAX / 128 });
+    at_least(
+        sample.select(keys).into_iter().map(|(_, hash)| hash).sorted_unstable().dedup().count(),
+        sample.share(),
+    )
 }
 
 /// Drops the chosen rows with the greatest hashes until the rest fit, and lowers `last` to match.
@@ -250,6 +277,10 @@ pub(crate) struct Pager<'a> {
     /// The measure whose values are paged, or `None` for the groups themselves.
     measure: Option<usize>,
     unasked: Vec<Hashes>,
+    /// To be asked in place of the first page.
+    pub opening: Option<Ranged>,
+    /// A task has answered that with no page, so the page is not to be used.
+    pub was_dealt: bool,
     /// See [`Source`].
     most_at_one_peer: u64,
     /// A guess at the widest range that will not be cut.
@@ -268,6 +299,8 @@ impl<'a> Pager<'a> {
             groups,
             measure,
             unasked,
+            opening: None,
+            was_dealt: false,
             most_at_one_peer: 0,
             width: u64::MAX,
             asked: 0,
@@ -284,6 +317,7 @@ impl<'a> Pager<'a> {
             let range = Hashes { last: rest.last.min(rest.first.saturating_add(self.width)), ..rest };
             self.postpone(rest, range.last);
             let question = match self.measure {
+                None if let Some(opening) = self.opening.take() => Question::Ranged(opening),
                 None => Question::Page(Groups { range, ..self.groups.clone() }),
                 Some(measure) => {
                     Question::Frequencies { measure, groups: self.groups.clone(), values: range }
@@ -297,6 +331,7 @@ impl<'a> Pager<'a> {
         }
         let Some((asked, reply)) = self.flying.next().await else { return Ok(None) };
         let reply = reply?;
+        self.was_dealt |= reply.dealt.is_some();
         (self.last_bytes, self.most_at_one_peer) = (reply.bytes(), reply.source.at_one_peer);
         let range = Hashes { last: reply.cut.map_or(asked.last, |(_, last)| last), ..asked };
         if !asked.contains(range.last) {

@@ -16,6 +16,7 @@ mod parts;
 mod producers;
 mod recent;
 mod recovery;
+mod replace;
 mod retention;
 mod rollups;
 mod salvage;
@@ -23,6 +24,7 @@ mod sql_views;
 #[cfg(test)]
 mod tests;
 mod trash;
+mod unfinished;
 mod upgrade;
 mod volumes;
 
@@ -143,6 +145,10 @@ impl State {
                 | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::Undrop { .. }
+                | Command::BeginTable { .. }
+                | Command::HasRelation { .. }
+                | Command::BeginDraft { .. }
+                | Command::Replace { .. }
                 | Command::Purge { .. }
                 | Command::ResumeExpiry
                 | Command::AddColumn { .. }
@@ -199,7 +205,11 @@ impl State {
     fn decide(&mut self, command: Command, born: Snapshot) -> Decision {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
-            Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
+            Command::AddColumn { table, name, ty, family, has_more_room } => {
+                self.add_column(table, name, ty, family, crate::lookups::lookup_limit(!has_more_room))
+            }
+            Command::BeginDraft { table } => self.begin_draft(table),
+            Command::Replace { table, draft, rows } => self.replace(table, draft, rows),
             Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
@@ -239,7 +249,14 @@ impl State {
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
-            Command::Commit(commit) => self.commit(commit),
+            Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {
+                Some(creation) => self.finish_table(commit, creation),
+                None => self.commit(commit),
+            },
+            Command::BeginTable { name, schema } => self.begin_table(name, *schema),
+            Command::HasRelation { name } => {
+                self.has_relation(&name).then_some(Outcome::Done).ok_or(Refusal::Overtaken)
+            }
             Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
             Command::Fence { table, producer, generation, author } => {
                 self.fence(table, &producer, generation, author)
@@ -297,13 +314,18 @@ impl State {
     }
 
     fn put_table(&mut self, table: Table) -> Result<(), Refusal> {
+        self.check_room_for(&table)?;
+        self.change_common(CommonChange::Table(Arc::new(table)));
+        Ok(())
+    }
+
+    fn check_room_for(&self, table: &Table) -> Result<(), Refusal> {
         let others = self.common.tables.values().filter(|other| other.id != table.id);
         let others: usize = others.map(|other| other.definition_bytes()).sum();
         let trash: usize = self.common.trash.values().map(crate::Trashed::bytes).sum();
         if others + trash + table.definition_bytes() > MOST_TABLE_BYTES {
             return Err(Refusal::TooMany);
         }
-        self.change_common(CommonChange::Table(Arc::new(table)));
         Ok(())
     }
 
@@ -311,12 +333,12 @@ impl State {
         self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
     }
 
-    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family) -> Decision {
+    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family, limit: u64) -> Decision {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         let (altered, contents) =
-            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty)?);
+            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty, limit)?);
         self.put_table(altered)?;
         if let Some(contents) = contents {
             self.change_common(CommonChange::Lookup(table, contents));

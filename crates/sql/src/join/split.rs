@@ -1,6 +1,6 @@
 //! Splits a job whose maps are large into several jobs, each for a range of the join's keys.
 //!
-//! A relay holds a copy of a job for every peer that it is sending to. So a large look-up table costs more scans, one
+//! Such a map takes many times its packed size where it is evaluated. So a large look-up table costs more scans, one
 //! after another, and not more memory.
 
 use aggregate::Job;
@@ -12,6 +12,8 @@ const PART_BYTES: usize = 1 << 20;
 const MOST_BYTES: usize = 8 << 20;
 /// A longer map is split however well it would compress, since packing and unpacking it would take too much memory.
 const MOST_ENTRIES: usize = 1 << 20;
+/// Likewise one that would take more memory than this to pack.
+const MOST_ROOM: usize = 96 << 20;
 /// A split helps only the maps of one join, and only if their values are of even length.
 const SPLITS: usize = 2;
 
@@ -38,10 +40,13 @@ struct Lookup<'a> {
 fn lookups(job: &Job) -> Result<Vec<Lookup<'_>>> {
     let (mut pending, mut found) = (job.expressions().collect::<Vec<_>>(), Vec::new());
     while let Some(expr) = pending.pop() {
-        if let Node::Apply(Op::Lookup(map), key) = &expr.node {
-            let bytes = match map.known_len() {
-                Some(entries) if entries > MOST_ENTRIES => entries * (2 * PART_BYTES / MOST_ENTRIES),
-                _ => map.packed_bytes()?,
+        if let Node::Apply(Op::Lookup(map), key) = &expr.node
+            && let Some(entries) = map.known_len()
+        {
+            let bytes = match (entries / (MOST_ENTRIES + 1), map.room_to_pack() / MOST_ROOM) {
+                (0, 0) => map.packed_bytes()?,
+                (_, 0) => entries * (2 * PART_BYTES / MOST_ENTRIES),
+                _ => map.room_to_pack() / (MOST_ROOM / 4) * PART_BYTES,
             };
             found.push(Lookup { map, key, bytes });
         }
@@ -110,6 +115,7 @@ impl Part<'_> {
     fn trim(&self, expr: &mut Expr) -> Result<()> {
         let Node::Apply(op, operands) = &mut expr.node else { return Ok(()) };
         if let Op::Lookup(map) = op
+            && map.known_len().is_some()
             && operands == self.of.key
             && map.is_by_address()? == self.of.map.is_by_address()?
         {
