@@ -44,11 +44,14 @@ def faults_within_scans(n: Nemesis) -> None:
     for _ in range(34):
         flows.append()
     among_faults(n, check, check)
+    n.log("note", relieved=(relieved := metric(n, 'peer_calls_total{request="rebuild.relieve"}').total()))
+    n.expect(judge.UNTESTED, "whether a helper rebuilt for a stand-in", relieved > 0, True)
 
 
 @scenario(36, "--cell-size", 18, clocks=True, keys={"ranges": True}, queries=NESTED * 5)
 def ranges(n: Nemesis) -> None:
     """As `storm-in-cells`, while aggregates, windows and joins read the groups of other aggregates by ranges."""
     n.append()
-    n.log("note", plan=answer(n, judge.AVAILABLE, "EXPLAIN ANALYZE " + NESTED[0].format(t="logs", w="TRUE"), ranges=True)["rows"])
+    plan = answer(n, judge.AVAILABLE, "EXPLAIN ANALYZE " + NESTED[0].format(t="logs", w="TRUE"), ranges=True)["rows"]
+    n.expect(judge.UNTESTED, "whether the groups went by ranges", "ranges of groups" in str(plan), True)
     storm(n)
