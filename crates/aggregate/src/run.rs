@@ -113,7 +113,14 @@ impl Aggregation {
             }
             for recipe in &recipes {
                 values.push(
-                    recipe.finish(Page { scatter: Some(scatter), job: &job, partial: &partial, groups: &groups }).await?,
+                    recipe
+                        .finish(Page {
+                            scatter: Some(scatter),
+                            job: &job,
+                            partial: &partial,
+                            groups: &groups,
+                        })
+                        .await?,
                 );
             }
             let work = move || {

@@ -45,6 +45,8 @@ pub struct Connections {
 #[derive(Default)]
 struct Table {
     open: BTreeMap<u64, Entry>,
+    /// The excess of those that have been told to close. They keep their buffers until they next run.
+    leaving: BTreeMap<u64, usize>,
     opened: u64,
     /// The port is closed, and the process about to end.
     is_closing: bool,
@@ -60,6 +62,12 @@ struct Entry {
     is_blocked: bool,
     buffered: usize,
     close: CancellationToken,
+}
+
+impl Entry {
+    fn excess(&self) -> usize {
+        self.buffered.saturating_sub(FREE_BYTES)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,18 +142,29 @@ impl Table {
         });
     }
 
-    fn trim_buffers(&mut self) {
-        let excess = |entry: &Entry| entry.buffered.saturating_sub(FREE_BYTES);
-        while self.open.values().map(excess).sum::<usize>() > MAX_BUFFERED_BYTES {
+    fn trim_buffers(&mut self, reader: u64) {
+        // In a burst, all the others read before those run. Only the reader's own buffer is freed at once.
+        if self.leaving.values().sum::<usize>() > MAX_BUFFERED_BYTES
+            && self.open.get(&reader).is_some_and(|entry| !entry.has_token)
+        {
+            return self.close(reader);
+        }
+        while self.open.values().map(Entry::excess).sum::<usize>() > MAX_BUFFERED_BYTES {
             self.close_first_by(|entry| {
-                (excess(entry) == 0, entry.stage == Stage::Working, Reverse(excess(entry)))
+                (entry.excess() == 0, entry.stage == Stage::Working, Reverse(entry.excess()))
             });
         }
     }
 
     fn close_first_by<K: Ord>(&mut self, order: impl Fn(&Entry) -> K) {
-        let first = self.open.iter().min_by_key(|(_, entry)| order(entry)).map(|(&id, _)| id);
-        if let Some(entry) = first.and_then(|id| self.open.remove(&id)) {
+        if let Some((&id, _)) = self.open.iter().min_by_key(|(_, entry)| order(entry)) {
+            self.close(id);
+        }
+    }
+
+    fn close(&mut self, id: u64) {
+        if let Some(entry) = self.open.remove(&id) {
+            self.leaving.insert(id, entry.excess());
             entry.close.cancel();
         }
     }
@@ -163,7 +182,9 @@ struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.all.table.lock().open.remove(&self.id);
+        let mut table = self.all.table.lock();
+        table.open.remove(&self.id);
+        table.leaving.remove(&self.id);
     }
 }
 
@@ -183,7 +204,7 @@ impl Connection {
     pub fn keeps(&self, bytes: usize) {
         let before = self.update(|entry| std::mem::replace(&mut entry.buffered, bytes));
         if before < Some(bytes) && bytes > FREE_BYTES {
-            self.0.all.table.lock().trim_buffers();
+            self.0.all.table.lock().trim_buffers(self.0.id);
         }
     }
 
@@ -222,7 +243,7 @@ impl Connection {
             entry.buffered
         });
         if buffered > Some(FREE_BYTES) {
-            self.0.all.table.lock().trim_buffers();
+            self.0.all.table.lock().trim_buffers(self.0.id);
         }
     }
 
