@@ -30,7 +30,43 @@ Three or four clusters of 280 peers ran side by side, on cores of their own, wit
 | that, and short work at a niceness of 10 | 68 | 81 | a p99 of 3,781 ms |
 | `--duty-niceness -10` | 68 | 68 | 63 stalls for 167, and the same waits. It stays off |
 
+A later run of 420 peers on four cores each, in a worse moment, had 103 s before, 95 with the default build, and 87 with `fixed-address`. Both later builds also had [the ushers](ushers.md) and the small changes below.
+
 **Wrong guesses.** The earlier entry ruled out the TLB because linking the hot functions together gained 3%. That was among 140 processes which ran one short path. And we expected the scheduler to hold the tail's gain. Every change to it did nothing or did harm.
+
+## Smaller changes
+
+| | |
+| --- | --- |
+| A fed peer's long poll no longer keeps its connection pinging (`Request::IS_HELD`) | 1,260 idle peers without rows made 1.32 calls a second each, for 1.85. The target was 1.65. A dead feeder is now found when the poll is overdue, or when it is needed |
+| Messages are encoded straight into their chunk | Each byte went through `write_all` and `memcpy`, which was up to 8% of a query with many small sketches. Not measured afterwards |
+| `bench` reads `statm` and the CPU clock, not `status` and `stat` | It took 4.6% of the profile, about half of it for that. Not measured afterwards |
+
+Argued, and not built:
+
+- **Sending a cell's commits only every 4 s to peers that hold nothing.** It would save about 0.25 cores. But writers choose their home by their views, so two homes would take appends for longer at each change, which costs about as much.
+- **Fewer pings from clients.** An append of 100 ms is pinged five times. But the benchmark says that a client turns away after 50 ms without a sign of life.
+- **The post's keys by way of the postman,** to spare a writer its 14 handshakes after a restart. Each key would still need an exchange and a signature, which is half of a handshake.
+
+## The crowd with `fixed-address`
+
+1,260 peers on 12 cores, with their files in memory, so syncs were nearly free. Compilers had the same cores at the lowest priority, and the same step took 5.0 to 7 cores by what they did. One run each. Waits are the median and the p99 in ms. No checked answer was wrong, and no query was refused.
+
+| | queries | acknowledgements | cores | |
+| --- | --- | --- | --- | --- |
+| 580c9efb, calm, on a disk | 251, 1,598 | 135, 994 | 8.0 | |
+| calm | 65, 340 | 97, 238 | 5.0 | |
+| calm, from the first second after a restart of all | 91, 2,104 | 100, 1,529 | 6.7 | Some 28,000 handshakes overloaded the cores for under 10 s |
+| rough | 137, 1,074 | 100, 318 | 6.1 | |
+| rough, another seed | 168, 1,111 | 101, 350 | 6.4 | |
+| calm, in 63 cells of 20, with half the queries | 172, 605 | 52, 260 | 6.1 | The fleet's 189 feeders. The busiest peer took 7% of a core |
+| appends alone | | | 2.7 | 494 a second |
+
+Less a peer's idling (0.05% of a core, and 1.32 calls), an append is **4.2 ms of CPU and 18 calls.** That includes the rebalancing that such small stripes cause.
+140 peers with 23 million rows and `--memory-mib 80` reached 68 MiB at most, where f03f0682 had reached 158.
+
+**What is left of the calm tail** is the heavy queries. Each takes 0.5 s of CPU for 280 peers, a dashboard 0.1, and two or three at once fill the machine. In rough runs dashboards were among the slowest too. Runs with one kind of fault each
+pointed at slow links and freezes, but the compilers' load changed between them.
 
 ## What it costs
 

@@ -81,3 +81,12 @@ On links of 1 Gbit/s, a leader needs over 4 s to send four copies, and after a b
 - There is no margin. Builds take some 10 MiB and are not shared between two states. For room for queries, old volumes must leave the voters' memory: see [volumes.md](volumes.md).
 - A returning voter fetches all 131 MiB, though it has nearly all of them. It could send the hashes of its base's stretches, and be sent a patch. It also writes a new base at each start.
 - The simulation's states are too small for a patch, and its disks give files no versions. Only the tests in `saved.rs` and this benchmark reach that code. A follower that is sent a large checkpoint was not measured.
+
+## A later look
+
+**The commits that failed were the tool's doing.** It drew each append's switch at random and waited for no answer, so one switch's appends could overtake each other. The first failures of a new run were `StaleSequence`, which is the right answer. Switches now take turns.
+
+**That run then collapsed,** on two cores that compilers were also using: 321 commits a second for two minutes, and an election every few seconds. A second run of 28 s did not. Its profile had 29% of all CPU in `Saved::is_lost`: every voter read all 130 MiB of its checkpoint
+every few seconds, to see whether it was still there. A large file is now read again only when its version has changed. A voter also applied a whole backlog without answering anybody, and now answers every 5 ms. That these caused the collapse is argued, not shown.
+
+One more suspect was left alone. A commit that is sent again after its producer has gone on makes `recall_overtaken` decode all entries of its group's open stripes, and the tool sends thousands of those once it has fallen behind.
