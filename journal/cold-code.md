@@ -62,7 +62,7 @@ Argued, and not built:
 | calm, in 63 cells of 20, with half the queries | 172, 605 | 52, 260 | 6.1 | The fleet's 189 feeders. The busiest peer took 7% of a core |
 | appends alone | | | 2.7 | 494 a second |
 
-Less a peer's idling (0.05% of a core, and 1.32 calls), an append is **4.2 ms of CPU and 18 calls.** That includes the rebalancing that such small stripes cause.
+Less a peer's idling (0.05% of a core, and 1.32 calls), an append is **4.2 ms of CPU and 18.6 calls.** That includes the rebalancing that such small stripes cause.
 140 peers with 23 million rows and `--memory-mib 80` reached 68 MiB at most, where f03f0682 had reached 158.
 
 **What is left of the calm tail** is the heavy queries. Each takes 0.5 s of CPU for 280 peers, a dashboard 0.1, and two or three at once fill the machine. In rough runs dashboards were among the slowest too. Runs with one kind of fault each

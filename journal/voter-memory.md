@@ -90,3 +90,6 @@ On links of 1 Gbit/s, a leader needs over 4 s to send four copies, and after a b
 every few seconds, to see whether it was still there. A large file is now read again only when its version has changed. A voter also applied a whole backlog without answering anybody, and now answers every 5 ms. That these caused the collapse is argued, not shown.
 
 One more suspect was left alone. A commit that is sent again after its producer has gone on makes `recall_overtaken` decode all entries of its group's open stripes, and the tool sends thousands of those once it has fallen behind.
+
+One short run with both changes took 3,602 commits a second for 15 s, and none failed. Four voters were back in 6.4 s. After the blackout there was a leader in about 13 s, and not all voters were ready when the run was stopped at about 20 s. **So the target of 10 s is still missed on two cores.**
+Each voter writes its whole base anew before it votes, which is the next thing to remove.
