@@ -253,4 +253,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [780](780-given-up-rows-behind-expired-ones.md) | Given-up rows were lost if the kept rows of their stripe had expired | Fixed |
 | [860](860-long-root-token.md) | A peer's file gave away a founding token of over 64 bytes | Fixed |
 | [890](890-two-cells-take-one-append.md) | Two cells can both restore an append that was tried in each | Open |
-| [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads takes a peer past its memory | Open |
+| [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |

@@ -5,9 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, files, given_up, status
+from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, cells_now, files, given_up, status
 
 from cluster import TRANSIENT, Refused, eventually, refused
+from known_issues import open_bug
 
 # An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
 ROWS = 1000
@@ -259,6 +260,26 @@ def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE t AS lost")
     check(cluster, "lost", range(2, 9))
+
+
+@open_bug(890, every_time=False)
+def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_second_took_its_own(start_cluster):
+    cluster = start_cluster(peers=28, flags=["--cell-size", 14, *FLAGS])
+    create(cluster, "t")
+    (first, second), end = cells_now(cluster), LostEnd(cluster)
+    for peer in (second[0], first[0]):
+        eventually(lambda peer=peer: cluster.append("t", body(1), producer="switch", sequence=1, peer=peer), "a reply")
+    late = next(peer for peer in first if peer in end.others)
+    end.stop(blackout=False)
+    cluster.kill(late)
+    for peer in [peer for peer in first if peer in end.voters][:4]:
+        shutil.rmtree(files(cluster, peer, "log")[0])
+    end.resume()
+    # Frozen peers hold up the second cell's next search.
+    with cluster.while_frozen(*[peer for peer in second if peer in end.others][:2]):
+        cluster.restart(late, wait=False)
+        await_search(cluster)
+    assert given_up(cluster) == [("t", ROWS)]
 
 
 @pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])
