@@ -11,7 +11,7 @@ import judge
 import tables
 from nemesis import Nemesis
 from restoring import Event, answer, scenario
-from scenarios import DAY
+from scenarios import DAY, SCENARIOS, UNREPEATED, lose_catalogs
 from workload import Client
 
 from audit.history import field, outcome, snapshot
@@ -176,3 +176,51 @@ def replaced_lookups(n: Nemesis) -> None:
             n.expect(REPLACED, f"{event['sent']} at {snapshot(event)}", field(event, "body", "rows") or event["body"], [truths[then]])
     n.log("note", begun=next(versions) - 1, placed=len(placed), reads=sum(outcome(event) == "ok" for event in seen))
     n.expect(judge.UNTESTED, "whether it was replaced among the faults", len(placed) > 1, True)
+
+
+@scenario(22, "--trash-seconds", DAY, without=UNREPEATED)
+def writes_across_recover(n: Nemesis) -> None:
+    """`recover` gives up a replacement, an INSERT and a CREATE TABLE AS. What was kept must be as it was, and each can be done again, once."""
+    def fill(version: int) -> Event:
+        draft = n.settle("/v1/tables/sites/draft", {})["body"]
+        n.settle(f"/v1/tables/{draft['table']}/rows?producer=filler&sequence=1", tables.csv(["k", "version"], [[k, version] for k in range(50)]))
+        return {"draft": draft["id"], "rows": 50}
+
+    def write(version: int, draft: Event) -> None:
+        summary = "SELECT version, count(*) AS n FROM sites GROUP BY 1"
+        replies = [n.settle("/v1/tables/sites/replace", draft)] + [n.settle("/v1/sql", {"sql": f"{start} {summary}"}) for start in (
+            f"INSERT INTO sums (version, n) PRODUCER 'nightly' SEQUENCE {version}", f"CREATE TABLE IF NOT EXISTS copy{version} AS")]
+        n.expect(STORED, f"the writes of version {version}", [field(it, "body", "error") for it in replies], [None] * 3)
+
+    def check(latest: int) -> None:
+        truths: Event = {"sites": [[latest, 50]], "sums": [[version, 1] for version in range(1, latest + 1)]}
+        truths |= {f"copy{version}": [[version, 1]] if version <= latest else "unknown_table" for version in range(1, 5)}
+        for table, truth in truths.items():
+            reply = n.settle("/v1/sql", {"sql": f"SELECT version, count(*) FROM {table} GROUP BY 1 ORDER BY 1"})
+            n.expect(judge.RECOVER, f"{table} after version {latest}", field(reply, "body", "rows") or outcome(reply), truth)
+        for peer in n.healthy():  # Each remembers look-up tables.
+            reply = n.settle("/v1/sql", {"sql": "SELECT min(version), max(version) FROM logs JOIN sites ON port = k"}, peer)
+            n.expect(REPLACED, f"a join at {peer}", field(reply, "body", "rows") or reply["body"], [[latest, latest]])
+
+    n.rest(4, 6)
+    answer(n, judge.AVAILABLE, "CREATE LOOKUP TABLE IF NOT EXISTS sites (k INT, version INT)")
+    answer(n, judge.AVAILABLE, "CREATE TABLE IF NOT EXISTS sums (version INT, n BIGINT, spare INT)")
+    write(1, fill(1))
+    draft, (_, behind) = fill(2), n.quorum_and_rest()
+    n.rest(2, 3)
+    n.save_disks(behind)
+    for attempt in range(2):
+        write(2, draft)
+        write(3, fill(3))
+        check(3)
+        if not attempt:
+            lose_catalogs(n, behind, rolled_back=True)
+            check(1)
+    n.wipe(n.some(4))
+    n.mend(repaired=True)
+    write(4, fill(4))
+    check(4)
+
+
+for name in ("fenced-senders", "stored-answers", "replaced-lookups", "writes-across-recover"):
+    SCENARIOS[f"{name}-in-cells"] = SCENARIOS[name] | {"peers": 40, "flags": SCENARIOS[name]["flags"] | {"--cell-size": 20}}
