@@ -306,6 +306,40 @@ Three tests that were new had been changed after they failed:
 - **`arbiters.rs` is as strict.** It waits for the whole panel, and asserts what it did.
 - **The model of folding** accepts a search for appends after all that a folded stripe has, where the plain catalog makes none. That errs towards keeping. It no longer counts a stripe that was salvaged into another table as a build's, which is right. It runs 96 cases, and ran 200.
 
+## On 02c79b0f to 689f040b
+
+Run by one who had not written the code, at a load average of 50 to 410. Promises 95 to 99 and eleven scenarios were added for what is new since c29f7d28 (`writers.py`, `spread.py`). No bug was planted to see them fail.
+
+On 02c79b0f, 96 scenarios ran on seed 75101 before their cores were needed. `listener-and-load` now passes, in 79 s (bug 417). Three failed:
+
+- **`crowds`: 58.** Two peers went over their memory, and one does on c29f7d28. It is [bug 891](bugs/891-a-burst-of-long-heads.md).
+- **`given-up-rows-in-cells`: 84.** One append was restored twice. It is [bug 890](bugs/890-two-cells-take-one-append.md).
+- **`stolen-peer`: 64.** What is left of bug 53.
+
+### Two corrections to the check
+
+Both were made by the one who ran it, and no second reader has seen them.
+
+- **The judge allows the refusal that [recovery.md](../docs/recovery.md) documents,** which had failed `late-across-recover` and `given-up-rows`. The row that `bad_rows` names must be older than every horizon that is stated later,
+  and no retention may have been set between `recover` and the append. Two more tamperings hold the judge to both conditions.
+- **`five-wiped` lets the moves end before it empties five disks.** A moving stripe may have fragments in two groups, and nothing promises that it is lost. The scenario demands all that it did.
+
+### Changes to tests from 921d43af to 689f040b, reviewed
+
+By reading, by one who had written neither them nor the code.
+
+- **Stricter.** `test_slow_load.py` must now pass. `test_resume_with_more_rows.py` delivers a killed run's append, since there are no marks. It has six cases for two, and demands the refusal that it used to ignore.
+  The simulation's rollout must end in 20 batches, where it had no limit. `test_plain_sql.py` demands values in place of a refusal.
+- **As strict.** `test_load_across_recover.py` lost the case of a mark on its way. A note travels with its rows, whose case stays, and a new test has notes given up under a resumption.
+  `hedge.rs` keeps its old times for 14 peers, and pins the new ones for 140 from both sides. `test_recover_while_founding.py` still empties five voters, which it now finds in the log.
+  `test_duplicated_datagrams.py` gives each sender its own agent, and has the same counts. The tests of a look-up table's size stand on both sides of the new limit.
+- **`test_folded_stripes.py` is less strict alone,** since it no longer appends just after `recover`. The new test in `test_given_up_rows.py` tries that moment, and allows only what recovery.md does. Its stripes are not folded.
+- **`scalars/rounds.py` excuses one more refusal,** a `bad_sql` where PostgreSQL cannot read the same literal either. That is sound, and no wrong value can pass by it.
+- **`test_add_column.py` no longer reads a full table of NULLs,** since the limit grew and its table did not. Tried by hand, 391,000 such rows (39 MiB) were read with the same memory.
+- **`test_hops_in_a_row.py` is less strict, and has no successor.** It asks up to 61 times until a query is once under its limit. So it would pass if nine queries in ten took the long path.
+- **`tools/rollout.py` is less strict in its workload.** Its stripes were made larger so that no rebalancing falls into a step, and it no longer counts copies for stripes that had under 14 files.
+  A step with no restart had as many copies, so the old count was wrong. But nothing now tries a rollout while a new home is being filled.
+
 ## The other failures
 
 - **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on
