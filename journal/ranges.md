@@ -22,6 +22,7 @@ DataFusion saw any, so it was `too_large` from about 1.8 million of them. A mont
 - **Small queries are asked what they always were.** The first page is the usual one, with a hint. Its cut is a sample, which tells how many groups there are. The same sample lets a root refuse after one page what it would have refused after 64 MiB.
 - **Skew.** A second round adds up what each of 4,096 buckets weighs, so a heavy key gets a range of its own. If one bucket is too heavy, the next way is tried: `GROUP BY region` falls back to ranges of all keys, whose states are merged. That scans again.
 - **Ties.** Where ranges end depends on who is down. So each sort in a range sorts by all its columns, and the collected rows are sorted too. Whether a query goes by ranges depends only on its number of groups, but for a sample that errs by a fifth, which is six standard deviations. Which *way* it takes can differ if a bucket is just at its limit.
+- **What a root may collect.** At first it was 96 MiB of rows or 40 of states, beside two ranges of its own. The root's memory then ran out before either limit, and the refusal named neither. It is now 64 and 16, beside one range.
 
 ## Measurements
 
@@ -53,3 +54,4 @@ The table of recent keys that a top-k uses would not do: it gives a new number t
 - An exact quantile with no inner key among the outer ones brings all values to the root. Histograms over several passes of the ranges would answer it.
 - An outer key that is computed from an inner one, such as the day of a five-minute bucket, splits nothing.
 - Each range asks every task. That is at most 4,096 small requests for a task, and was not measured beyond 100 tasks.
+- Only the percentile of sums was timed. The tool's other five queries, the mix's `billing_region`, several cells, and losses at the full size were not run. The tests lose four peers under 3 million rows.

@@ -39,3 +39,8 @@ The first rows get no labels, since a table in the trash takes none. Their strin
 ## Values
 
 Casts round, so a stored value is cast back and compared. That one rule covers a fraction in an integer, a time in a date, and a large integer in a double.
+
+## How it was checked
+
+`tests/summaries` races six copies of each statement, and kills or freezes the peer that was asked at eight moments. Its first run found that the PostgreSQL port refused every `INSERT` with parameters,
+since it looked for a following `Sync` only after a deletion. Nothing here has been timed, and neither the simulation nor the promise check sends these statements.
