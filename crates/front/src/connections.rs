@@ -349,4 +349,14 @@ mod tests {
         let _others: Vec<_> = (0..MAX_CONNECTIONS).map(|_| with_token()).collect();
         assert!(is_closed(&idle) && !is_closed(&working));
     }
+
+    #[tokio::test]
+    async fn a_burst_of_long_heads_leaves_a_bounded_number_of_buffers() {
+        const HEAD: usize = FREE_BYTES + (100 << 10);
+        let all = Connections::new(Memory::unlimited());
+        let burst = (0..MAX_CONNECTIONS).map(|_| all.open()).inspect(|connection| connection.keeps(HEAD));
+        // The others have been told to close in their own turns, and are dropped at once.
+        let holding = Vec::from_iter(burst.filter(|connection| !is_closed(connection)));
+        assert!(holding.len() <= 2 * MAX_BUFFERED_BYTES / (HEAD - FREE_BYTES) + 1);
+    }
 }

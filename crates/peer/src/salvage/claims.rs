@@ -1,6 +1,6 @@
 //! Which cell takes an append that its producer sent to several.
 //!
-//! A cell leaves a batch to another that has it in a stripe, or that has its pieces too and a lower id. Leaving it deletes
+//! A cell leaves a batch to another that has it in a stripe or has decided to take it, or that has its pieces too and a lower id. Leaving it deletes
 //! nothing, and each search asks again. So the batch is not lost if that other cell is.
 
 use std::collections::BTreeSet;
@@ -30,6 +30,32 @@ pub(crate) struct Claims {
     pub(super) in_pieces: Arc<BTreeSet<BatchId>>,
 }
 
+impl Claims {
+    /// Which of the `batches` another cell must leave. If it `goes_first`, it may take those that this one has yet to decide on.
+    fn contest(&mut self, batches: &BTreeSet<BatchId>, goes_first: bool) -> Vec<BatchId> {
+        if goes_first {
+            Arc::make_mut(&mut self.in_pieces).retain(|batch| !batches.contains(batch));
+        }
+        batches
+            .iter()
+            .copied()
+            .filter(|it| self.in_stripes.contains(it) || self.in_pieces.contains(it))
+            .collect()
+    }
+
+    /// Takes what is neither `elsewhere` nor has been left to another cell meanwhile. Returns the others of those that were `found`.
+    pub(super) fn decide(
+        &mut self,
+        found: &BTreeSet<BatchId>,
+        elsewhere: &BTreeSet<BatchId>,
+    ) -> BTreeSet<BatchId> {
+        let mut taken = &*std::mem::take(&mut self.in_pieces) - elsewhere;
+        let left = found - &taken;
+        self.in_stripes.append(&mut taken);
+        left
+    }
+}
+
 /// Asks which of the batches the cell `from` must leave to the one that is asked.
 #[derive(Serialize, Deserialize)]
 struct TellClaims {
@@ -51,11 +77,10 @@ impl Peer {
 
     async fn tell_claims(self, TellClaims { of, from, batches }: TellClaims) -> Option<Vec<BatchId>> {
         let mut claims = self.0.claims.subscribe();
-        let own =
-            timeout(LONGEST_ANSWER, claims.wait_for(|claims| claims.of == Some(of))).await.ok()?.ok()?;
-        let is_own =
-            |batch: &BatchId| own.in_stripes.contains(batch) || of.0 < from && own.in_pieces.contains(batch);
-        Some(batches.iter().copied().filter(is_own).collect())
+        drop(timeout(LONGEST_ANSWER, claims.wait_for(|claims| claims.of == Some(of))).await.ok()?.ok()?);
+        let mut own = Vec::new();
+        self.0.claims.send_modify(|claims| own = claims.contest(&batches, from < of.0));
+        Some(own)
     }
 
     /// Makes this cell's claims known. Returns the batches that it must leave to other cells, and whether all those answered.
@@ -70,5 +95,21 @@ impl Peer {
         let replies = join_all(Vec::from_iter(others.filter_map(ask))).await;
         let replies = Vec::from_iter(replies.into_iter().map(|reply| reply.ok()?.ok()?));
         (replies.iter().flatten().flatten().copied().collect(), replies.iter().all(Option::is_some))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_cell_takes_a_batch_that_a_lower_one_finds_late() {
+        let found = BTreeSet::from([BatchId(7)]);
+        let higher = || Claims { in_pieces: Arc::new(found.clone()), ..Claims::default() };
+        let (mut decided, mut undecided) = (higher(), higher());
+        assert!(decided.decide(&found, &BTreeSet::new()).is_empty());
+        assert_eq!(decided.contest(&found, true), [BatchId(7)]);
+        assert_eq!(undecided.contest(&found, true), []);
+        assert_eq!(undecided.decide(&found, &BTreeSet::new()), found);
     }
 }

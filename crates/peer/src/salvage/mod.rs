@@ -112,11 +112,13 @@ impl Peer {
         let found = (view.clone(), Arc::new(self.survey_disks(&view).await));
         let (host, same) = (&self.0.host, found.clone());
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
-        let (elsewhere, all_answered) = self.exchange_claims(&view, claims).await;
+        let loose = claims.in_pieces.clone();
+        let (mut elsewhere, all_answered) = self.exchange_claims(&view, claims).await;
         if !all_answered && unanswered_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE {
             return None;
         }
         unanswered_since.take_if(|_| all_answered);
+        self.0.claims.send_modify(|claims| elsewhere = claims.decide(&loose, &elsewhere));
         let finds =
             host.compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere)).await;
         let remainder = finds.remainder;
