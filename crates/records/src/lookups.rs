@@ -35,9 +35,18 @@ pub struct Contents {
 }
 
 impl View {
+    /// As they count towards [`MAX_LOOKUP_BYTES`].
+    pub fn lookup_bytes(&self, table: TableId) -> u64 {
+        self.lookup_contents(table).map_or(0, |contents| contents.bytes)
+    }
+
+    fn lookup_contents(&self, table: TableId) -> Option<&Contents> {
+        self.common.lookups.get(&table).or_else(|| self.trashed(table)?.lookup.as_ref())
+    }
+
     /// The earliest snapshot that is known to see the same rows of a look-up table as `snapshot`.
     pub fn lookup_unchanged_since(&self, table: TableId, snapshot: Snapshot) -> Snapshot {
-        match self.common.lookups.get(&table).or_else(|| self.trashed(table)?.lookup.as_ref()) {
+        match self.lookup_contents(table) {
             Some(contents) if snapshot <= self.snapshot => snapshot.min(contents.last_append),
             _ => snapshot,
         }

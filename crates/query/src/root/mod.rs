@@ -345,7 +345,12 @@ impl Scatter for Root {
     }
 
     fn cached_lookup(&self, table: &Table) -> Option<Finished> {
-        self.node.lookups.get(self.version_of(table))
+        let rows = self.node.lookups.get(self.version_of(table));
+        // Reading it takes several times its size, in steps too large for the maps to make way in time.
+        if rows.is_none() && self.tables.lookup_bytes(table.id) > catalog::MAX_LOOKUP_BYTES / 2 {
+            host::Cache::shrink_to(&*self.node.maps, 0);
+        }
+        rows
     }
 
     fn cache_lookup(&self, table: &Table, rows: &Finished) {
