@@ -11,4 +11,4 @@ Cell 1 still called them loose, since it had not searched again.
 
 **Left.** If a cell's report is committed only after its next search, that search withdraws the decision too early. That was only reasoned.
 
-**Tests.** `one_cell_takes_a_batch_that_a_lower_one_finds_late`. No test on real peers forces this order.
+**Tests.** `one_cell_takes_a_batch_that_a_lower_one_finds_late`. `tests/recovery/test_given_up_rows.py` brings that order about with an acknowledged append, and had 2,000 rows for 1,000 in both of two runs without the fix.
