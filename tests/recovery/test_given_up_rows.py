@@ -8,7 +8,6 @@ import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, cells_now, files, given_up, status
 
 from cluster import TRANSIENT, Refused, eventually, refused
-from known_issues import open_bug
 
 # An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
 ROWS = 1000
@@ -262,7 +261,6 @@ def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
     check(cluster, "lost", range(2, 9))
 
 
-@open_bug(890, every_time=False)
 def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_second_took_its_own(start_cluster):
     cluster = start_cluster(peers=28, flags=["--cell-size", 14, *FLAGS])
     create(cluster, "t")
