@@ -313,7 +313,7 @@ Run by one who had not written the code, at a load average of 50 to 410. Promise
 On 02c79b0f, 96 scenarios ran on seed 75101 before their cores were needed. `listener-and-load` now passes, in 79 s (bug 417). Three failed:
 
 - **`crowds`: 58.** Two peers went over their memory, and one does on c29f7d28. It is [bug 891](bugs/891-a-burst-of-long-heads.md).
-- **`given-up-rows-in-cells`: 84.** One append was restored twice. It is [bug 890](bugs/890-two-cells-take-one-append.md).
+- **`given-up-rows-in-cells`: 84.** One append was restored twice. It is [bug 890](bugs/890-two-cells-salvage-one-append.md).
 - **`stolen-peer`: 64.** What is left of bug 53.
 
 ### Two corrections to the check
