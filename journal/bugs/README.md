@@ -252,5 +252,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [681](681-datagram-delivered-twice.md) | A datagram of flows that the network delivered twice was stored twice | Fixed |
 | [780](780-given-up-rows-behind-expired-ones.md) | Given-up rows were lost if the kept rows of their stripe had expired | Fixed |
 | [860](860-long-root-token.md) | A peer's file gave away a founding token of over 64 bytes | Fixed |
+| [880](880-the-simulation-wanted-purged-rows-back.md) | The simulation wanted rows back that had been purged as expired | Fixed |
 | [890](890-two-cells-salvage-one-append.md) | Two cells salvaged the same append | Fixed |
 | [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |

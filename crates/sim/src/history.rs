@@ -68,6 +68,8 @@ pub struct History {
     pub lost: Range<Snapshot>,
     /// The batches that were acknowledged at those.
     pub given_up: Vec<usize>,
+    /// The time before which rows had been purged as expired by then. It is found out only if such a batch is missing.
+    pub purged_before: Option<i64>,
     /// The answers of each table into which given-up rows were restored, once all have been.
     pub restored: Option<Vec<Vec<Answer>>>,
     /// Each retention that was asked for, in microseconds, and when.
@@ -90,6 +92,17 @@ impl<Q, R> Exchange<Q, R> {
 
     pub fn error(&self) -> Option<&Error> {
         self.reply.as_ref()?.as_ref().err()
+    }
+}
+
+impl Exchange<Ask, Answer> {
+    /// The time before which the reply says that rows have expired.
+    pub fn retained_from(&self) -> Option<i64> {
+        match self.reply.as_ref()? {
+            Ok(answer) => Some(answer.horizon),
+            Err(Error::Expired(range)) => Some(range.time?.1 + 1),
+            Err(_) => None,
+        }
     }
 }
 

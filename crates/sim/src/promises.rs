@@ -212,11 +212,7 @@ fn old_snapshots(history: &History) -> Option<String> {
 /// Whatever the wrong clocks say, no row expires before the shortest retention that had been asked for has passed.
 fn never_early(history: &History) -> Option<String> {
     history.queries.iter().find_map(|query| {
-        let horizon = match query.reply.as_ref()? {
-            Ok(answer) => answer.horizon,
-            Err(Error::Expired(range)) => range.time?.1 + 1,
-            Err(_) => return None,
-        };
+        let horizon = query.retained_from()?;
         let asked = history.retentions.iter().filter(|(when, _)| *when <= query.time.end);
         // A peer's clock is up to a step ahead of the world's.
         let latest = asked.map(|(_, period)| row_time(query.time.end + IDLE_STEP) - period).max();

@@ -1,9 +1,10 @@
 //! The rows that `recover` gave up. They stay in the trash through the rest of a run's faults, and are then restored and read.
 
 use futures::future::try_join_all;
+use layout::Snapshot;
 
 use crate::clients::{PATIENCE, run_sql};
-use crate::history::{Answer, History};
+use crate::history::{Answer, Ask, History};
 use crate::table::{NAME, Question, Shape};
 use crate::world::World;
 
@@ -45,18 +46,39 @@ impl World {
             self.eventually(&drop, async || self.execute(self.any_running(), &drop).await.then_some(()))
                 .await?;
         }
+        let is_missing = |&batch: &usize| restored.iter().all(|answers| answers[0].rows_of(batch) == 0);
+        if self.history.borrow().given_up.iter().any(is_missing) {
+            let time = self.retained_from_at_the_cut().await?;
+            self.history.borrow_mut().purged_before = Some(time);
+        }
         self.history.borrow_mut().restored = Some(restored);
         Ok(())
     }
+
+    /// A recovery holds all purges, so the kept snapshot lacks only what had expired by then, or was purged in the lost end.
+    async fn retained_from_at_the_cut(&self) -> Result<i64, String> {
+        let snapshot = Some(Snapshot(self.history.borrow().lost.start.0 - 1));
+        let ask = Ask { question: Question::CENSUS, snapshot, routing: Default::default() };
+        let attempt = async || {
+            self.ask(self.any_running(), ask.clone()).await;
+            let history = self.history.borrow();
+            history.queries.last().filter(|query| query.request.snapshot == snapshot)?.retained_from()
+        };
+        let time = self.eventually("the kept snapshot is read", attempt).await?;
+        tracing::warn!(time, "the kept snapshot has no earlier rows");
+        Ok(time)
+    }
 }
 
-/// Every acknowledged append that was given up comes back. Each append that comes back does so once, whole and with its own
-/// values, and is not also in the table that it was sent to.
+/// Every acknowledged append that was given up comes back, unless all its rows had been purged as expired. Each append that
+/// comes back does so once, whole and with its own values, and is not also in the table that it was sent to.
 pub fn salvaged(history: &History) -> Option<String> {
     let (tables, batches) = (history.restored.as_ref()?, 0..history.batches.len());
     let copies = |batch| tables.iter().filter(|answers| answers[0].rows_of(batch) > 0).count();
     let is_kept = |batch| history.censuses().any(|(_, census)| census.rows_of(batch) > 0);
-    if let Some(batch) = history.given_up.iter().find(|&&batch| copies(batch) == 0) {
+    let is_purged =
+        |batch: usize| history.batches[batch].rows.iter().all(|row| Some(row.ts) < history.purged_before);
+    if let Some(batch) = history.given_up.iter().find(|&&batch| copies(batch) == 0 && !is_purged(batch)) {
         return Some(format!("batch {batch} was acknowledged and given up, and is not in the trash"));
     }
     if let Some(batch) =
