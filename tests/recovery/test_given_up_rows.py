@@ -8,6 +8,7 @@ import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, cells_now, files, given_up, status
 
 from cluster import TRANSIENT, Refused, eventually, refused
+from known_issues import open_bug
 
 # An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
 ROWS = 1000
@@ -278,6 +279,25 @@ def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_seco
         cluster.restart(late, wait=False)
         await_search(cluster)
     assert given_up(cluster) == [("t", ROWS)]
+
+
+@open_bug(892, every_time=False)
+def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back_once(start_cluster):
+    cluster = start_cluster(peers=28, flags=FLAGS)
+    create(cluster, "t")
+    end = LostEnd(cluster)
+    append = lambda batch: eventually(lambda: cluster.append("t", body(batch), producer="switch", sequence=batch, peer=end.voters[0]), "a reply")
+    for batch in (1, 2, 3):
+        append(batch)
+    await_sealed(cluster)
+    holders = [peer for peer in end.others + end.voters[5:] if files(cluster, peer, "fragments/[0-9]*")]
+    cluster.kill(*(late := holders[:5]))
+    append(3)
+    end.voters = [peer for peer in end.voters if peer not in late]
+    end.recover()
+    cluster.restart(*late)
+    await_search(cluster)
+    assert given_up(cluster) == [("t", 3 * ROWS)]
 
 
 @pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])
