@@ -83,7 +83,10 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [`numeric` as a type](numeric.md)
 - [The SQL of the field](field-sql.md)
 - [Look-up tables, joins under the aggregate, and views](lookups.md)
+- [Replacing a look-up table](replacing-lookups.md)
+- [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
+- [Making analysts' tools work unchanged](analysts-tools.md)
 - [The console](console.md)
 
 ## Answering a query
@@ -98,6 +101,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
 - [A top-k across families that bounds first](screening.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
+- [Aggregates, windows and joins over millions of groups](ranges.md)
+- [Storing an answer as a table](summaries.md)
 - [Sums that cancel, and sketches](sketches.md)
 - [A coded second phase, against rebuilding the measure](second-phase.md)
 - [Rollups](rollups.md)
@@ -105,6 +110,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What a short query costs](short-queries.md)
 - [A cheap dashboard in a real cell](cheap-dashboards.md)
 - [The ends of a window](ends-of-a-window.md)
+- [A dashboard waits for its relay's core](a-relays-core.md)
 - [Few round trips](round-trips.md)
 - [The CPU of a dashboard](small-steps.md)
 - [What a stripe costs a query](cost-of-a-stripe.md)
@@ -118,6 +124,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What a real cell's slowest queries wait for](what-a-slow-query-waits-for.md)
 - [Stand-ins fetch ahead](prefetching.md) (since removed)
 - [One queue, one estimate, and hedges only at the relay](scheduling.md)
+- [One token's heavy queries and another's dashboard](neighbours.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 

@@ -44,6 +44,7 @@ Naming zones late has a price that lasts: the week is even again, but single day
 
 A tie goes to the run of addresses that has the most such candidates left, divided by twice its members so far plus one. Without the first part the last home of a round gets whoever is left over.
 In the model, for 9,000 machines, the most that a group has within *any* twelfth in a row is 2 for 1,107 groups, 3 for 1,379, 4 for 74, and 5 for none. With 1,000 machines of 9 peers: 1,232, 1,270, 58 and none.
+Drawn at random, 273 of those groups would have five or more (computed).
 So the default outlasts a region, but not a region and an unlucky further loss. Named zones do.
 
 Votes are cheap to move, so for them the guess is a rule: no twelfth in a row has over three. Two would need exact spacing, and a vote would move at most joins.
@@ -51,6 +52,19 @@ Each look weighs about 256 candidates, since it runs on the leader's I/O thread.
 
 Up to 48 machines a twelfth is no more than four, and nothing is guessed. From 29 on, the founder of a single cell only spaces the first voters out over its seeds.
 It first did so for several cells too. Peers are dealt to cells in turn, so that put 10 of 13 voters into one cell of two, which three older tests noticed.
+
+## On running peers
+
+Single runs with 12 named zones, on a machine that others kept several times oversubscribed, and with the upper crates hardly optimised. No query failed in any, and every answer was checked.
+
+| peers | what was out | longest query | longest append, or pause between two |
+| --- | --- | --- | --- |
+| 60 in two cells, the promise check | three zones in turn: killed, frozen, cut off | 1.3 s | 1.7 s |
+| 60, formed by f03f0682 and given zones under load | the same | 1.2 s | 1.6 s |
+| 84, `tools/rollout.py` | the leader's zone, frozen | 0.9 s | 1.9 s |
+| 420, likewise | the same | 0.9 s | 1.8 s |
+
+Zones that are only guessed were tried in the model, and not in an outage of running peers.
 
 ## What is left
 

@@ -18,6 +18,7 @@ mod metrics;
 mod names;
 mod pauses;
 mod producers;
+mod replace;
 mod running;
 mod salvage;
 pub mod scram;
@@ -154,6 +155,7 @@ impl Peer {
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();
+        peer.serve_errands();
         peer.serve_as_usher();
         peer.serve_listings();
         peer.serve_escrows();

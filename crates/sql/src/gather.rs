@@ -10,7 +10,9 @@ use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, UserDefinedLogicalNodeCore, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Extension, LogicalPlan, UserDefinedLogicalNodeCore, lit,
+};
 use layout::{ColumnId, Table};
 
 use crate::SqlError;
@@ -59,7 +61,14 @@ impl Join {
     pub fn lower(&self, other: Vec<ArrayRef>) -> Result<join::Join, SqlError> {
         let (filter, columns) =
             (convert_all(&self.filter, &self.input)?, convert_all(&self.columns, &self.input)?);
-        Ok(join::Join { filter, columns, kind: self.kind, other, on: convert_all(&self.on, &self.output)? })
+        let (on, networks) = (convert_all(&self.on, &self.output)?, None);
+        Ok(join::Join { filter, columns, kind: self.kind, other, on, networks })
+    }
+
+    /// If the join reads its look-up table by itself. The root then does not run `other`.
+    pub fn networks(&self) -> Option<join::Networks> {
+        let on = convert_all(&self.on, &self.output).ok()?;
+        join::Networks::new(crate::lookup::Selection::of(&self.other)?, self.kind, self.columns.len(), &on)
     }
 }
 
@@ -68,7 +77,7 @@ fn convert(expr: &Expr, input: &DFSchema) -> Result<expr::Expr, SqlError> {
     Ok(from_logical(expr, input, &place)?)
 }
 
-fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<expr::Expr>, SqlError> {
+pub(crate) fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<expr::Expr>, SqlError> {
     exprs.iter().map(|expr| convert(expr, input)).collect()
 }
 
@@ -131,6 +140,24 @@ impl Gather {
             false => self.needed.of_groups(&self.output, &types.collect::<Result<Vec<_>, _>>()?),
         };
         Ok(Aggregation { table: self.table.id, filter, keys, aggregates, wanted })
+    }
+
+    /// The number of [`Self::leaf_for_rows`], which no gather has.
+    pub fn number_for_rows(&self) -> usize {
+        !self.number
+    }
+
+    /// A leaf for rows that have been computed from its groups.
+    pub fn leaf_for_rows(&self, columns: &DFSchema) -> LogicalPlan {
+        let gather = Self {
+            number: self.number_for_rows(),
+            table: self.table.clone(),
+            input: self.input.clone(),
+            output: crate::cut::nullable(columns),
+            parts: Parts::default(),
+            needed: Needed::default(),
+        };
+        LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) })
     }
 
     /// The rows that it reads, as far as the tests without a subquery tell.

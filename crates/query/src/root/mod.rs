@@ -1,5 +1,6 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
+mod errands;
 mod lookups;
 mod relays;
 
@@ -9,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
+use bytes::Bytes;
 use catalog::{CellId, View};
 use flow::Claim;
 use futures::StreamExt;
@@ -20,8 +22,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use self::lookups::Lookups;
-use self::lookups::Version;
+pub(crate) use self::errands::ERRANDS_AT_ONCE;
+pub use self::errands::Errand;
+pub(crate) use self::lookups::{Lookups, Version};
 pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
@@ -52,12 +55,19 @@ pub(crate) struct Root {
     /// For each pass of a job, the cells that have answered a round of it.
     answered: Mutex<BTreeMap<(Digest, CellId), Arc<Avoided>>>,
     report: Mutex<Report>,
+    engaged: errands::Engaged,
     /// Why a round was aborted. `aggregate`'s errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, query: u64, snapshot: Snapshot, options: Options) -> Arc<Root> {
+    pub fn new(
+        node: Arc<Node>,
+        query: u64,
+        snapshot: Snapshot,
+        options: Options,
+        age: Duration,
+    ) -> Arc<Root> {
         Arc::new_cyclic(|me| Root {
             me: me.clone(),
             tables: node.catalog.view(),
@@ -65,11 +75,12 @@ impl Root {
             query,
             snapshot,
             options,
-            began: Instant::now(),
+            began: Instant::now().checked_sub(age).unwrap_or_else(Instant::now),
             rounds: AtomicU32::new(0),
             censuses: AtomicU32::new(Account::of_root(query).round - 1),
             answered: Mutex::default(),
             report: Mutex::default(),
+            engaged: errands::Engaged::default(),
             aborted: Mutex::default(),
         })
     }
@@ -94,7 +105,7 @@ impl Root {
 
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
     async fn round_of_retained(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
-        let catalog = &self.node.catalog;
+        let (catalog, _offered) = (&self.node.catalog, self.node.maps.offer(job));
         let mut view = self.view_at(self.snapshot).await?;
         loop {
             if let Some(horizon) = self.horizon(&view, job)? {
@@ -129,7 +140,7 @@ impl Root {
             _ = catalog.view_at(latest, None).await;
         }
         let view = self.view_at(self.snapshot).await?;
-        view.table_by_id(job.table).ok_or(Failure::Dropped)?;
+        view.readable_table(job.table).ok_or(Failure::Dropped)?;
         self.horizon(&view, job).map(drop)
     }
 
@@ -151,7 +162,7 @@ impl Root {
             false => self.rounds.fetch_add(1, Ordering::Relaxed),
         };
         let origin = Origin { claim, round: number, options: self.options };
-        let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
+        let altered = self.tables.readable_table(job.table).map(|it| it.schema.altered()).unwrap_or_default();
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
@@ -286,7 +297,7 @@ impl Root {
     }
 
     fn table_name(&self, job: &Job) -> String {
-        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
+        self.tables.readable_table(job.table).map(|table| table.name.clone()).unwrap_or_default()
     }
 
     fn version_of(&self, lookup: &Table) -> Version {
@@ -309,6 +320,7 @@ impl Root {
 #[async_trait::async_trait]
 impl Scatter for Root {
     async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
+        self.report.lock().ranges += u32::from(ask.is_for_a_range());
         self.conclude(job, self.spawn_round(job, Some(ask)).await)
     }
 
@@ -324,12 +336,34 @@ impl Scatter for Root {
         self.node.host.compute(priority, work).await;
     }
 
+    async fn delegate(&self, work: Bytes) -> Option<Bytes> {
+        self.send_errand(work).await
+    }
+
+    fn goes_by_ranges(&self) -> Option<bool> {
+        self.options.ranges
+    }
+
     fn cached_lookup(&self, table: &Table) -> Option<Finished> {
         self.node.lookups.get(self.version_of(table))
     }
 
     fn cache_lookup(&self, table: &Table, rows: &Finished) {
         self.node.lookups.put(self.version_of(table), rows.clone());
+    }
+
+    async fn maps_of_lookup(
+        &self,
+        table: &Table,
+        name: Vec<u8>,
+        make: futures::future::BoxFuture<'_, aggregate::Result<Vec<expr::Map>>>,
+    ) -> aggregate::Result<Vec<expr::Map>> {
+        let (maps, has_read) = self.node.maps.made((self.version_of(table), name), make).await?;
+        if !has_read {
+            // Nothing is answered from a stripe that has fewer than ten fragments, whatever is remembered of it.
+            self.check_reach(&Job::of_rows(table.id, &[])).await?;
+        }
+        Ok(maps)
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
