@@ -126,7 +126,11 @@ impl Query {
         let of_gather = |gather: Arc<Gather>| Some((gather.number, gather.outline()?.bounds().ok()?));
         bounds::of_plan(
             &self.written,
-            &Leaf::all_of(&self.written).into_iter().filter_map(of_gather).collect(),
+            &Leaf::all_of(&self.written)
+                .into_iter()
+                .filter_map(of_gather)
+                .filter(|(_, bounds)| bounds.iter().any(Option::is_some))
+                .collect(),
         )
     }
 
