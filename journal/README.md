@@ -127,6 +127,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [One token's heavy queries and another's dashboard](neighbours.md)
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
+- [A real cell, a third time](a-cell-a-third-time.md)
 
 ## Memory, caps and overload
 

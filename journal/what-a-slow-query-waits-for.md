@@ -62,6 +62,7 @@ c29f7d28, and then with all of the above and no other change to queries. One set
 
 That last query moved 1,111 MB, and its ten last peers ended between 0.85 and 1.3 s. So it is within 1.5 times the roofline.
 **It did not repeat.** 02c79b0f, on another set with another seed and every answer checked, had a p99 of 1,762, with 1,298 for adhoc and 3,100 for heavy queries. Most of its slow `top_networks` had the stall below. Its two slowest were cold, and overlapped.
+[In turn with c29f7d28 on 140 machines](a-cell-a-third-time.md), the medians gained and the rough p99 did not.
 
 ## Lost bursts
 
