@@ -5,6 +5,7 @@
 //! - **No acknowledged append is missed.** It had 14 synced pieces, so whatever ten peers have is taken. A piece that was in
 //!   no sealed stripe is taken though it may never have been committed, since no disk can tell.
 //! - **No append is taken twice.** Of the attempts and retries that share a batch one is taken, and none if one is in a stripe.
+//!   If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
 
 use std::cmp::Reverse;
@@ -33,6 +34,8 @@ struct Plan<'a> {
     settled_appends: BTreeSet<AppendId>,
     settled_batches: BTreeSet<BatchId>,
     settled_stripes: BTreeSet<Digest>,
+    /// The batches of the stripes that the silent peers may make readable. Such a stripe is then taken whole.
+    awaited: BTreeSet<BatchId>,
     room: usize,
     finds: Finds,
 }
@@ -67,6 +70,7 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         settled_appends: BTreeSet::new(),
         settled_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
+        awaited: BTreeSet::new(),
         room,
         finds: Finds {
             cell: view.cell(),
@@ -161,6 +165,10 @@ impl<'a> Plan<'a> {
             holders.extend(self.holders_of_all(&entries));
             let former = view.stripe(name.id).map(|stripe| view.holders(&stripe)).unwrap_or_default();
             let Some((members, past)) = self.group_for(&holders, former) else {
+                if holders.len() < DATA && holders.len() + self.finds.remainder.silent_peers as usize >= DATA
+                {
+                    self.awaited.extend(appends.iter().filter_map(|&(_, batch)| batch));
+                }
                 return self.finds.remainder.unreadable_rows += summary.rows;
             };
             if !self.spend(STRIPE_COST + entries.len()) {
@@ -198,7 +206,11 @@ impl<'a> Plan<'a> {
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
-            if self.is_settled(append, batch) || !self.view.salvages_piece(piece.group, piece.born) {
+            let is_awaited = batch.is_some_and(|batch| self.awaited.contains(&batch));
+            if is_awaited
+                || self.is_settled(append, batch)
+                || !self.view.salvages_piece(piece.group, piece.born)
+            {
                 continue;
             }
             self.settle(append, batch);
