@@ -255,4 +255,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [880](880-the-simulation-wanted-purged-rows-back.md) | The simulation wanted rows back that had been purged as expired | Fixed |
 | [890](890-two-cells-salvage-one-append.md) | Two cells salvaged the same append | Fixed |
 | [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |
-| [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Open |
+| [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Fixed |

@@ -8,7 +8,6 @@ import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, cells_now, files, given_up, status
 
 from cluster import TRANSIENT, Refused, eventually, refused
-from known_issues import open_bug
 
 # An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
 ROWS = 1000
@@ -281,7 +280,6 @@ def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_seco
     assert given_up(cluster) == [("t", ROWS)]
 
 
-@open_bug(892, every_time=False)
 def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back_once(start_cluster):
     cluster = start_cluster(peers=28, flags=FLAGS)
     create(cluster, "t")
