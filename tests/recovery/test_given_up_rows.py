@@ -280,6 +280,24 @@ def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_seco
     assert given_up(cluster) == [("t", ROWS)]
 
 
+def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back_once(start_cluster):
+    cluster = start_cluster(peers=28, flags=FLAGS)
+    create(cluster, "t")
+    end = LostEnd(cluster)
+    append = lambda batch: eventually(lambda: cluster.append("t", body(batch), producer="switch", sequence=batch, peer=end.voters[0]), "a reply")
+    for batch in (1, 2, 3):
+        append(batch)
+    await_sealed(cluster)
+    holders = [peer for peer in end.others + end.voters[5:] if files(cluster, peer, "fragments/[0-9]*")]
+    cluster.kill(*(late := holders[:5]))
+    append(3)
+    end.voters = [peer for peer in end.voters if peer not in late]
+    end.recover()
+    cluster.restart(*late)
+    await_search(cluster)
+    assert given_up(cluster) == [("t", 3 * ROWS)]
+
+
 @pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])
 def test_they_leave_the_disks_when_purged_or_after_their_time(start_cluster, how):
     cluster = start_cluster(flags=[*FLAGS, *(["--trash-seconds", 2] if how == "RESUME EXPIRY" else [])])
