@@ -306,9 +306,9 @@ Three tests that were new had been changed after they failed:
 - **`arbiters.rs` is as strict.** It waits for the whole panel, and asserts what it did.
 - **The model of folding** accepts a search for appends after all that a folded stripe has, where the plain catalog makes none. That errs towards keeping. It no longer counts a stripe that was salvaged into another table as a build's, which is right. It runs 96 cases, and ran 200.
 
-## On 02c79b0f to 689f040b
+## On 02c79b0f to 54c1c460
 
-Run by one who had not written the code, at a load average of 50 to 410. Promises 95 to 99 and eleven scenarios were added for what is new since c29f7d28 (`writers.py`, `spread.py`). No bug was planted to see them fail.
+Run by one who had not written the code, at a load average of 27 to 1,130. Promises 95 to 99 and eleven scenarios were added for what is new since c29f7d28 (`writers.py`, `spread.py`). No bug was planted to see them fail.
 
 On 02c79b0f, 96 scenarios ran on seed 75101 before their cores were needed. `listener-and-load` now passes, in 79 s (bug 417). Three failed:
 
@@ -316,15 +316,42 @@ On 02c79b0f, 96 scenarios ran on seed 75101 before their cores were needed. `lis
 - **`given-up-rows-in-cells`: 84.** One append was restored twice. It is [bug 890](bugs/890-two-cells-salvage-one-append.md).
 - **`stolen-peer`: 64.** What is left of bug 53.
 
-### Two corrections to the check
+On seed 75201, 162 of 175 ran, and 150 passed. About 50 had 689f040b, the last few 54c1c460, and the others 9f8f06a2. **So no one binary had the whole check.**
+No acknowledged row was lost. Of the workload's answers, 218,248 were right, none was wrong, and 29 could not be judged. These failed:
 
-Both were made by the one who ran it, and no second reader has seen them.
+- **`writes-across-recover`, also in cells: 96.** `INSERT` and `CREATE TABLE AS` got `internal` whenever the root read a look-up table, which had no list of bounds. Both pass on 9f8f06a2, which mends that.
+  Of 56 further queries, 49 were then stored with just the rows of their answers, and seven were rightly refused.
+- **`given-up-rows`: 84.** An append was restored twice, for another cause: [bug 892](bugs/892-a-retry-found-before-its-stripe.md). It passes on 54c1c460, also in cells.
+- **`stolen-peer`: 64.** Bug 53.
+- **`rollout`: 33, and `refusals`: 42.** The first met an error code that no document had. The second still had a look-up table's old limit. See the corrections below.
+- **`forced:slips` and `forced:frayed`: 23.** An append was not taken in 60 s. Both slowed down at the same moment. Some minutes later, tasks were seen to wait for the machine's disk 95% of the time, which is the likely cause.
+  Each was started once more. `forced:slips` passed, and `forced:frayed` was stopped before its end.
+- **`frayed`, `forced:storm-in-cells` and `forced:dead-disks`: 23 and 25.** Four peers got signals that no scenario had sent. Two of different clusters got SIGTERM within 10 ms, and two others SIGKILL.
+  The kernel had killed nothing for memory. The sender was not found; other tests ran on the machine.
+- **`unread-rot`** ended in its own code, when a rollup's file went between its listing and its `stat`. That race is left. A second run passed.
+
+Eleven scenarios ran only on 02c79b0f, where they passed: `late-changes`, `long-queries`, `recover-past-the-living`, `drags`, `late-across-recover`, `strangers`, `power`, `forced:time-server`, `swapped-disks`, `shared-names` and `recover-a-column`.
+The two `one-by-one` were not run, for lack of a later binary. No scenario has `COPY`, `SHOW CREATE`, shares between tokens, or a table of over 60,000 prefixes.
+
+Every seed of the simulation passed. None ran on 54c1c460.
+
+| binary | first seed | plain | `--alter` | `--large` | `--trash` | `--zones` | `--give-up` |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 02c79b0f | 7510000 | 52 | 52 | 50 | 51 | 51 | 0 |
+| 689f040b | 7520000 | 24 | 24 | 24 | 24 | 24 | 24 |
+| c4b5c180 | 7530000 | 29 | 28 | 28 | 28 | 27 | 28 |
+
+### Corrections to the check
+
+The one who ran it made them. A second reader found the first two sound.
 
 - **The judge allows the refusal that [recovery.md](../docs/recovery.md) documents,** which had failed `late-across-recover` and `given-up-rows`. The row that `bad_rows` names must be older than every horizon that is stated later,
   and no retention may have been set between `recover` and the append. Two more tamperings hold the judge to both conditions.
 - **`five-wiped` lets the moves end before it empties five disks.** A moving stripe may have fragments in two groups, and nothing promises that it is lost. The scenario demands all that it did.
+- **The judge allows SQLSTATE 57P01,** only from a peer that has been told to stop. sites.md had said that such a session ends, and now names the code. The recorded run of `rollout` then passes.
+- **`refusals` fills its table to 39 MiB of 40,** and is refused at 44. It had been 15 and 20 of 16. It passes on the same seed.
 
-### Changes to tests from 921d43af to 689f040b, reviewed
+### Changes to tests from 921d43af to c4b5c180, reviewed
 
 By reading, by one who had written neither them nor the code.
 
@@ -335,6 +362,8 @@ By reading, by one who had written neither them nor the code.
   `test_duplicated_datagrams.py` gives each sender its own agent, and has the same counts. The tests of a look-up table's size stand on both sides of the new limit.
 - **`test_folded_stripes.py` is less strict alone,** since it no longer appends just after `recover`. The new test in `test_given_up_rows.py` tries that moment, and allows only what recovery.md does. Its stripes are not folded.
 - **`scalars/rounds.py` excuses one more refusal,** a `bad_sql` where PostgreSQL cannot read the same literal either. That is sound, and no wrong value can pass by it.
+- **`test_routing_tables.py` takes the program's own pages off the peak.** That asks less, and is sound, since the cap is on private memory.
+- **The simulation's `salvaged` excuses batches that were purged as expired** (bug 880). That is sound: recovery.md says so, and `never-early` checks the time that excuses them.
 - **`test_add_column.py` no longer reads a full table of NULLs,** since the limit grew and its table did not. Tried by hand, 391,000 such rows (39 MiB) were read with the same memory.
 - **`test_hops_in_a_row.py` is less strict, and has no successor.** It asks up to 61 times until a query is once under its limit. So it would pass if nine queries in ten took the long path.
 - **`tools/rollout.py` is less strict in its workload.** Its stripes were made larger so that no rebalancing falls into a step, and it no longer counts copies for stripes that had under 14 files.

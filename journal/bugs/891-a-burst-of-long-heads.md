@@ -9,3 +9,4 @@ The cause is inferred from `front/src/connections.rs`. `trim_buffers` closed the
 which is after all the other new connections have read theirs. 2,200 such heads are 252 MiB.
 
 Since commit 689f040b their bytes are counted until they are freed. While those are over 16 MiB, a connection with no token is closed as soon as it has read over 16 KiB.
+`crowds` then passed twice on the same seed. Its peaks were not kept.
