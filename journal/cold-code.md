@@ -2,6 +2,7 @@
 
 **The problem.** 1,260 peers took 8 to 9 of their 12 cores, and missed every target for waits. [The last profile](cost-of-a-call.md) had found nothing to remove.
 **The decision.** The supervisor of many peers puts the program's file into huge pages (`huge_pages.rs`). A fixed address gains as much again, and is the build switch `fixed-address`, which is off.
+**On another machine the default build [gained no CPU](#in-turn-on-a-quiet-machine), and the targets for waits are still missed.**
 
 ## How we knew
 
@@ -67,6 +68,28 @@ Less a peer's idling (0.05% of a core, and 1.32 calls), an append is **4.2 ms of
 
 **What is left of the calm tail** is the heavy queries. Each takes 0.5 s of CPU for 280 peers, a dashboard 0.1, and two or three at once fill the machine. In rough runs dashboards were among the slowest too. Runs with one kind of fault each
 pointed at slow links and freezes, but the compilers' load changed between them.
+
+## In turn on a quiet machine
+
+c29f7d28 and 689f040b, which has many other changes too. Both were default builds, each with its own `bench`, on 12 of 32 AMD EPYC cores, with their files on a disk. They took turns, and each run had a new seed.
+The command is in [performance.md](../docs/performance.md#1260-peers-on-12-cores). Each cell has the three runs in order. Waits are in ms, of the queries that were answered. No answer was wrong, and there was no election or false death.
+
+| | c29f7d28 | 689f040b |
+| --- | --- | --- |
+| calm p99 | 2,696, 5,966, 1,174 | 1,381, 1,662, 2,075 |
+| rough p99 | 1,822, 5,147, 2,078 | 1,616, 2,803, 2,083 |
+| queries refused, of 222: calm | 0, 25, 0 | 0, 0, 0 |
+| rough | 1, 17, 2 | 0, 0, 0 |
+| acknowledgement's p99: calm | 2,707, 6,937, 940 | 1,074, 1,054, 1,027 |
+| rough | 1,797, 4,671, 2,121 | 1,030, 1,422, 1,608 |
+| peers' cores: calm | 8.5, 9.4, 8.5 | 8.8, 8.6, 8.6 |
+| rough | 8.6, 9.3, 8.5 | 8.4, 8.5, 8.4 |
+
+The host held the cores back for 10 s in the old version's second run, and for under 1 s in each other.
+**The refusals are gone, and rough acknowledgements are quicker. The queries' p99 and the CPU are as they were.**
+
+That is far from the table before it, and why was not traced. Three things differ: the fixed address, files in memory, and the processor. Nobody looked whether this kernel granted the huge pages, which `FilePmdMapped` in a peer's `smaps_rollup` tells.
+Our mistake was to tune with the files in memory after measuring the old version on a disk. So of the step from 8.0 to 5.0 cores, only the fifth that was measured side by side is known to be the code's.
 
 ## What it costs
 
