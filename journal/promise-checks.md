@@ -327,7 +327,7 @@ No acknowledged row was lost. Of the workload's answers, 218,248 were right, non
 - **`forced:slips` and `forced:frayed`: 23.** An append was not taken in 60 s. Both slowed down at the same moment. Some minutes later, tasks were seen to wait for the machine's disk 95% of the time, which is the likely cause.
   Each was started once more. `forced:slips` passed, and `forced:frayed` was stopped before its end.
 - **`frayed`, `forced:storm-in-cells` and `forced:dead-disks`: 23 and 25.** Four peers got signals that no scenario had sent. Two of different clusters got SIGTERM within 10 ms, and two others SIGKILL.
-  The kernel had killed nothing for memory. The sender was not found; other tests ran on the machine.
+  The kernel had killed nothing for memory. A run of CI was being ended at that moment, from a list of process ids that was up to 45 s old. Some of those had very probably been reused.
 - **`unread-rot`** ended in its own code, when a rollup's file went between its listing and its `stat`. That race is left. A second run passed.
 
 Eleven scenarios ran only on 02c79b0f, where they passed: `late-changes`, `long-queries`, `recover-past-the-living`, `drags`, `late-across-recover`, `strangers`, `power`, `forced:time-server`, `swapped-disks`, `shared-names` and `recover-a-column`.
@@ -343,7 +343,7 @@ Every seed of the simulation passed. None ran on 54c1c460.
 
 ### Corrections to the check
 
-The one who ran it made them. A second reader found the first two sound.
+The one who ran it made them. A second reader found them sound.
 
 - **The judge allows the refusal that [recovery.md](../docs/recovery.md) documents,** which had failed `late-across-recover` and `given-up-rows`. The row that `bad_rows` names must be older than every horizon that is stated later,
   and no retention may have been set between `recover` and the append. Two more tamperings hold the judge to both conditions.

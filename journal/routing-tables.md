@@ -58,7 +58,9 @@ The steps of `test_a_full_routing_table_is_sent_once_and_answers_through_four_lo
 | Four losses, and a query at a new root | 293 | 242 |
 
 Every answer was right. A release build peaked at 290 and 308, of which 98 were its own pages, so it kept to 256 MiB of private memory. A root now drops its maps before it reads a table of over 20 MiB whole, and that step peaks at 266, with 84 of pages.
-The test had held `VmHWM` to 256, and never passed. The limit is on private memory, so it now takes off the pages that were mapped before the first query.
+The test had held `VmHWM` to 256, and never passed. The limit is on private memory, so it now takes off the program's pages.
+At first it took off only those that were mapped before the first query, and failed at 257. The queries map 42 MiB more.
+In five runs that sampled `RssAnon` every few ms, the private peak was 178 to 199 MiB. The test's figure was at most 6 MiB under that.
 
 ## What is left
 

@@ -21,9 +21,8 @@ def test_a_full_routing_table_is_sent_once_and_answers_through_four_losses(start
     cluster.deliver("flows", "dst_ip,bytes\n" + "".join(f"{address},1\n" for address, _ in flows))
     wanted = Counter(asns[0] if asns else None for _, asns in flows)
 
-    # The peak includes the program's own pages. Only those that are mapped by now are taken off.
-    shared = {peer: cluster.memory_mib(peer, "RssFile") for peer in cluster.healthy()}
-    most_private_mib = lambda: max(cluster.memory_mib(peer, "VmHWM") - shared[peer] for peer in cluster.healthy())
+    # The peak includes the program's own pages, which the limit does not count.
+    most_private_mib = lambda: max(cluster.memory_mib(peer, "VmHWM") - cluster.memory_mib(peer, "RssFile") for peer in cluster.healthy())
 
     def moved(longest, peer):
         answer = eventually(lambda: cluster.ask(f"SELECT ({longest}), sum(bytes) FROM flows GROUP BY 1", peer=peer), "an answer")
