@@ -68,4 +68,12 @@ On 18 peers with no appends, a rollout leaves every fragment's file as it was (`
 Two changes followed, and neither has been measured. Rebalancing waits while peers of the cell are stopped. And the tool's stripes are larger, so that no home falls due during a step; it still allows no copy.
 The one run after that ran out of time. Its first batch had all ended with status 0, but the tool went on waiting, probably for a pid that had been given out again. It now holds a descriptor for each. An append took 6 s in that run, on cores that builds had filled.
 
-1,000 peers have not been run.
+**The one run of 1,000 peers failed.** It had commit f204f762, 12 cores, files on disk, and 13,000 rows a second. No answer was wrong.
+
+| step | queries not answered | longest query, append | fragments copied |
+| --- | --- | --- | --- |
+| rollout, 14 batches in 305 s | 212 of 1,333, all refused as overloaded | 11 s, 53 s | 70 of 10,528 |
+| zone-off | 182 of 222, of which 28 were refused | 55 s, 80 s | 154 of 16,492 |
+
+The overload began with the first batch, whose 84 peers took 12 s to stop. Once the load had ended, a batch stopped in under 2 s. The cause is not traced.
+The machine's other 20 cores ran `tools/growth.py`, which was a mistake. 19 GB were free in the middle of the rollout, but only 3 just after the zone's step. So that step may have lacked memory, and `zone-frozen` was stopped.
