@@ -156,6 +156,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Checking the promises from outside](faults.md)
 - [Runs of the promise check](promise-checks.md)
 - [A quick CI](quick-ci.md)
+- [Tests that failed now and then](steady-tests.md)
 - [The baseline](baseline.md)
 - [1,260 peers on 12 cores: the last release and 580c9efb, in turn](old-and-new-in-turn.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)

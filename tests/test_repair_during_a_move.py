@@ -8,7 +8,8 @@ from cluster import Refused, eventually, refused
 def undo_removals(cluster):
     """Leaves a stripe with at most nine fragments in its group. Returns the members that were removed, and their successors."""
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
-    holders = lambda: {peer for peer in cluster.healthy() if any(directory(peer).glob("fragments/[0-9]*"))}
+    has_fragment = lambda peer: any(directory(peer).glob("fragments/[0-9]*"))
+    holders = lambda: set(filter(has_fragment, cluster.healthy()))
     voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "status")["catalog"]["voters"]}
     cluster.ask("CREATE TABLE t (k VARCHAR, g BIGINT, v BIGINT)")
     cluster.deliver("t", "k,g,v\n" + "a,1,1\n" * 100)
@@ -18,10 +19,10 @@ def undo_removals(cluster):
     # Its log stops here, and is the only one that is left in the end.
     former = min(voters() - first)
     cluster.command("drain", f"p{former}")
-    # The stripe loses at most four of its present members with the voters, but five of those that the log knows.
+    # Five of the members that the log knows are removed or lost with the voters. No voter is removed, so no vote moves.
     removed = set()
-    while len(both := voters() & holders()) > 4 or len(first & (removed | voters())) < 5:
-        peer = min(both if len(both) > 4 else first - removed - voters())
+    while not removed or len(first & (removed | voters())) < 5:
+        peer = min(first - removed - voters())
         cluster.command("remove", f"p{peer}")
         cluster.kill(peer)
         shutil.rmtree(directory(peer))
@@ -29,12 +30,17 @@ def undo_removals(cluster):
     eventually(lambda: not cluster.status()["stripes"]["degraded"], "no degraded stripe")
 
     cluster.kill(*(lost := voters()))
-    assert len(holders()) >= 10
+    # All voters lose their logs, but only four their fragments.
+    spared = sorted(filter(has_fragment, lost), key=lambda peer: peer not in first)[4:]
+    for peer in lost:
+        shutil.rmtree(directory(peer) / "catalog" if peer in spared else directory(peer))
+    left = holders() | set(spared)
+    assert len(left) >= 10 > len(left & first)
     cluster.command("recover", "--accept-loss", "--peer", cluster.peers[former]["http"])
     # Given a view from before the recovery, in which the successors are members, the emptied peers would repair the stripe.
     for peer in cluster.healthy():
         eventually(lambda: cluster.ask("SELECT 1", peer=peer), "a peer to hear of the recovery")
-    cluster.restart(*lost, empty=True, wait=False)
+    cluster.restart(*lost, wait=False)
     assert eventually(cluster.status, "status")["stripes"]["unreadable"] == 1
     return removed, holders() - first
 
