@@ -56,7 +56,7 @@ impl<'a> Dispatch<'a> {
         let dispatch = Dispatch { relay, watch };
         tokio::select! {
             biased;
-            gathered = dispatch.deal(tasks) => gathered.inspect(|_| watch.share_doubts(relay.node)),
+            gathered = dispatch.deal(tasks) => gathered.inspect(|_| watch.end(relay.node)),
             refusal = watch.run() => Err(refusal),
         }
     }
@@ -245,7 +245,7 @@ impl<'a> Dispatch<'a> {
         sent.iter_mut().for_each(|task| task.portion.origin = origin);
         let portions = || tasks.iter().map(|pending| &pending.task.portion);
 
-        let (began, _open) = (Instant::now(), self.watch.open(needs.clone()));
+        let (began, open) = (Instant::now(), self.watch.open(needs.clone()));
         portions().for_each(|it| *self.relay.uncounted.lock().entry(it.share.scan.group).or_default() += 1);
         let batch = Batch {
             job: round.job.clone(),
@@ -258,6 +258,7 @@ impl<'a> Dispatch<'a> {
             reply = node.net.call(lead, batch) => reply,
             failure = stranded => return Err(failure),
         };
+        open.answered();
         tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");
         let mut finished = reply??;
         self.relay.traffic.lock().add(std::mem::take(&mut finished.traffic));

@@ -2,7 +2,7 @@
 //!
 //! This is the only place where a query hedges a holder. It pings, and [`flow::Hedge`] decides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use crate::protocol::{Round, Size};
 
 /// The answers to its first pings may show that a query should not have begun.
 const REFUSE_WITHIN: Duration = Duration::from_millis(200);
+/// A round that takes so long is logged.
+const WORTH_A_LINE: Duration = Duration::from_millis(100);
 
 pub(super) struct Watch<'a> {
     net: &'a Net,
@@ -37,10 +39,27 @@ pub(super) struct Watch<'a> {
     out: watch::Sender<BTreeSet<PeerId>>,
     /// Those that were out before the round had waited for anybody.
     known: BTreeSet<PeerId>,
+    course: Mutex<Course>,
+}
+
+/// What a round waited for. Times are in milliseconds from its start.
+#[derive(Default)]
+struct Course {
+    /// When each peer was first done without.
+    out_at: BTreeMap<PeerId, u128>,
+    /// The peers that the call which ended last relied on.
+    last: Option<Arc<[PeerId]>>,
 }
 
 /// A call counts as open until this is dropped.
 pub(super) struct Open<'a>(&'a Watch<'a>, usize);
+
+impl Open<'_> {
+    pub fn answered(self) {
+        let needs = self.0.calls.lock()[self.1].take();
+        self.0.course.lock().last = needs;
+    }
+}
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
@@ -70,6 +89,7 @@ impl<'a> Watch<'a> {
             calls: Mutex::default(),
             out: <_>::default(),
             known: BTreeSet::new(),
+            course: Mutex::default(),
         };
         watch.admit()?;
         // These share their writes with the requests. A later round has just heard from everyone.
@@ -83,8 +103,27 @@ impl<'a> Watch<'a> {
         Ok(Watch { known, ..watch })
     }
 
-    /// Spares other relays the wait for those that this round has found to be out.
-    pub fn share_doubts(&self, node: &Node) {
+    /// Logs a long round, and spares other relays the wait for those that it has found to be out.
+    pub fn end(&self, node: &Node) {
+        let took = self.began.elapsed();
+        if took >= WORTH_A_LINE && tracing::enabled!(tracing::Level::DEBUG) {
+            let (Course { out_at, last }, origin) = (&*self.course.lock(), self.round.origin);
+            let hedged = Vec::from_iter(out_at.keys().filter(|&&peer| self.hedge.lock().is_hedged(peer)));
+            let (flow::Usual { timeout, lag, .. }, work) = (self.net.usual(), self.most_work());
+            let (query, round, ms) = (origin.claim.query, origin.round, took.as_millis());
+            tracing::debug!(
+                query,
+                round,
+                ms,
+                ?work,
+                ?timeout,
+                ?lag,
+                ?out_at,
+                ?hedged,
+                ?last,
+                "a round ended"
+            );
+        }
         doubts::share(node, self.out.borrow().difference(&self.known).copied().collect(), &self.members);
     }
 
@@ -172,6 +211,9 @@ impl<'a> Watch<'a> {
         let progress = Progress { made, open: &open, is_awaited: !options.background };
         let (now, usual) = (Instant::now().into_std(), self.net.usual());
         let out = self.hedge.lock().judge(now, &usual, &progress, |peer| self.net.estimate(peer));
-        self.out.send_if_modified(|known| std::mem::replace(known, out) != *known);
+        if self.out.send_if_modified(|known| std::mem::replace(known, out) != *known) {
+            let (out_at, now) = (&mut self.course.lock().out_at, self.began.elapsed().as_millis());
+            self.out.borrow().iter().for_each(|&peer| _ = out_at.entry(peer).or_insert(now));
+        }
     }
 }
