@@ -84,7 +84,7 @@ class Machine:
         return dict(json.loads(self.report.read_text()))
 
     def ask(self, *flags: object) -> Json:
-        return self.bench("--append-rate", self.arguments.append_rate, "--producers", self.arguments.producers, *flags)
+        return self.bench("--append-rate", self.arguments.append_rate, "--producers", self.arguments.producers, *self.arguments.flag, *flags)
 
     def load(self) -> str:
         flags = ["--rows", self.arguments.rows, "--schema", self.arguments.checkout / "examples/larchmont/schema.sql"]
@@ -155,6 +155,7 @@ def main() -> None:
     parser.add_argument("--append-rate", default="120k")
     parser.add_argument("--producers", type=int, default=9000)
     parser.add_argument("--load-flag", action="append", default=[], help="for the `bench` that loads, as in --load-flag=--small-rows=30M")
+    parser.add_argument("--flag", action="append", default=[], help="for each `bench` that asks, as in --flag=--seed=7")
     arguments = parser.parse_args()
     binary = arguments.checkout / "target/release/shardcount" if arguments.checkout else arguments.binary
     arguments.checkout = arguments.checkout or TOOLS.parent

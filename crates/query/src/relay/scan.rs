@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::coded::Linear;
 use super::dispatch::Dispatch;
-use super::tasks::Tasks;
+use super::tasks::{Stripes, Tasks};
 use super::watch::Watch;
 use super::{Relay, Wanted};
 use crate::Route;
@@ -45,13 +45,13 @@ impl Relay<'_> {
         }
         let linear =
             Linear::of(&round.job, &table.schema).filter(|_| round.origin.options.allows(Route::Coded));
-        let (mut tasks, mut groups) = (Tasks::default(), Vec::new());
+        let mut groups: Vec<Stripes> = Vec::new();
         for (group, wanted) in by_group {
             let group = view.group(group).expect("a stripe's group is in the same view");
             let linear = linear.as_ref().filter(|_| !wanted.iter().all(|stripe| stripe.uncoded));
-            tasks.add(self, group, &wanted, linear);
             groups.push((group, wanted, linear));
         }
+        let tasks = Tasks::of(self, &groups);
         self.has_scans.fetch_or(tasks.pending.iter().any(|it| it.task.portion.size != Size::Small), Relaxed);
         let watch = Watch::begin(&node.net, round, &tasks, self.is_under_way.load(Relaxed))?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;

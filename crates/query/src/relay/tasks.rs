@@ -1,12 +1,12 @@
 //! Cuts what the coded route and the rollups leave of a group's stripes into tasks, and guesses what each costs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use aggregate::Kind;
 use catalog::{Group, View};
 use expr::{Expr, ValueType};
-use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName};
+use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName, WIDTH};
 use net::PeerId;
 use rebuild::{Encoded, Scan};
 
@@ -22,6 +22,8 @@ use crate::protocol::{Portion, Size, Task};
 const TASK_LINES: u64 = 1 << 22;
 /// The same where most rows may bring a new key, so that a larger table would only outgrow the caches.
 const WIDE_TASK_LINES: u64 = 1 << 20;
+/// A task is not cut shorter than this just to give another core some work.
+const LEAST_TASK_LINES: u64 = 1 << 17;
 /// What a holder spends on a stripe before its first row.
 const FOR_A_STRIPE: Duration = Duration::from_micros(30);
 /// An index, or an end of the window, is taken to leave one line in so many.
@@ -47,9 +49,24 @@ pub(super) struct Tasks {
     pub work: BTreeMap<PeerId, Duration>,
 }
 
+/// A group's stripes, with the job if the coded route takes some of them.
+pub(super) type Stripes<'a> = (&'a Group, Vec<Wanted>, Option<&'a Linear>);
+
 impl Tasks {
-    /// Adds a task for each slice of each run of `wanted`, and each part of the job.
-    pub fn add(&mut self, relay: &Relay, group: &Group, wanted: &[Wanted], linear: Option<&Linear>) {
+    /// Members are taken to have as many cores as the relay. See journal/one-machine.md.
+    pub fn of(relay: &Relay, groups: &[Stripes]) -> Tasks {
+        let lines = groups
+            .iter()
+            .flat_map(|(_, wanted, linear)| wanted.iter().map(|it| relay.lines_left(it, *linear)));
+        let members = BTreeSet::from_iter(groups.iter().flat_map(|(group, ..)| group.members));
+        let (mut tasks, for_a_core) =
+            (Tasks::default(), lines_for_a_core(lines.sum(), members.len(), relay.node.host.cores()));
+        groups.iter().for_each(|stripes| tasks.add(relay, stripes, for_a_core));
+        tasks
+    }
+
+    /// Adds a task for each slice of each run of the stripes, and each part of the job.
+    fn add(&mut self, relay: &Relay, &(group, ref wanted, linear): &Stripes, for_a_core: u64) {
         let lines = |stripe: &&Wanted| relay.lines_left(stripe, linear);
         let left: Vec<&Wanted> = wanted.iter().filter(|stripe| lines(stripe) > 0).collect();
         let by_hour = relay.goes_by_hour(&left, left.iter().map(lines).sum());
@@ -63,7 +80,7 @@ impl Tasks {
             alike.entry((by_hour && stripe.summary.hourly, class)).or_default().push(stripe);
         }
         for (&(hourly, class), stripes) in &alike {
-            for run in even_parts(stripes, task_lines, lines) {
+            for run in even_parts(stripes, task_lines.min(for_a_core), lines) {
                 let (share, lines) =
                     (Encoded::new(relay.share(group, run, linear)), run.iter().map(lines).sum());
                 let cost = relay.cost(lines, run.len());
@@ -221,6 +238,14 @@ impl Pending {
     }
 }
 
+/// How long tasks may be, if groups with so many `lines` together are to keep all their members' `cores` busy.
+fn lines_for_a_core(lines: u64, members: usize, cores: usize) -> u64 {
+    match (lines * WIDTH as u64).checked_div((members * cores) as u64) {
+        Some(lines) if cores > 1 => lines.max(LEAST_TASK_LINES),
+        _ => u64::MAX,
+    }
+}
+
 /// Runs of `items` whose weights are about equal, and as near to `aim` as can be.
 fn even_parts<T>(items: &[T], aim: u64, weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
     let total: u64 = items.iter().map(&weight).sum();
@@ -232,4 +257,17 @@ fn even_parts<T>(items: &[T], aim: u64, weight: impl Fn(&T) -> u64) -> impl Iter
         filled %= each;
         full
     })
+}
+
+#[cfg(test)]
+#[test]
+fn a_scan_is_cut_further_only_for_cores_that_would_idle() {
+    let tasks_of_a_group = |stripes: usize, groups: u64, members, cores| {
+        let for_a_core = lines_for_a_core(stripes as u64 * 25_000 * groups, members, cores);
+        even_parts(&vec![25_000; stripes], TASK_LINES.min(for_a_core), |&lines| lines).count()
+    };
+    assert_eq!([1, 2, 3].map(|cores| tasks_of_a_group(200, 2, 28, cores)), [1, 2, 3]);
+    // Each of these members is in four groups.
+    assert_eq!([1, 4, 8].map(|cores| tasks_of_a_group(120, 40, 140, cores)), [1, 1, 2]);
+    assert_eq!(tasks_of_a_group(6, 2, 28, 4), 1);
 }
