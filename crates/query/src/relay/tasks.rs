@@ -241,7 +241,7 @@ impl Pending {
 /// How long tasks may be, if groups with so many `lines` together are to keep all their members' `cores` busy.
 fn lines_for_a_core(lines: u64, members: usize, cores: usize) -> u64 {
     match (lines * WIDTH as u64).checked_div((members * cores) as u64) {
-        Some(lines) if cores > 1 => lines.max(std::env::var("LEAST_TASK_LINES").map_or(LEAST_TASK_LINES, |it| it.parse().unwrap())),
+        Some(lines) if cores > 1 => lines.max(LEAST_TASK_LINES),
         _ => u64::MAX,
     }
 }
