@@ -59,8 +59,8 @@ impl Tasks {
             .iter()
             .flat_map(|(_, wanted, linear)| wanted.iter().map(|it| relay.lines_left(it, *linear)));
         let members = BTreeSet::from_iter(groups.iter().flat_map(|(group, ..)| group.members));
-        let (mut tasks, for_a_core) =
-            (Tasks::default(), lines_for_a_core(lines.sum(), members.len(), relay.node.host.cores()));
+        let cores = if relay.may_fill_a_table() { 1 } else { relay.node.host.cores() };
+        let (mut tasks, for_a_core) = (Tasks::default(), lines_for_a_core(lines.sum(), members.len(), cores));
         groups.iter().for_each(|stripes| tasks.add(relay, stripes, for_a_core));
         tasks
     }
@@ -132,6 +132,15 @@ impl Relay<'_> {
         let are_in_place = self.round.origin.options.allows(Route::TwoPhase)
             && self.steps[1].iter().flat_map(Steps::families).all(|families| families.len() <= 1);
         if is_narrow && are_in_place { TASK_LINES } else { WIDE_TASK_LINES }
+    }
+
+    /// Whether a task may spend most of its time on a table with a cell for each key. More tasks would only fill more tables.
+    fn may_fill_a_table(&self) -> bool {
+        let is_in_one_place =
+            |steps: &Steps| steps.tallies.iter().all(|it| steps.keys.contains_all(it.families));
+        matches!(&self.round.job.keys[..], [key] if key.ty == ValueType::Int && key.as_column().is_some())
+            && self.bounds.index.is_empty()
+            && self.steps[1].iter().all(is_in_one_place)
     }
 
     /// Whether the stripes whose directories tell every row's hour get tasks that do without the time column.
