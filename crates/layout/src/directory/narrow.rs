@@ -244,9 +244,15 @@ impl Spans {
             let end = start + width;
             (start - starts.0) | (starts.1 - start) | (end - ends.0) | (ends.1 - end) | (width - no_width)
         };
-        at_any_width!(&self.starts.offsets, |starts| {
-            at_any_width!(&self.widths.offsets, |widths| having_margins(starts, widths, margin))
-        })
+        let margins: Vec<i32> = at_any_width!(&self.starts.offsets, |starts| {
+            at_any_width!(&self.widths.offsets, |widths| {
+                let spans = starts.iter().zip(widths);
+                spans
+                    .map(move |(&start, &width)| margin(plus(0, start) as i32, plus(0, width) as i32))
+                    .collect()
+            })
+        });
+        pack::bits_where(&margins, |margin| margin >= 0)
     }
 
     pub fn push(&mut self, range: Option<(i64, i64)>) {
@@ -269,23 +275,6 @@ impl Spans {
         let widths = ranges.clone().map(|(start, end)| end.wrapping_sub(start)).collect();
         Spans { starts: ranges.map(|(start, _)| start).collect(), widths }
     }
-}
-
-/// A bit for each pair of short offsets whose `margin` is not negative. They go in batches that stay in the first cache.
-fn having_margins<S: Copy + Into<i64>, W: Copy + Into<i64>>(
-    starts: &[S],
-    widths: &[W],
-    margin: impl Fn(i32, i32) -> i32,
-) -> Vec<u64> {
-    const AT_ONCE: usize = 1024;
-    let (mut bits, mut margins) = (Vec::with_capacity(starts.len().div_ceil(64)), [0; AT_ONCE]);
-    for (starts, widths) in starts.chunks(AT_ONCE).zip(widths.chunks(AT_ONCE)) {
-        for (place, (&start, &width)) in margins.iter_mut().zip(starts.iter().zip(widths)) {
-            *place = margin(plus(0, start) as i32, plus(0, width) as i32);
-        }
-        bits.extend(pack::bits_where(&margins[..starts.len()], |margin| margin >= 0));
-    }
-    bits
 }
 
 #[cfg(test)]

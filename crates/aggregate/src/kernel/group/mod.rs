@@ -91,8 +91,8 @@ impl Grouper {
                 let (start, tags) = (numbers.len(), program.label_tags(batch)?);
                 if let Some((tags, bound)) = tags {
                     self.by_tag.resize(self.by_tag.len().max(bound), u32::MAX);
-                    numbers.resize(start + tags.len(), 0);
-                    look_up(&self.by_tag[..bound], tags, &mut numbers[start..]);
+                    let known = &self.by_tag[..bound];
+                    numbers.extend(tags.iter().map(move |&tag| known[tag as usize & (bound - 1)]));
                     if numbers[start..].iter().copied().fold(0, u32::max) < u32::MAX {
                         return Ok(());
                     }
@@ -171,13 +171,6 @@ impl Key {
         number_by(&mut self.program, &mut self.interner, buckets, batch, &mut numbers)?;
         Ok(Words::dense(numbers.into_iter().map(i64::from).collect::<Vec<_>>()))
     }
-}
-
-/// Every tag is a place in `known`, whose length is a power of two. By itself the loop has no check, and is unrolled.
-#[inline(never)]
-fn look_up(known: &[u32], tags: &[i64], numbers: &mut [u32]) {
-    let mask = known.len().checked_sub(1).expect("a power of two is not zero");
-    numbers.iter_mut().zip(tags).for_each(|(number, &tag)| *number = known[tag as usize & mask]);
 }
 
 fn number_by(
