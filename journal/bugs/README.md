@@ -239,7 +239,6 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [581](581-parquet-footer-without-rows.md) | A Parquet file whose footer says 0 rows was loaded without its rows | Fixed |
 | [582](582-binary-parameter-read-as-text.md) | A binary parameter without a declared type was read as text | Fixed |
 | [583](583-midnight-twice.md) | A day's bucket in the Azores began after the time itself | Fixed |
-| [710](710-calls-wait-for-a-hopeless-dial.md) | During a partition, a call could wait 5 s for a dial to a peer that was known to be down | Fixed |
 | [601](601-labels-in-the-trash.md) | A table that was made anew every few minutes stopped all `CREATE TABLE` | Fixed |
 | [602](602-slow-ticks-taken-for-jumps.md) | Slow disks were taken for jumps of the clocks | Fixed |
 | [603](603-full-disks-after-an-upgrade.md) | After an upgrade, full disks purged no expired rows for a day | Fixed |
@@ -250,9 +249,11 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [643](643-given-up-rows-under-a-former-name.md) | Given-up rows were listed under their table's former name | Fixed |
 | [680](680-late-purge.md) | A late `PURGE` or `RESUME EXPIRY` acted on what came after it | Fixed |
 | [681](681-datagram-delivered-twice.md) | A datagram of flows that the network delivered twice was stored twice | Fixed |
+| [710](710-calls-wait-for-a-hopeless-dial.md) | During a partition, a call could wait 5 s for a dial to a peer that was known to be down | Fixed |
 | [780](780-given-up-rows-behind-expired-ones.md) | Given-up rows were lost if the kept rows of their stripe had expired | Fixed |
 | [860](860-long-root-token.md) | A peer's file gave away a founding token of over 64 bytes | Fixed |
 | [880](880-the-simulation-wanted-purged-rows-back.md) | The simulation wanted rows back that had been purged as expired | Fixed |
 | [890](890-two-cells-salvage-one-append.md) | Two cells salvaged the same append | Fixed |
 | [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |
 | [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Fixed |
+| [920](920-feeders-shunned-for-too-long.md) | After most voters had been paused, one dead feeder failed its peers' queries | Fixed |

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use records::seniority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::machine::Seat;
@@ -91,13 +91,23 @@ impl Routes {
             let first = self.go_betweens().first().copied().filter(|_| self.cut_off.lock().is_empty());
             if OptionFuture::from(first.map(ask)).await.flatten() != Some(false) {
                 let feeders = self.appointed_feeders();
-                let answers = join_all(feeders.iter().copied().map(ask)).await;
-                let mut cut_off = self.cut_off.lock();
-                let still =
-                    |&(feeder, answer): &(PeerId, Option<bool>)| answer.unwrap_or(cut_off.contains(&feeder));
-                *cut_off = feeders.into_iter().zip(answers).filter(still).map(|(feeder, _)| feeder).collect();
+                self.cut_off.lock().retain(|feeder| feeders.contains(feeder));
+                // Each answer counts at once. The one feeder that is not shunned may be dead.
+                let check = async |feeder| {
+                    if let Some(is_cut_off) = ask(feeder).await {
+                        let mut cut_off = self.cut_off.lock();
+                        cut_off.retain(|&other| other != feeder);
+                        cut_off.extend(is_cut_off.then_some(feeder));
+                    }
+                };
+                join_all(feeders.into_iter().map(check)).await;
             }
-            self.link.net.outlast(ASK_EVERY).await;
+            if self.cut_off.lock().is_empty() {
+                self.link.net.outlast(ASK_EVERY).await;
+            } else {
+                // Voters that thaw make all peers seem slow, just when their feeders are fit again.
+                sleep(ASK_EVERY).await;
+            }
         }
     }
 
