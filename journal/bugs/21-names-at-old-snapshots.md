@@ -7,7 +7,7 @@ After `DROP` and `CREATE`, or `CREATE OR REPLACE VIEW`, an old snapshot silently
 
 The planner was always shown the peer's newest view of the catalog, which did not record when anything in it was made.
 
-The catalog now dates each table, view and added column (`catalog::dates`), and `peer::names` checks what the planner was told against those dates.
+The catalog now dates each table, view and added column (`records::dates`), and `peer::names` checks what the planner was told against those dates.
 
 - A table is `unknown_table` at any snapshot before it was made.
 - A view that is replaced or dropped is kept with the snapshots that had it, and each name is looked up at the query's snapshot, in a view's text too.

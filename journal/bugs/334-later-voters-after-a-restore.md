@@ -5,10 +5,10 @@
 **How it showed.** Found by a tester of the operator's tools. The voters changed after a cold backup. All peers but one were put back to it, and worked on. When that one started, every request got `no_quorum`, and no alarm showed.
 No row was lost and no answer was wrong. It breaks promises 25 and 54.
 
-**Cause.** Every peer takes any list of voters with a higher index than its own (`catalog/src/roster.rs`), and then refuses a log that is older than that list.
+**Cause.** Every peer takes any list of voters with a higher index than its own (`consensus/src/link/roster.rs`), and then refuses a log that is older than that list.
 That refusal keeps former voters from going on with an old log, and has not changed.
 
-**Fix.** Before a peer first tells another of the list that it found on its disk, it asks the other's leader to commit an entry (`voter/outlived.rs`). If the leader does, and still lacks the list, both raise the alarm, and the
+**Fix.** Before a peer first tells another of the list that it found on its disk, it asks the other's leader to commit an entry (`consensus/src/seat/outlived.rs`). If the leader does, and still lacks the list, both raise the alarm, and the
 leader's log names the peer. That peer starts afresh without the files in its `catalog/`, and joins. In every other case it tells its list, as before.
 
 **Why it is safe.** No peer refuses a list, or trades it for an older one while it runs. There are two new things.

@@ -22,4 +22,4 @@ A stand-in should rebuild a long heap in parts, so that it never needs ten whole
 
 The same rows in six appends were read in 6 of 6 tries with four peers dead, in 2 to 3 s.
 
-**Tests.** `test_long_strings_are_read_with_four_peers_dead` in `test_long_strings.py` is expected to fail.
+**Tests.** `test_long_strings_are_read_with_four_peers_dead` in `test_long_strings.py` is expected to fail. It asks once, and passed in three of five runs on a busy machine.

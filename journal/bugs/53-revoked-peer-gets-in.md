@@ -10,7 +10,7 @@ revocations that it has ever seen on its disk, and proposes again any that `reco
 `drain --cancel` passes on the catalog's refusal.
 
 **A peer that missed the revocation,** because it was down or cut off or has an old or empty disk, took the thief's calls until it had caught up, and the thief could be the one to give it a view.
-It cannot know that it missed one, so now every peer asks (`net/src/witnesses.rs`). Every 10 s it asks five *witnesses* whom they have cut off, or eight if they disagree. It calls a peer, takes
+It cannot know that it missed one, so now every peer asks (`net/src/witnesses.rs`). Every 12 to 18 s it asks five *witnesses* whom they have cut off, or eight if they disagree. It calls a peer, takes
 its calls and believes its replies only while four others, and most of those asked, have left that peer off their lists within the last 30 s. So a peer that has just started never deals with the thief,
 and one that runs on stops within 30 s, as long as at most three others have missed the revocation too or are stolen.
 
@@ -29,7 +29,7 @@ The second could be hidden only by having `revoke` wait those 30 s before it ans
 
 The thief can also still shake hands with a peer that has not heard, and gets its load, its list of the revoked and 16 addresses.
 
-**Cost.** Each peer makes five small calls every 10 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
+**Cost.** Each peer makes five small calls about every 15 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
 deals with none of them, and is back about a second after they are. There is one new request.
 
 **Tests.** `test_revoked_peers.py`, in which three are expected to fail: five peers, one that wakes, and the witnesses' question; two in `witnesses.rs` and one in `peer/src/access.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.

@@ -18,6 +18,6 @@ The one way out is to give the families of the empty slot to different idle peer
 **The true threshold.** A stripe outlasts as many replacements as its cell has peers beyond 14. A returning peer can always take its own slot back. A new peer ends it.
 `docs/promises.md` said "many faults", and now says this.
 
-**Tests.** `test_spares_used_up.py`, both expected to fail.
+**Tests.** `test_spares_used_up.py`, both expected to fail. The groups do fold back in some runs: in two of five on a busy machine.
 
 The check of promises also met it with drains alone. On 18 peers, three were cancelled and three others begun, and one of those did not end.
