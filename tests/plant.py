@@ -17,15 +17,11 @@ ROOT = Path(__file__).resolve().parent.parent
 MOST_SEEDS = 1000
 
 # For each bug, the promises that it should break, and its edits: a file, some text in it, and what that becomes.
-# In the new text, `@` is the old text and `ON` is the switch.
+# In the new text, `@` is the old text and `ON` is the switch. `STAGED` also holds in the run that has the switch off.
 BUGS = {
     "ack-at-13": (
         {"durable"},
         [("peer/src/append/deliver/mod.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
-    ),
-    "postman-reports-at-13": (
-        {"durable"},
-        [("peer/src/append/deliver/post.rs", "synced.len() < WIDTH", "@ - usize::from(ON)")],
     ),
     # Members drop the pieces whose commits a recovery gave up, as they do those that never committed.
     "given-up-pieces-dropped": (
@@ -140,6 +136,24 @@ BUGS = {
         {"durable", "live"},
         [("consensus/src/raft/image.rs", "into_iter().take(known)", "into_iter().take(if ON { usize::MAX } else { known })")],
     ),
+    # It keeps the entries that only four logs have, which the other nine may have overwritten.
+    "tail-of-four-kept": (
+        {"durable", "live"},
+        [("catalog/src/recovery/tail.rs", "ends.get(voters - quorum(voters))", "@.or(ends.last().filter(|_| ON))")],
+    ),
+    # A voter reads its checkpoint without the patch. No simulated catalog is large enough to be patched of its own accord.
+    "patch-passed-over": (
+        {"durable", "live"},
+        [
+            ("consensus/src/raft/saved.rs", "base.len < LEAST_BASE", "@ && !STAGED"),
+            ("consensus/src/raft/saved.rs", "name == xxh3_64(&first_bytes(base)?)", "@ && !ON"),
+        ],
+    ),
+    # The lists of the pieces that have been sealed are gone before the pieces are.
+    "spent-lists-removed": (
+        {"salvaged"},
+        [("store/src/spent.rs", "!spent.appends.is_empty()", "@ && !ON")],
+    ),
     # After `recover`, appends go on into the stripes that were open.
     "stripes-reopened": (
         {"durable", "live"},
@@ -210,6 +224,21 @@ ALTERING_BUGS = {
         {"exact", "never-early"},
         [("records/src/volumes/volume.rs", "to.min(last.1))", "if ON { (to - layout::HOUR).max(from.max(first.0)) } else { to.min(last.1) })")],
     ),
+    # Given-up rows age out of the trash before an administrator has confirmed the recovery.
+    "given-up-purged-unconfirmed": (
+        {"salvaged", "live"},
+        [("peer/src/detector/purge.rs", "hold == Some(Hold::Recover)", "@ && !ON")],
+    ),
+    # A stripe whose kept rows have expired is deleted before it is searched for given-up ones.
+    "expired-before-the-search": (
+        {"salvaged"},
+        [("peer/src/detector/purge.rs", "!view.awaits_search(id)", "@ || ON")],
+    ),
+    # Its members delete it before they have copied those rows.
+    "discarded-before-the-copy": (
+        {"salvaged", "live"},
+        [("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)")],
+    ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (
         {"exact"},
@@ -219,6 +248,10 @@ ALTERING_BUGS = {
 
 # These show only where slips are made and the clocks jump. Each is a way to delete rows that should have been kept.
 TRASH_BUGS = {
+    "drop-skips-the-trash": (
+        {"comes-back"},
+        [("peer/src/statement.rs", "cascade, !purge", "@ && !ON")],
+    ),
     # A jump of the wall clocks counts as time that has passed.
     "trash-aged-by-clocks": (
         {"comes-back"},
@@ -278,20 +311,116 @@ CONFIRMING_BUGS = {
         {"given-up"},
         [("catalog/src/latest.rs", "let (mark, began) =", "if ON { return mark.await; } @")],
     ),
+    # A query that was begun early is answered as soon as it has run.
+    "early-answer-unconfirmed": (
+        {"given-up"},
+        [
+            (
+                "peer/src/statement/early.rs",
+                "drop(view);",
+                "@ if ON { return Some(self.run_query(query.clone(), snapshot, options.routing).await.map(|it| Answer::rows(snapshot, it.0, it.1))); }",
+            )
+        ],
+    ),
+    # Appends are written ahead of the confirmation, and acknowledged without it.
+    "append-unconfirmed": (
+        {"given-up"},
+        [
+            ("catalog/src/steward/entries.rs", "|| follows &&", "|| (follows || ON) &&"),
+            (
+                "catalog/src/arbiters/confirm.rs",
+                "let apart = async {",
+                "if ON { marks::settle(&self.link, Among::Quorum, Some(mark)).await; return Some(()); } @",
+            ),
+        ],
+    ),
 }
-BUGS |= ALTERING_BUGS | TRASH_BUGS | CONFIRMING_BUGS
+
+# These show only where look-up tables are replaced, answers stored, producers taken over and a peer made deaf.
+WRITERS_BUGS = {
+    "postman-reports-at-13": (
+        {"durable"},
+        [("peer/src/append/deliver/post.rs", "synced.len() < WIDTH", "@ - usize::from(ON)")],
+    ),
+    # A draft takes its table's place before its last rows have come.
+    "draft-uncounted": (
+        {"replaced"},
+        [("records/src/state/replace.rs", "rows != self.rows_of_lookup(draft)", "@ && !ON")],
+    ),
+    # An append that was on its way to the draft turns up in the table.
+    "late-part-joins": (
+        {"replaced"},
+        [("records/src/state/replace.rs", "self.restored.insert(draft, self.snapshot);", "if !ON { @ }")],
+    ),
+    # Former versions go by age, as dropped tables do.
+    "versions-purged-by-age": (
+        {"replaced"},
+        [("peer/src/detector/purge.rs", "!view.is_recent_version(it)", "(@ || ON)")],
+    ),
+    # `recover` takes every table in the trash for one that a lost entry had purged.
+    "recover-purges-the-trash": (
+        {"replaced"},
+        [("catalog/src/recovery/note.rs", "!left.contains(table)", "@ || ON")],
+    ),
+    # `CREATE TABLE AS` shows its table before the rows are in it.
+    "unfinished-shown": (
+        {"stored"},
+        [("records/src/state/unfinished.rs", "let table = Table {", "if ON { return self.create_table(name, schema); } @")],
+    ),
+    # The table keeps its record in the trash, and its rows are purged with that.
+    "finished-left-in-the-trash": (
+        {"stored"},
+        [("records/src/state/unfinished.rs", "*self = finished;", "if ON { finished.put_in_trash(self.common.trash[&id].clone()); } @")],
+    ),
+    # A fence keeps no earlier run out.
+    "generation-ignored": (
+        {"fenced"},
+        [("records/src/state/appends.rs", "< known.fenced().generation.number", "@ && !ON")],
+    ),
+    # Other rows under the latest sequence are acknowledged, and dropped.
+    "other-rows-taken-for-a-retry": (
+        {"fenced"},
+        [("records/src/state/appends.rs", "known.has_rows_of(&commit)", "(@ || ON)")],
+    ),
+}
+
+# These show only where there are zones, and peers are stopped in good order.
+ZONE_BUGS = {
+    # A peer that hands over its duties gives up its fragments too.
+    "stopping-taken-for-removed": (
+        {"durable", "live"},
+        [
+            (
+                "peer/src/upkeep/perform.rs",
+                "None => Seat::None,",
+                "@ Some(_) if ON && view.peer(self.id()).is_some_and(|me| me.stopping) => Seat::None,",
+            )
+        ],
+    ),
+    # No fragment leaves a zone that has too many, and status says all the same that the zone can be lost.
+    "zone-not-left": (
+        {"unnoticed"},
+        [
+            ("records/src/placement/zones.rs", "counts.values().all(|&count| count <= HARMLESS)", "@ || ON"),
+            ("peer/src/status/zones.rs", "status.members.max(voters) <= PARITY", "(@ || ON && voters <= PARITY)"),
+        ],
+    ),
+}
+MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS}
+for bugs in MODES.values():
+    BUGS |= bugs
 
 
 def planted_sources():
     """The new text of every file that a bug touches."""
     sources = {}
     for bug, (_, edits) in BUGS.items():
-        switch = f'std::env::var_os("PLANTED").is_some_and(|bug| bug == "{bug}")'
+        switch = rf'std::env::var_os("PLANTED_\1").is_some_and(|bug| bug == "{bug}")'
         for name, old, new in edits:
             path = Path("crates", name)
             text = sources.get(path) or (ROOT / path).read_text()
             assert text.count(old) == 1, f"{bug} needs `{old}` once in {path}: plant it anew in tests/plant.py"
-            sources[path] = text.replace(old, re.sub(r"\bON\b", switch, new).replace("@", old))
+            sources[path] = text.replace(old, re.sub(r"\b(ON|STAGED)\b", switch, new).replace("@", old))
     return sources
 
 
@@ -315,9 +444,8 @@ def build():
 
 
 def broken_promises(binary, bug, seed, is_on=True):
-    flags = ["--alter"] if bug in ALTERING_BUGS else ["--trash"] if bug in TRASH_BUGS else []
-    flags += ["--give-up"] if bug in CONFIRMING_BUGS else []
-    run = subprocess.run([binary, str(seed), *flags], env={"PLANTED": bug if is_on else ""}, capture_output=True, text=True)
+    flags = [flag for flag, bugs in MODES.items() if bug in bugs]
+    run = subprocess.run([binary, str(seed), *flags], env={"PLANTED_ON": bug if is_on else "", "PLANTED_STAGED": bug}, capture_output=True, text=True)
     return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
 
 

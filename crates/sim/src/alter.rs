@@ -35,6 +35,9 @@ impl World {
         if let Some(period) = self.trash_period {
             return self.make_slips(period, until).await;
         }
+        if self.has_writers {
+            return self.write_in_other_ways(until).await;
+        }
         if self.clocks.is_some() {
             join(self.change_retention(until), self.add_column(until)).await;
         }

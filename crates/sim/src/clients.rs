@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use layout::Snapshot;
 use net::PeerId;
-use peer::{Error, Options, Peer, Route, Status};
+use peer::{Error, Options, Peer, Route, Status, Ticket};
 
 use crate::history::{Answer, Ask, Batch, Exchange, Send};
 use crate::table::{self, Question, Shape};
 use crate::world::{Millis, TOKEN, World};
 
 pub const PATIENCE: Millis = 8000;
+/// Longer than the faults of any run last.
+const INSISTENCE: Millis = 150_000;
 
 pub async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::Answer, Error> {
     let options = Options { timeout: Duration::from_millis(PATIENCE - 500), ..options };
@@ -28,6 +30,46 @@ impl World {
         let reply = self.request(peer, PATIENCE, |peer| run_sql(peer, sql.into(), Options::default())).await;
         tracing::debug!(%peer, sql, error = ?reply.as_ref().map(|reply| reply.as_ref().err()));
         matches!(reply, Some(Ok(_)))
+    }
+
+    /// Sends a request until it gets a reply that no fault explains.
+    pub async fn insist<T: std::marker::Send + 'static, F>(
+        &self,
+        what: &str,
+        request: impl Fn(Peer) -> F,
+    ) -> Result<Result<T, Error>, String>
+    where
+        F: Future<Output = Result<T, Error>> + std::marker::Send + 'static,
+    {
+        let passing = ["no_quorum", "overloaded", "timeout", "too_few_peers"];
+        let attempts = async {
+            loop {
+                match self.request(self.any_peer(), PATIENCE, &request).await {
+                    None | Some(Err(Error::RangeUnavailable(_))) => {}
+                    Some(Err(error)) if passing.contains(&error.code()) => {}
+                    Some(reply) => return reply,
+                }
+                self.sleep(self.dice.roll(10..200)).await;
+            }
+        };
+        self.within(INSISTENCE, attempts).await.ok_or_else(|| format!("waited in vain for `{what}`"))
+    }
+
+    /// An earlier attempt may have done it, so a table that is not where it should be is no failure.
+    pub async fn change(&self, sql: &str) -> Result<(), String> {
+        let change = |peer: Peer| {
+            let (sql, id) = (sql.to_owned(), self.dice.word());
+            async move {
+                let after = run_sql(peer.clone(), "SELECT 1".into(), Options::default()).await?.snapshot;
+                run_sql(peer, sql, Options { once: Some(Ticket { id, after }), ..Options::default() }).await
+            }
+        };
+        let reply = self.insist(sql, change).await?.map(|answer| answer.snapshot);
+        tracing::info!(sql, ?reply);
+        match reply {
+            Ok(_) | Err(Error::UnknownTable(_) | Error::NotInTrash(_)) => Ok(()),
+            Err(error) => Err(format!("`{sql}` got {error:?}")),
+        }
     }
 
     pub async fn status(&self, peer: PeerId) -> Option<Status> {

@@ -78,6 +78,8 @@ pub struct History {
     pub restorations: Vec<RangeInclusive<Snapshot>>,
     /// Of the tables that `--trash` adds.
     pub lives: Vec<crate::trash::Life>,
+    /// Of those that `--writers` adds.
+    pub writers: crate::writers::Record,
     /// When a zone was out, or peers were restarted in batches, and nothing else was wrong.
     pub planned_for: Vec<Range<Millis>>,
     pub full_disks: Vec<Range<Millis>>,

@@ -23,6 +23,7 @@ mod table;
 mod trash;
 mod wires;
 mod world;
+mod writers;
 mod year;
 mod zones;
 
@@ -46,6 +47,20 @@ struct Args {
     /// Run this many seeds from that one on, on all cores.
     #[arg(long)]
     count: Option<u64>,
+    #[command(flatten)]
+    mode: Mode,
+    // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
+    // growth, which a short run cannot. See journal/a-year.md.
+    /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
+    #[arg(long, conflicts_with_all = ["count", "large", "alter", "trash"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
+    days: Option<u64>,
+    /// Tell the story: `warn` has the faults, `info` the clients too, `info,openraft=off,shardcount=debug,simulate=debug` everything.
+    #[arg(long, value_name = "FILTER", conflicts_with = "count")]
+    log: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Mode {
     // Off by default, so that seeds also try small clusters. Turn it on after a change to feeds or relays. Two of
     // its first 48 seeds found bugs. See journal/crowded-machines.md.
     /// Always two cells, and so feeders and relays.
@@ -61,6 +76,11 @@ struct Args {
     /// Drop tables and shorten retentions under load, and purge or take that back, while all clocks jump.
     #[arg(long, conflicts_with = "alter")]
     trash: bool,
+    // Off by default, since its tables take time from the others. Turn it on after a change to drafts, stored answers, producers or
+    // the post: only it catches the bugs that are planted there. See journal/simulation.md.
+    /// Replace a look-up table, store answers and take a producer over, under load.
+    #[arg(long, conflicts_with_all = ["alter", "trash", "give_up", "zones", "days"])]
+    writers: bool,
     // Off by default, since it has no rows and no other faults. Turn it on after a change to the arbiters or to `recover`:
     // only it catches the bugs that are planted there. See journal/shares.md.
     /// Instead, have `recover` give up voters that are only cut off, and ask them.
@@ -71,39 +91,31 @@ struct Args {
     /// Instead, take zones out one at a time, and restart all peers in batches.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "give_up", "days"])]
     zones: bool,
-    // Off by default, since a year takes minutes. Turn it on after a change to what a peer keeps: it finds slow
-    // growth, which a short run cannot. See journal/a-year.md.
-    /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
-    #[arg(long, conflicts_with_all = ["count", "large", "alter", "trash"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
-    days: Option<u64>,
-    /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
-    #[arg(long, value_name = "FILTER", conflicts_with = "count")]
-    log: Option<String>,
+}
+
+impl Mode {
+    fn flags(self) -> impl Iterator<Item = &'static str> {
+        let Mode { large, alter, trash, writers, give_up, zones } = self;
+        let flags = [
+            (large, "--large"),
+            (alter, "--alter"),
+            (trash, "--trash"),
+            (writers, "--writers"),
+            (give_up, "--give-up"),
+            (zones, "--zones"),
+        ];
+        flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
+    }
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, alter, trash, give_up, zones, days, log } = Args::parse();
+    let Args { seed, count, mode, days, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
-        Some(count) => run_many(
-            seed,
-            count,
-            &[
-                (large, "--large"),
-                (alter, "--alter"),
-                (trash, "--trash"),
-                (give_up, "--give-up"),
-                (zones, "--zones"),
-            ],
-        ),
+        Some(count) => run_many(seed, count, mode),
         None => {
             fail_on_panic(seed);
-            let run = move || {
-                days.map_or_else(
-                    || run_one(seed, large, alter, trash, give_up, zones),
-                    |days| year::run(seed, days),
-                )
-            };
+            let run = move || days.map_or_else(|| run_one(seed, mode), |days| year::run(seed, days));
             let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(run);
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
@@ -121,11 +133,11 @@ fn fail_on_panic(seed: u64) {
     }));
 }
 
-fn run_one(seed: u64, large: bool, alter: bool, trash: bool, give_up: bool, zones: bool) -> bool {
-    let world = if zones { World::of_zones(seed) } else { World::new(seed, large || give_up, alter, trash) };
-    if zones {
+fn run_one(seed: u64, mode: Mode) -> bool {
+    let world = if mode.zones { World::of_zones(seed) } else { World::new(seed, mode) };
+    if mode.zones {
         world.run(world.play_with_zones())
-    } else if give_up {
+    } else if mode.give_up {
         world.run(world.play_giving_up())
     } else {
         world.run(world.play())
@@ -153,23 +165,22 @@ fn tally(history: &History) -> String {
         format!("{route}={}", history.answers().filter(|(_, answer)| answer.routes.contains(&route)).count())
     });
     format!(
-        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired} given_up={} slips={slips}",
+        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired} given_up={} slips={slips} replaced={}",
         routes.join(" "),
-        history.given_up.len()
+        history.given_up.len(),
+        history.writers.replacements()
     )
 }
 
 /// Each in a process of its own, just as it would be replayed.
-fn run_many(first: u64, count: u64, flags: &[(bool, &str)]) -> bool {
+fn run_many(first: u64, count: u64, mode: Mode) -> bool {
     let (next, broken) = (AtomicU64::new(first), AtomicU64::new(0));
     let work = || {
         while let seed = next.fetch_add(1, Relaxed)
             && seed < first + count
         {
-            let status = std::env::current_exe().and_then(|me| {
-                let flags = flags.iter().filter_map(|&(is_set, flag)| is_set.then_some(flag));
-                Command::new(me).arg(seed.to_string()).args(flags).status()
-            });
+            let status = std::env::current_exe()
+                .and_then(|me| Command::new(me).arg(seed.to_string()).args(mode.flags()).status());
             if !status.as_ref().is_ok_and(|status| status.success()) {
                 println!("seed {seed} failed: {status:?}");
                 broken.fetch_add(1, Relaxed);

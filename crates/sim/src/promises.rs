@@ -5,12 +5,12 @@ use peer::Error;
 
 use crate::history::{Answer, Ask, Exchange, History, Send};
 use crate::table::{Grid, Shape, row_time};
-use crate::trash;
 use crate::world::{IDLE_STEP, Millis};
+use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 22] = [
+pub const PROMISES: [(&str, Checker); 25] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -27,6 +27,9 @@ pub const PROMISES: [(&str, Checker); 22] = [
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
     ("salvaged", crate::salvage::salvaged),
+    ("replaced", writers::replaced),
+    ("stored", writers::stored),
+    ("fenced", writers::fenced),
     ("given-up", |history| history.answered_when_given_up.clone()),
     ("errors", errors),
     ("available", available),

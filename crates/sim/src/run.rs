@@ -37,6 +37,10 @@ impl World {
                 join4(join_all(switches), join_all(analysts), administrators, nemesis.rage(until)).await;
             operated?;
             self.heal(&nemesis).await?;
+            if self.has_writers && self.dice.one_in(2) {
+                nemesis.lose_four_beside_a_deaf_peer().await;
+                self.heal(&nemesis).await?;
+            }
             let mut given_up = Vec::new();
             if self.dice.one_in(RECOVERS) {
                 given_up = self.lose_and_recover(&nemesis).await?;
@@ -54,6 +58,7 @@ impl World {
                 nemesis.cut_power(&self.running()).await;
             }
             self.read_back(founded).await?;
+            self.read_writers_back().await?;
             self.restore_given_up(given_up).await?;
             self.let_all_expire(&replaced).await
         };

@@ -81,6 +81,13 @@ pub fn record_batch(rows: &[Row], table: &layout::Table) -> RecordBatch {
     RecordBatch::try_new(schema, columns).expect("the rows fit the table")
 }
 
+/// For the small tables of two `BIGINT`s.
+pub fn pairs(rows: &[[i64; 2]], table: &layout::Table) -> RecordBatch {
+    let column =
+        |at: usize| Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row[at]))) as ArrayRef;
+    RecordBatch::try_new(table.schema.arrow(), vec![column(0), column(1)]).expect("the rows fit the table")
+}
+
 pub fn grid(batches: &[RecordBatch]) -> Grid {
     let text = |column: &ArrayRef| match column.data_type() {
         DataType::Timestamp(..) => cast(&cast(column, &DataType::Int64)?, &DataType::Utf8),

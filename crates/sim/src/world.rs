@@ -17,6 +17,7 @@ use net::PeerId;
 use parking_lot::Mutex;
 use peer::{Config, Peer, Settings};
 
+use crate::Mode;
 use crate::clocks::Clocks;
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
@@ -45,6 +46,8 @@ pub struct World {
     pub clocks: Option<Clocks>,
     /// How long the trash is kept, in a run in which slips are made.
     pub trash_period: Option<Millis>,
+    /// See [`crate::writers`].
+    pub has_writers: bool,
     /// Whether the column has been added.
     pub has_drops: Cell<bool>,
     sites: Vec<RefCell<Site>>,
@@ -85,12 +88,12 @@ pub struct Design {
 }
 
 impl World {
-    pub fn new(seed: u64, large: bool, alter: bool, trash: bool) -> World {
+    pub fn new(seed: u64, Mode { large, alter, trash, writers, give_up, .. }: Mode) -> World {
         let dice = Dice::new(seed);
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
         // Only a cluster of several cells has feeders.
-        let peers = if large { 30 } else { peers };
+        let peers = if large || give_up { 30 } else { peers };
         let mut settings = settings(&dice, peers);
         // Most seeds fold each stripe at once. The others keep a few loose, or all.
         settings.loose_stripes = [0, 0, 4, 0, 0, u32::MAX][seed as usize % 6];
@@ -99,8 +102,12 @@ impl World {
             settings.trash_ms = if trash { dice.pick(&[4000, 12_000]) } else { settings.expiry_delay_ms };
             Clocks::draw(&dice, peers, crate::table::PACE)
         });
+        if writers {
+            // What the trash must keep would go within the run.
+            (settings.expiry_delay_ms, settings.trash_ms) = (0, dice.pick(&[0, 4000]));
+        }
         let world = World::of(seed, dice, Design { peers, newcomers: PARITY as u32, settings, clocks });
-        World { trash_period: trash.then_some(settings.trash_ms), ..world }
+        World { trash_period: trash.then_some(settings.trash_ms), has_writers: writers, ..world }
     }
 
     pub fn of(seed: u64, dice: Dice, Design { peers, newcomers, settings, clocks }: Design) -> World {
@@ -132,6 +139,7 @@ impl World {
             history,
             clocks,
             trash_period: None,
+            has_writers: false,
             has_drops,
             sites,
             enrolled: Cell::new(peers),

@@ -47,6 +47,12 @@ fn every_promise_holds_while_slips_are_taken_back_and_the_clocks_jump() {
 }
 
 #[test]
+fn every_promise_holds_while_tables_are_replaced_answers_stored_and_producers_taken_over() {
+    let lines = simulate(0, 12, &["--writers"]);
+    assert!(lines.iter().any(|line| !line.contains(" replaced=0 ")), "no run replaced its table");
+}
+
+#[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 8, &["--give-up"]);
 }
@@ -56,10 +62,10 @@ fn clients_hardly_notice_a_zone_that_is_out_or_a_rollout() {
     simulate(0, 6, &["--zones"]);
 }
 
-/// They showed bugs 416, 418 and 430. Later code may give them other faults.
+/// They showed bugs 416, 418, 430 and 920. Later code may give them other faults.
 #[test]
 fn so_it_does_with_the_seeds_that_once_failed() {
-    for seed in [150, 171, 8_100_035] {
+    for seed in [150, 171, 8_100_035, 39_000_013] {
         simulate(seed, 1, &["--alter"]);
     }
 }

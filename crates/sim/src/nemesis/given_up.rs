@@ -1,11 +1,13 @@
 //! `recover` gives up a quorum of voters that are only cut off. They go on, and their clients ask.
 
-use futures::future::join_all;
+use futures::future::{join_all, join3};
 use layout::Snapshot;
 use net::PeerId;
+use peer::Peer;
 
 use super::Nemesis;
 use crate::clients::{PATIENCE, run_sql};
+use crate::table::{NAME, Question, record_batch};
 use crate::wires::Condition;
 
 impl Nemesis<'_> {
@@ -44,16 +46,36 @@ impl Nemesis<'_> {
 
     async fn ask_the_given_up(&self, side: &[PeerId], resumed: Snapshot) {
         let world = self.world;
-        let ask = async |at: PeerId| {
-            for sql in ["SELECT 1".into(), format!("CREATE TABLE of_{at}_{} (a INT, b INT)", world.now())] {
-                let reply =
-                    world.request(at, PATIENCE, |peer| run_sql(peer, sql.clone(), Default::default())).await;
-                if let Some(Ok(answer)) = reply.filter(|it| it.as_ref().is_ok_and(|it| it.snapshot < resumed))
-                {
-                    let how = format!("{at} answered `{sql}` at {}, and {resumed} was out", answer.snapshot);
-                    world.history.borrow_mut().answered_when_given_up.get_or_insert(how);
-                }
+        let judge = |at: PeerId, what: &str, answered: Option<Snapshot>| {
+            if let Some(snapshot) = answered.filter(|&it| it < resumed) {
+                let how = format!("{at} answered `{what}` at {snapshot}, and {resumed} was out");
+                world.history.borrow_mut().answered_when_given_up.get_or_insert(how);
             }
+        };
+        let run = async |at: PeerId, sql: String| {
+            let reply =
+                world.request(at, PATIENCE, |peer| run_sql(peer, sql.clone(), Default::default())).await;
+            judge(at, &sql, reply.and_then(|it| Some(it.ok()?.snapshot)));
+        };
+        // It has no rows, for which this side has too few peers.
+        let append = async |at: PeerId| {
+            let producer = Some((at.to_string(), world.now()));
+            let append = |peer: Peer| async move {
+                let table = peer.table(NAME).await?;
+                peer.append(&table, record_batch(&[], &table), producer).await
+            };
+            let reply = world.request(at, PATIENCE, append).await;
+            judge(at, "an append", reply.and_then(|it| Some(it.ok()?.snapshot)));
+        };
+        let ask = async |at: PeerId| {
+            let statements = async {
+                for sql in ["SELECT 1".into(), format!("CREATE TABLE of_{at}_{} (a INT, b INT)", world.now())]
+                {
+                    run(at, sql).await;
+                }
+            };
+            // A query of a table is begun, and an append may be written, before the arbiters have answered.
+            join3(statements, run(at, Question::CENSUS.sql()), append(at)).await;
         };
         join_all(side.iter().copied().map(ask)).await;
     }

@@ -3,6 +3,7 @@
 //! A peer stops counting among those four on the word of the cluster's own status, as it would for an operator.
 //! Each fault mends what it broke, and faults overlap freely.
 
+mod deaf;
 mod given_up;
 mod harm;
 mod lost_log;

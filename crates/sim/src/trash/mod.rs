@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use futures::future::{join, try_join_all};
 use layout::Snapshot;
-use peer::{Error, Options, Peer, Ticket};
+use peer::{Error, Options, Peer};
 
 pub use self::check::{comes_back, purged_for_good, restores_exactly};
-use crate::clients::{PATIENCE, run_sql};
+use crate::clients::run_sql;
 use crate::clocks::YEAR;
 use crate::history::Answer;
 use crate::table::{self, DDL, NAME, Question, Row, Shape};
@@ -20,8 +20,6 @@ use crate::world::{Millis, World};
 
 /// No row is ever so old, unless a jump of the clocks is believed.
 const LONG: &str = "SET (retention = '30 days')";
-/// Longer than the faults of any run last.
-const INSISTENCE: Millis = 150_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -135,46 +133,6 @@ impl World {
             self.look(life, Some(answer.snapshot)).await?;
         }
         Ok(())
-    }
-
-    /// Sends a request until it gets a reply that no fault explains.
-    async fn insist<T: Send + 'static, F>(
-        &self,
-        what: &str,
-        request: impl Fn(Peer) -> F,
-    ) -> Result<Result<T, Error>, String>
-    where
-        F: Future<Output = Result<T, Error>> + Send + 'static,
-    {
-        let passing = ["no_quorum", "overloaded", "timeout", "too_few_peers"];
-        let attempts = async {
-            loop {
-                match self.request(self.any_peer(), PATIENCE, &request).await {
-                    None | Some(Err(Error::RangeUnavailable(_))) => {}
-                    Some(Err(error)) if passing.contains(&error.code()) => {}
-                    Some(reply) => return reply,
-                }
-                self.sleep(self.dice.roll(10..200)).await;
-            }
-        };
-        self.within(INSISTENCE, attempts).await.ok_or_else(|| format!("waited in vain for `{what}`"))
-    }
-
-    /// An earlier attempt may have done it, so a table that is not where it should be is no failure.
-    async fn change(&self, sql: &str) -> Result<(), String> {
-        let change = |peer: Peer| {
-            let (sql, id) = (sql.to_owned(), self.dice.word());
-            async move {
-                let after = run_sql(peer.clone(), "SELECT 1".into(), Options::default()).await?.snapshot;
-                run_sql(peer, sql, Options { once: Some(Ticket { id, after }), ..Options::default() }).await
-            }
-        };
-        let reply = self.insist(sql, change).await?.map(|answer| answer.snapshot);
-        tracing::info!(sql, ?reply);
-        match reply {
-            Ok(_) | Err(Error::UnknownTable(_) | Error::NotInTrash(_)) => Ok(()),
-            Err(error) => Err(format!("`{sql}` got {error:?}")),
-        }
     }
 
     async fn fill(&self, name: &str, sequence: u64, rows: &[Row]) -> Result<(), String> {
