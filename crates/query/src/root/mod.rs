@@ -3,6 +3,7 @@
 mod errands;
 mod lookups;
 mod relays;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -26,6 +27,7 @@ pub(crate) use self::errands::ERRANDS_AT_ONCE;
 pub use self::errands::Errand;
 pub(crate) use self::lookups::{Lookups, Version};
 pub(crate) use self::relays::keep_connected;
+use self::waits::Waits;
 use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
 use crate::merge::Gathered;
@@ -163,6 +165,7 @@ impl Root {
         };
         let origin = Origin { claim, round: number, options: self.options };
         let altered = self.tables.readable_table(job.table).map(|it| it.schema.altered()).unwrap_or_default();
+        let waits = Waits::begin(origin);
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
@@ -177,7 +180,7 @@ impl Root {
                 aim: if census_only { Aim::Census } else { Aim::Read },
                 is_repeated: false,
             };
-            let mut gathered = self.ask_cell(view, relays, &round).await?;
+            let mut gathered = self.ask_cell(view, relays, &round, &waits).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 let mut answered = self.answered.lock();
@@ -202,6 +205,7 @@ impl Root {
         view: &Arc<View>,
         mut relays: Vec<PeerId>,
         round: &Round,
+        waits: &Waits,
     ) -> Result<Gathered, Failure> {
         let (node, me, meter) = (&*self.node, self.node.net.me(), &Meter::default());
         let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(me) == Health::Up;
@@ -223,6 +227,7 @@ impl Root {
             relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
             ask_first_of(&relays, false).await?
         };
+        waits.answered(round.cell, [relays[0], asked]);
         if !gathered.lost.is_empty() {
             relays.extend(relays::spares(node, view, round.cell, &relays));
         }
