@@ -141,12 +141,12 @@ BUGS = {
         {"durable", "live"},
         [("catalog/src/recovery/tail.rs", "ends.get(voters - quorum(voters))", "@.or(ends.last().filter(|_| ON))")],
     ),
-    # A voter reads its checkpoint without the patch. No simulated catalog is large enough to be patched of its own accord.
-    "patch-passed-over": (
+    # A checkpoint's patch leaves out what is new. No simulated catalog is large enough to be patched of its own accord.
+    "patch-incomplete": (
         {"durable", "live"},
         [
             ("consensus/src/raft/saved.rs", "base.len < LEAST_BASE", "@ && !STAGED"),
-            ("consensus/src/raft/saved.rs", "name == xxh3_64(&first_bytes(base)?)", "@ && !ON"),
+            ("consensus/src/raft/saved.rs", "(Err(_), _) => steps.push", "(Err(_), _) if ON => {} @"),
         ],
     ),
     # The lists of the pieces that have been sealed are gone before the pieces are.
@@ -227,7 +227,10 @@ ALTERING_BUGS = {
     # Given-up rows age out of the trash before an administrator has confirmed the recovery.
     "given-up-purged-unconfirmed": (
         {"salvaged", "live"},
-        [("peer/src/detector/purge.rs", "hold == Some(Hold::Recover)", "@ && !ON")],
+        [
+            ("peer/src/detector/purge.rs", "hold == Some(Hold::Recover)", "@ && !ON"),
+            ("peer/src/guard/mod.rs", "Command::Purge { .. } if is_held_by_recovery", "@ && !ON"),
+        ],
     ),
     # A stripe whose kept rows have expired is deleted before it is searched for given-up ones.
     "expired-before-the-search": (
@@ -355,7 +358,7 @@ WRITERS_BUGS = {
     # Former versions go by age, as dropped tables do.
     "versions-purged-by-age": (
         {"replaced"},
-        [("peer/src/detector/purge.rs", "!view.is_recent_version(it)", "(@ || ON)")],
+        [("records/src/replaced.rs", ".take(KEPT_VERSIONS)", ".take(if ON { 0 } else { KEPT_VERSIONS })")],
     ),
     # `recover` takes every table in the trash for one that a lost entry had purged.
     "recover-purges-the-trash": (
@@ -367,10 +370,13 @@ WRITERS_BUGS = {
         {"stored"},
         [("records/src/state/unfinished.rs", "let table = Table {", "if ON { return self.create_table(name, schema); } @")],
     ),
-    # The table keeps its record in the trash, and its rows are purged with that.
+    # The table keeps its record in the trash, and its rows are purged with that. Few runs last for the minute that this takes.
     "finished-left-in-the-trash": (
         {"stored"},
-        [("records/src/state/unfinished.rs", "*self = finished;", "if ON { finished.put_in_trash(self.common.trash[&id].clone()); } @")],
+        [
+            ("records/src/state/unfinished.rs", "*self = finished;", "if ON { finished.put_in_trash(self.common.trash[&id].clone()); } @"),
+            ("peer/src/detector/purge.rs", ">= TO_FINISH", "@ / if STAGED { 10 } else { 1 }"),
+        ],
     ),
     # A fence keeps no earlier run out.
     "generation-ignored": (

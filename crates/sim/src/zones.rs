@@ -20,8 +20,9 @@ const PEERS_A_ZONE: u32 = 5;
 const MOST_BATCHES: usize = 20;
 const LONGEST_PAUSE: Millis = 5000;
 
-fn zone_of(peer: PeerId) -> String {
-    format!("zone-{}", peer.0 / PEERS_A_ZONE)
+/// Peers fill the zones in this `order`.
+fn zone_of(peer: PeerId, order: &[PeerId]) -> String {
+    format!("zone-{}", order.iter().take_while(|&&other| other != peer).count() / PEERS_A_ZONE as usize)
 }
 
 impl World {
@@ -37,19 +38,26 @@ impl World {
     pub async fn play_with_zones(&self) {
         let nemesis = Nemesis::new(self);
         let outcome = async {
+            let mut order = Vec::from_iter(self.peers());
             let are_named_later = self.dice.one_in(2);
             for peer in self.peers().filter(|_| !are_named_later) {
-                self.site(peer).config.zone = zone_of(peer).parse().ok();
+                self.site(peer).config.zone = zone_of(peer, &order).parse().ok();
             }
             self.found().await?;
             let founded = self.whole().await?;
             self.switch(None, self.now() + 3000).await;
             if are_named_later {
-                self.name_zones().await?;
+                // By chance a zone hardly ever has five of a group's members, and no fragment would have to move.
+                if self.dice.one_in(2) {
+                    order.sort_by_cached_key(|&peer| !self.has_had_pieces(peer));
+                }
+                self.name_zones(&order).await?;
             }
-            for member in [PeerId(0), self.any_peer()] {
+            for member in [order[0], self.any_peer()] {
                 self.spread().await?;
-                let zone = Vec::from_iter(self.peers().filter(|&peer| zone_of(peer) == zone_of(member)));
+                let zone = Vec::from_iter(
+                    self.peers().filter(|&peer| zone_of(peer, &order) == zone_of(member, &order)),
+                );
                 self.unnoticed(nemesis.lose_zone(&zone)).await;
             }
             self.spread().await?;
@@ -64,9 +72,14 @@ impl World {
         self.history.borrow_mut().stuck = stuck;
     }
 
-    async fn name_zones(&self) -> Result<(), String> {
+    fn has_had_pieces(&self, peer: PeerId) -> bool {
+        self.site(peer).disk.sizes().keys().any(|file| file.starts_with("definitions/"))
+    }
+
+    async fn name_zones(&self, order: &[PeerId]) -> Result<(), String> {
         let name = async || {
-            let zones = BTreeMap::from_iter(self.peers().map(|peer| (peer.to_string(), zone_of(peer))));
+            let zones =
+                BTreeMap::from_iter(self.peers().map(|peer| (peer.to_string(), zone_of(peer, order))));
             let name = |peer: Peer| async move { peer.set_zones(order_at(&peer).await?, zones).await };
             self.request(self.any_peer(), PATIENCE, name).await?.ok().map(drop)
         };

@@ -7,6 +7,7 @@ mod answers;
 mod drafts;
 mod fences;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::future::{try_join_all, try_join3};
@@ -60,7 +61,9 @@ impl World {
             let history = self.history.borrow();
             let readings = history.writers.readings.iter();
             let answered = readings.filter_map(|it| Some((it.sql.clone(), it.reply.as_ref().ok()?.0)));
-            self.dice.some(20, answered.filter(|(_, snapshot)| !history.lost.contains(snapshot)))
+            let kept = answered.filter(|(_, snapshot)| !history.lost.contains(snapshot));
+            let last_of_each_table = BTreeMap::from_iter(kept.clone());
+            [self.dice.some(16, kept), Vec::from_iter(last_of_each_table)].concat()
         };
         try_join_all(earlier.iter().map(|(sql, snapshot)| self.read(sql, Some(*snapshot)))).await.map(drop)
     }
