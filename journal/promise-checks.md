@@ -454,4 +454,4 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked
 
-[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 73, 265 and 285.
+[The check's README](../tools/promises/README.md#what-is-checked-only-in-part) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 73, 265 and 285.

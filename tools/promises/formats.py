@@ -261,23 +261,29 @@ class Driver(Client):
                     break
         return 0.2
 
+    def fetch(self, connection, sql):
+        """The columns' names and types, and the rows."""
+        name, time = self.rng.choice(("", "", "rows")), r"'(\d{4}-[^']*)'"
+        text, parameters = re.sub(time, "%s", sql.replace("%", "%%")), [*map(datetime.datetime.fromisoformat, re.findall(time, sql))]
+        with connection.transaction() if name else contextlib.nullcontext(), connection.cursor(name, binary=self.rng.random() < 0.5) as cursor:
+            cursor.execute(text, parameters, **({} if name else {"prepare": self.rng.random() < 0.5}))
+            rows = [row for rows in iter(lambda: cursor.fetchmany(97), []) for row in rows]
+            return [(it.name, it.type_code) for it in cursor.description], rows
+
     def perform(self, connection, sql):
         def plain(value):
             return int(value) if isinstance(value, decimal.Decimal) else value.isoformat() if isinstance(value, datetime.datetime) else value
 
-        self.notices, name, time = [], self.rng.choice(("", "", "rows")), r"'(\d{4}-[^']*)'"
-        text, parameters = re.sub(time, "%s", sql.replace("%", "%%")), [*map(datetime.datetime.fromisoformat, re.findall(time, sql))]
+        self.notices = []
         try:
-            with connection.transaction() if name else contextlib.nullcontext(), connection.cursor(name, binary=self.rng.random() < 0.5) as cursor:
-                cursor.execute(text, parameters, **({} if name else {"prepare": self.rng.random() < 0.5}))
-                rows = [row for rows in iter(lambda: cursor.fetchmany(97), []) for row in rows]
-                columns = [{"name": it.name, "type": "TIMESTAMP" if it.type_code == pgwire.TIMESTAMP else ""} for it in cursor.description]
+            columns, rows = self.fetch(connection, sql)
         except need("psycopg").Error as error:
             if not error.sqlstate:
                 return {"failure": "unanswered"}
             return {"status": 0, "body": {"error": {"code": pgwire.CODES.get(error.sqlstate, error.sqlstate), "message": str(error), "sqlstate": error.sqlstate}}}
         return {"status": 200, "body": {
-            "columns": columns, "rows": [[*map(plain, row)] for row in rows], "snapshot": int(connection.info.parameter_status("shardcount.snapshot")),
+            "columns": [{"name": name, "type": "TIMESTAMP" if oid == pgwire.TIMESTAMP else ""} for name, oid in columns],
+            "rows": [[*map(plain, row)] for row in rows], "snapshot": int(connection.info.parameter_status("shardcount.snapshot")),
             "retained_from": dict(re.findall(r"rows of (\w+) are retained from ([^;]+)", ";".join(self.notices)))}}
 
 

@@ -1,11 +1,18 @@
-"""A scenario in which a listener's peer is stopped in good order, and so may lose nothing."""
+"""Scenarios in which a listener's peer is stopped or killed."""
+import re
 import signal
+import socket
+import struct
+import time
 
 import feeds
+import judge
+from formats import flow_set
 from nemesis import Nemesis
+from peers import address
 from restoring import answer, scenario
 
-STOPPED = "91 a stopped listener"
+STOPPED, REMEMBERED = "91 a stopped listener", "92 a listener's memory"
 
 
 def stop_with_a_queue(n: Nemesis, peer: str, number: int) -> bool:
@@ -35,3 +42,30 @@ def stopped_listeners(n: Nemesis) -> None:
     peer, = n.some(1)
     clean = [stop_with_a_queue(n, peer, number) for number, _ in enumerate(n.rounds(at_least=3))]
     n.expect(STOPPED, "whether any stop committed all", any(clean), True)
+
+
+@scenario(20)
+def restarted_listeners(n: Nemesis) -> None:
+    """An exporter sends its template and rate once, and then a flow's running totals. The listener's peer is restarted between them, while others fail."""
+    rate, (peer,) = 100, n.some(1)
+    for sql in re.sub(r"--.*", "", n.cluster.command("schema", "flows")).split(";")[:-1]:
+        n.settle("/v1/sql", {"sql": sql})
+    n.kill([peer])
+    n.cluster.configure(peer, listeners=[{"protocol": "netflow", "listen": f"{address(peer)}:4739", "allow": ["127.0.0.0/8"]}])
+    n.mend()
+    # IPFIX: a flow's addresses, start and totals of bytes and packets; and an option with the rate of the whole domain.
+    first = (flow_set(2, struct.pack("!12H", 256, 5, 8, 4, 12, 4, 150, 4, 85, 8, 86, 8))
+             + flow_set(3, struct.pack("!7H", 257, 2, 1, 149, 4, 34, 4)) + flow_set(257, struct.pack("!II", 1, rate)))
+    start = int(time.time()) + 1
+    with socket.socket(type=socket.SOCK_DGRAM) as udp:
+        for count, end in enumerate(n.rounds(signal.SIGTERM, signal.SIGKILL, at_least=5), 1):
+            sets = first * (count == 1) + flow_set(256, bytes([10, 0, 0, 1, 10, 0, 0, 2]) + struct.pack("!IQQ", start, 1000 * count ** 2, count))
+            udp.sendto(struct.pack("!HH3I", 10, 16 + len(sets), int(time.time()), count * (count > 1), 1) + sets, (address(peer), 4739))
+            feeds.count(n, REMEMBERED, "SELECT sum(bytes), count(*), sum(packets) FROM flows", [rate * 1000 * count ** 2, count, rate * count])
+            n.rest(3, 4)
+            n.rng.choice((n.kill, n.pause))([voter for voter in n.voters() if voter != peer][:2])
+            n.impair("stop", [peer])
+            n.killed.add(peer)
+            n.cluster.send([peer], end)
+            n.run.require(judge.AVAILABLE, f"{peer} to end", lambda: not n.cluster.alive(peer))
+            n.mend()

@@ -10,7 +10,7 @@ import scenarios
 import tables
 from latecomers import late_and_unmarked
 from nemesis import Nemesis
-from scenarios import DAY, UNREPEATED, strand
+from scenarios import DAY, UNREPEATED, restart_with_cap, strand
 
 from audit import history
 from audit.history import field, outcome, snapshot
@@ -140,6 +140,39 @@ def slips(n: Nemesis) -> None:
         ledger.check_retries()
         ledger.check_rows(f"after the {slip} was taken back")
         n.mend(repaired=True)
+
+
+@scenario(20, "--trash-seconds", DAY, "--grace-seconds", 3600)
+def full_trash(n: Nemesis) -> None:
+    """Four full disks purge nothing. When all are full a dropped table goes, and the rows that a shorter retention has expired still come back."""
+    def has_dropped(status: Event) -> bool:
+        return any(entry["table"] == "dropped" for entry in status["trash"])
+
+    ledger = Ledger(n)
+    answer(n, judge.AVAILABLE, "CREATE TABLE IF NOT EXISTS dropped (a INT, b INT)")
+    for sequence in range(1, 13):
+        ledger.append()
+        n.settle(f"/v1/tables/dropped/rows?producer=clerk&sequence={sequence}", b"a,b\n1,2\n")
+    answer(n, TRASH, "ALTER TABLE ledger SET (retention = '7 days')")
+    n.run.require(judge.HORIZON, "rows to expire", lambda: answer(n, TRASH, "SELECT count(*) FROM ledger").get("retained_from"))
+    answer(n, TRASH, "DROP TABLE IF EXISTS dropped")
+    try:
+        restart_with_cap(n, n.voters()[:4], 60 << 10)
+        n.mend()
+        n.status(lambda status: len(status["peers"]["full"]) == 4, judge.CAPS, "four peers to be listed as full")
+        n.rest(15, 16)
+        n.expect(TRASH, "whether a dropped table outlasts four full disks", has_dropped(n.status(bool, judge.STATUS, "the status")), True)
+        restart_with_cap(n, n.everyone(), 60 << 10)
+        n.mend()
+        n.kill(n.voters()[:2])
+        n.status(lambda status: not has_dropped(status), TRASH, "full disks to purge the dropped table", 120)
+        n.rest(10, 11)
+    finally:
+        restart_with_cap(n, n.everyone(), None)
+    n.mend(repaired=True)
+    n.wipe(n.some(4))
+    answer(n, TRASH, "ALTER TABLE ledger RESET (retention)")
+    ledger.check_rows("after the disks were full")
 
 
 def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, str]]) -> None:

@@ -102,10 +102,7 @@ def stop(n: Nemesis, batch: list[str]) -> None:
     n.status(lambda status: not set(status["catalog"]["voters"]) & set(batch), ROLLOUT, "their votes to have been handed over", 3)
 
 
-@scenario(42, "--cell-size", 21, "--grace-seconds", 900)
-def rollout(n: Nemesis) -> None:
-    """All peers are stopped and started in the batches that the cluster names. Beside every fourth batch, two more peers are killed."""
-    n.rest(8, 10)
+def restart_in_batches(n: Nemesis) -> None:
     left = n.everyone()
     for count in range(MOST_BATCHES):
         if not left:
@@ -119,3 +116,17 @@ def rollout(n: Nemesis) -> None:
             n.mend()
         left = [peer for peer in left if peer not in batch]
     n.expect(ROLLOUT, f"the peers that are left after {MOST_BATCHES} batches", left, [])
+
+
+@scenario(42, "--cell-size", 21, "--grace-seconds", 900)
+def rollout(n: Nemesis) -> None:
+    """All peers are stopped and started in the batches that the cluster names. Beside every fourth batch, two more peers are killed."""
+    n.rest(8, 10)
+    restart_in_batches(n)
+
+
+@scenario(42, "--grace-seconds", 900)
+def rollout_among_moves(n: Nemesis) -> None:
+    """As `rollout`, in one cell that is large enough to gain groups, and from a moment at which stripes are moving to them."""
+    n.status(lambda status: status["stripes"]["moving"], judge.UNTESTED, "stripes to move", 120)
+    restart_in_batches(n)

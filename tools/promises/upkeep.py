@@ -1,4 +1,5 @@
 """Scenarios of an operator's work among faults, of frayed networks, and of answers that must never change."""
+import contextlib
 import itertools
 import shutil
 import statistics
@@ -344,7 +345,11 @@ def large_machines(n):
 
 
 def stored_files(n, peer):
-    return {file: (file.stat().st_ino, file.stat().st_size) for file in n.cluster.files(peer) if "catalog" not in file.parts}
+    found = {}
+    for file in (file for file in n.cluster.files(peer) if "catalog" not in file.parts):
+        with contextlib.suppress(FileNotFoundError):  # a running peer deletes files meanwhile
+            found[file] = ((stat := file.stat()).st_ino, stat.st_size)
+    return found
 
 
 @scenario(20, "--grace-seconds", 3600, "--scrub-seconds", 10, without=("remake", "retention", "rollup"))
@@ -364,7 +369,7 @@ def unread_rot(n):
         n.impair("rot", members[:4])
         for file, (_, size) in (it for peer in members[:4] for it in stored_files(n, peer).items()):
             if size > 200:
-                with open(file, "r+b") as handle:
+                with contextlib.suppress(FileNotFoundError), open(file, "r+b") as handle:
                     handle.seek(at := n.rng.randrange(size))
                     byte, = handle.read(1)
                     handle.seek(at)

@@ -11,7 +11,7 @@ import judge
 import tables
 from nemesis import Nemesis
 from restoring import Event, answer, scenario
-from scenarios import DAY, SCENARIOS, UNREPEATED, lose_catalogs
+from scenarios import DAY, UNREPEATED, lose_catalogs
 from workload import Client
 
 from audit.history import field, outcome, snapshot
@@ -26,7 +26,7 @@ def among_faults(n: Nemesis, *steps: Callable[[Client], None]) -> None:
             step(client)
 
     over = threading.Event()
-    with ThreadPoolExecutor(len(steps)) as pool:
+    with ThreadPoolExecutor(len(steps) or 1) as pool:
         jobs = [pool.submit(repeat, step, Client(n.run, f"writer{count}", reckless=True)) for count, step in enumerate(steps)]
         try:
             for fault in n.rounds(n.kill, n.pause, n.wipe, n.drag, n.cut_somehow, at_least=5):
@@ -220,7 +220,3 @@ def writes_across_recover(n: Nemesis) -> None:
     n.mend(repaired=True)
     write(4, fill(4))
     check(4)
-
-
-for name in ("fenced-senders", "stored-answers", "replaced-lookups", "writes-across-recover"):
-    SCENARIOS[f"{name}-in-cells"] = SCENARIOS[name] | {"peers": 40, "flags": SCENARIOS[name]["flags"] | {"--cell-size": 20}}

@@ -1,0 +1,49 @@
+"""When each part of the whole check runs, on which cores, and whether its files are on a disk or in memory."""
+import os
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+# These limit pauses to 5 s. They run one after another, on a quarter of the cores that nothing else gets meanwhile.
+TIMED = ("zone-outages", "zones-after-an-upgrade", "rollout", "rollout-among-moves")
+FEWEST_OWN_CORES = 4
+# These take longest, so they start first. Their repeats count too.
+LONG = ("crowds", "floods", "long-queries")
+# In memory a sync takes no time, and files are read by another call. These are about disks, or are the plain cases of the others.
+ON_A_DISK = ("audit:", "harder:", "calm", "storm", "caps", "all-full", "filled-to-the-cap", "full-trash", "freed-room", "rot", "unread-rot",
+             "read-errors", "write-errors", "dead-disks", "large-stripes", "registered-fragments", "patched-checkpoints", "upgrade")
+
+
+def needs_a_disk(name: str) -> bool:
+    return name.removeprefix("forced:").startswith(ON_A_DISK)
+
+
+def in_order(names: list[str], first: list[str]) -> list[str]:
+    """A scenario's repeats load the machine as it does, so the order spreads them out."""
+    ranks = {name: place * 0.618034 % 1 for place, name in enumerate(names)}
+    return sorted(names, key=lambda name: (name not in first, not name.removeprefix("forced:").startswith(LONG), ranks[name]))
+
+
+def run(names: list[str], jobs: int, passes: Callable[[str, list[int]], bool]) -> list[str]:
+    """Calls `passes` with each name and the cores for it, so many at a time. Returns the names that failed."""
+    def work(queue: deque[str], cores: Callable[[], list[int]]) -> None:
+        while True:
+            try:
+                name = queue.popleft()
+            except IndexError:
+                return
+            if passes(name, cores()):
+                passed.add(name)
+
+    passed: set[str] = set()
+    timed, others = deque(name for name in names if name in TIMED), deque(name for name in names if name not in TIMED)
+    every = sorted(os.sched_getaffinity(0))
+    own = every[:len(every) // 4]
+    if len(own) < FEWEST_OWN_CORES:
+        work(timed, lambda: every)
+    with ThreadPoolExecutor(jobs) as pool:
+        lane = pool.submit(work, timed, lambda: own)
+        workers = [pool.submit(work, others, lambda: every if lane.done() else every[len(own):]) for _ in range(jobs)]
+    for worker in (lane, *workers):
+        worker.result()
+    return [name for name in names if name not in passed]
