@@ -369,6 +369,52 @@ By reading, by one who had written neither them nor the code.
 - **`tools/rollout.py` is less strict in its workload.** Its stripes were made larger so that no rebalancing falls into a step, and it no longer counts copies for stripes that had under 14 files.
   A step with no restart had as many copies, so the old count was wrong. But nothing now tries a rollout while a new home is being filled.
 
+## On a5d66328
+
+Run by one who had not written the code, on six cores that builds used too.
+
+On seed 91001, the four scenarios that had been left failing passed: `frayed`, `forced:frayed`, `forced:storm-in-cells` and `forced:dead-disks`. So did `late-and-unmarked`, `listener-and-load` and `long-queries`.
+Both `one-by-one` passed on 91004. `unread-rot` now allows for a file that is deleted while it lists or damages them, and passed on 91002.
+
+The list gained promises 100 to 109, and its last column names today's scenarios. Four places where the documents promised less are gone, since their bugs are mended. The check grew from 175 parts to 198:
+
+| new | what had no scenario |
+| --- | --- |
+| `copies`, `definitions` | `COPY TO STDOUT` and `SHOW CREATE`, both in two cells |
+| `tokens-at-once` | a token with heavy queries beside another |
+| `routing-table` | 1.18 million prefixes, where the most had been 60,000. It samples private memory, which peaked at 215 MiB in one run |
+| `full-trash` | what full disks purge, and what they spare |
+| `restarted-listeners` | templates, rates and running totals across restarts |
+| `rollout-among-moves` | a rollout that begins while stripes move |
+| `five-cells`, and 15 repeats in two cells | more than two cells; and power cuts, rot, old voters, late appends, loads and the trash beyond one |
+
+On seeds 91002, 91003 and 91005, these and 16 older parts ran 44 times in all, and passed 38 times. No answer was wrong, and no row was lost. No bug was planted to see the new ones fail.
+
+- **`stolen-peer`: 64.** What is left of bug 53.
+- **`routing-table-in-cells`: 103.** Four joins timed out after 30 s each. The scenario got 0.7 of a core for its 40 peers. With 2.1 cores the same seed passed, and no join took over 12 s.
+- **`listener-and-load-in-cells`: 70.** The resumed load did not end in 180 s, on 0.6 of a core, while other appends took 1.3 s. With 1.5 cores and the same seed it took 19 s.
+- **`long-queries-in-cells`: 25.** Repair did not end within 90 s. It had not stalled: the degraded stripes fell steadily from 444 to 69. The query itself was right after 277 s. It passed on 91005.
+- **`tokens-at-once`: 102.** The heavy queries were not answered in 60 s, on 0.7 of a core. Each was given about 1 to 2 s of CPU before its 30 s ran out. It had passed on 91002, with 1.8 cores.
+- **`stopping`** could not be set up: its endless query did not get a twentieth of a core on four peers.
+
+The last five are put down to a lack of CPU. Scans run at a low priority, so they starve first. That is inferred from the figures above, and was not shown by a profile.
+On the starved machine, the CPU that `shardcount queries` lists for a statement also rose to 15 s and fell to 3 s, since a step that has not ended counts by the clock.
+
+### Changes to tests from c4b5c180 on, reviewed
+
+By reading, by one who had written neither them nor the code.
+
+- **`test_routing_tables.py` (1ffa73b7) is less strict.** It takes the program's pages at the end off the peak. So its figure can only be too low, where the old one could only be too high, by up to the 42 MiB that the queries map.
+  The old figure was wrong, and the new one was measured to be at most 6 MiB low. `routing-table` holds sampled private memory to the same 256 MiB.
+- **`test_hops_in_a_row.py` is less strict, and still has no successor.** In three steps it went from the median of nine under the limit plus 1 to the best of 61 under the limit plus 1.5.
+  It catches a round trip that is added to every query, and none that is added to most. The changelog claims only the best case.
+- **`test_add_column.py` is as strict in two tests, and less in one.** The two refusals stand as near the limit of 40 MiB as they did to 16. The table of NULLs has its old size, so no test reads a full one.
+- **`tools/rollout.py` is less strict in its workload,** whose larger stripes keep new groups out of a step. `rollout-among-moves` now has that case, with the same limits on failures and pauses, on 42 peers. It counts no copies.
+- **Its later verdict is stricter on repair, and less strict on rebalancing.** A fragment that is rebuilt in place now counts. Whole stripes that move after the step pass, even if the restarts caused that. The old verdict was wrong, since it failed with no restart.
+- **`test_repair_during_a_move.py` (c6c41c31) is as strict.** Its bodies are unchanged, and it now asserts on the disks the state that it needs. It no longer meets long chains of removals by chance.
+- **The rig of `rebuild/tests/searches` (34545323) is as strict.** Its peers wait 2 s for a ping, not 20 ms. The tests assert rows and bytes, not times, and a frozen member must still be passed over.
+  `test_records_on_one_disk.py` reads the same files, of frozen peers.
+
 ## The other failures
 
 - **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on

@@ -4,11 +4,14 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-# These limit pauses to 5 s. They run one after another, on a quarter of the cores that nothing else gets meanwhile.
-TIMED = ("zone-outages", "zones-after-an-upgrade", "rollout", "rollout-among-moves")
+# The first four limit pauses to 5 s. The others wait for long scans, whose threads have a low priority and starve beside other work.
+# All run one after another, on a fifth of the cores that nothing else gets meanwhile. With too few cores they run before the rest.
+TIMED = """zone-outages zones-after-an-upgrade rollout rollout-among-moves stopping long-queries long-queries-in-cells
+    tokens-at-once tokens-at-once-in-cells routing-table routing-table-in-cells""".split()
 FEWEST_OWN_CORES = 4
-# These take longest, so they start first. Their repeats count too.
-LONG = ("crowds", "floods", "long-queries")
+# Names that begin so take longest, and start first.
+LONG = ("crowds", "floods", "late-changes", "late-across-recover", "late-appends", "one-by-one", "five-wiped", "dead-disks", "silent-voters",
+        "rotten-voters", "machines", "patched-checkpoints", "registered-fragments", "frayed", "splits", "strangers", "privacy", "bodies", "five-cells")
 # In memory a sync takes no time, and files are read by another call. These are about disks, or are the plain cases of the others.
 ON_A_DISK = ("audit:", "harder:", "calm", "storm", "caps", "all-full", "filled-to-the-cap", "full-trash", "freed-room", "rot", "unread-rot",
              "read-errors", "write-errors", "dead-disks", "large-stripes", "registered-fragments", "patched-checkpoints", "upgrade")
@@ -38,7 +41,7 @@ def run(names: list[str], jobs: int, passes: Callable[[str, list[int]], bool]) -
     passed: set[str] = set()
     timed, others = deque(name for name in names if name in TIMED), deque(name for name in names if name not in TIMED)
     every = sorted(os.sched_getaffinity(0))
-    own = every[:len(every) // 4]
+    own = every[:len(every) // 5]
     if len(own) < FEWEST_OWN_CORES:
         work(timed, lambda: every)
     with ThreadPoolExecutor(jobs) as pool:
