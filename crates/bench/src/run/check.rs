@@ -23,6 +23,8 @@ use crate::report::Outcome;
 
 /// Their packed groups, 180 MB over 6 million rows, wait until all are exchanged.
 const QUESTIONS_IN_AN_EXCHANGE: usize = 1_050;
+/// Each sends a parcel to every other, and the owner of a large question merges them all. More would only lengthen that.
+const MOST_WORKERS: usize = 250;
 /// Some of these have nearly a group for each row.
 const UNFORESEEN_A_CORE_AT_ONCE: usize = 8;
 
@@ -57,8 +59,9 @@ impl Run {
 
     /// The leader gets the right answer to each task that could be worked out, by its place.
     async fn expect(&mut self, tasks: &[Task]) -> Result<BTreeMap<usize, Expected>, Error> {
-        let (workers, stop) =
+        let (mut workers, stop) =
             (self.workers().await?, self.stop_after(Duration::from_secs(self.settings.check_limit)));
+        workers.truncate(MOST_WORKERS);
         let seat_of = |machine| workers.iter().position(|&worker| worker == machine);
         let mut hands = self.ledger.deal(workers.len());
         let hand =

@@ -192,7 +192,7 @@ impl Root {
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, self.node.net.me(), ask.page());
+        let cells = relays::of_all_cells(view, &self.node.catalog.voters(), self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)

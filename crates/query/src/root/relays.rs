@@ -18,12 +18,17 @@ const PAGE_RELAYS: usize = 8;
 const RECONNECT_EVERY: Duration = Duration::from_secs(5);
 
 /// Each cell with its relays, in the order in which `root` should ask them for a `page`.
-pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellId, Vec<PeerId>)> {
-    let mut busy = BTreeSet::new();
+pub(crate) fn of_all_cells(
+    view: &View,
+    voters: &[PeerId],
+    root: PeerId,
+    page: usize,
+) -> Vec<(CellId, Vec<PeerId>)> {
+    // A query waits for its slowest relay, and peers of one domain may share a core. A voter takes as much of it as several relays.
+    let domain = |&peer: &PeerId| view.domain(peer);
+    let mut busy = BTreeSet::from_iter(voters.iter().map(domain));
     let choose = |cell| {
         let mut relays = view.feeders(cell);
-        // A query waits for its slowest relay, and peers of one domain may share a core.
-        let domain = |&relay: &PeerId| view.domain(relay);
         rotate(&mut relays, root.0 as usize);
         relays.sort_by_key(|relay| busy.contains(&domain(relay)));
         busy.extend(relays.first().map(domain));
