@@ -8,3 +8,57 @@ the catalog's commits and feeds, a root's 64 relays, and the chance that some pe
 1. Does the fleet carry all the appends and 20,000 queries an hour, and what does a slow query wait for? 250 machines of two cores, which is half the fleet's CPU. The seventh kept 28% of its cores busy, so that should do.
 2. Can it load and read 300,000 stripes? The same machines.
 3. What are the final code's figures at the fleet's full CPU?
+
+## On 250 machines of two cores
+
+a5d66328, with more logging. Each machine had 36 peers with the default settings, and the analysts' had four cores. 1.5 billion rows in 7,000 stripes, 120,000 more a second from 9,000 producers, and 20,000 queries an hour.
+In the rough run one machine was destroyed after about 35 s, and the catalog's leader was killed after 70. Each is one run. It took 135 core-hours, and [results/nine-thousand](results/nine-thousand) has the reports.
+
+| median, p99 in ms | queries | dashboard | adhoc | heavy | the whole mix | acknowledgement | cores busy, of 502 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 400 | 373, 2,114 | 430, 2,467 | 1,205, 4,465 | 450, **2,926** | 187, 1,204 | 231 |
+| rough | 600 | 520, 3,580 | 701, 4,460 | 2,196, 8,801 | 692, **6,488** | 255, 3,486 | 268 |
+
+Every answer was checked. None was wrong, and no query failed or was refused. Rough, 0.15% of the attempts to append were. [The last time](fleet.md) that 9,000 peers ran, on half these cores, one query a second overloaded them.
+
+### Where the CPU goes
+
+Each machine's peers were sampled every second. A least-squares fit of their CPU on the queries that were running gives these costs, which are rough for the rarer queries.
+
+| | CPU-seconds each | share |
+| --- | --- | --- |
+| appends, the catalog and idling | 51 a second | 44% |
+| a dashboard | 5.8 | 15% |
+| a week of `top_networks` | 85 | 9% |
+| of `top_destinations` | 75 | 4% |
+| of `top_subscribers` | 63 | 6% |
+| of `subscribers_by_app` | 49 | 5% |
+| all others | | 17% |
+
+280 peers on one machine, with as many rows for each, take about half as much for a row of those four. Their profiles are flat: the dearest function has 9 to 24%. The peers are under half of what keeps a machine busy. The rest is its tunnel, its kernel and the load.
+
+### What a slow query waits for
+
+Roots now log each round's median and last cells (`query::root::waits`). The rounds of the calm run, in ms:
+
+| | p10 | median | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| the median cell | 41 | 115 | 518 | 1,462 |
+| the third last | 83 | 262 | 987 | 2,321 |
+| the last | 112 | 348 | 1,259 | 2,510 |
+| then the root's merging | 0 | 1 | 8 | 51 |
+
+1. **Bunches of heavy queries set the p99.** The peers got at most about 195 cores, and had 90 of them to spare. Four week-long tops within two seconds bring 280 CPU-seconds, and each took 6 to 9 s. Every cell is slow then.
+2. **A few slow machines set the median.** The last cell takes three times as long as the median one. In each of 38 and 33 of 199 slow rounds, the last call involved one of two machines, which lost a third of their time to the host.
+3. **One feeder beside a voter was the last relay in 104 of 1,183 rounds,** where its fair share is six. Roots now prefer a feeder on another machine than a voter's. That gain was not measured by itself. The table bounds it at a quarter of the median.
+
+**Wrong guesses.** We had expected the root's 64 replies and the catalog's leader to be the limits. The root merges in 1 ms, and the leader took 15% of a core. We then blamed the rough run's storms on the lost machine and the dead leader, which they followed by some seconds.
+The fit explains most of each by the queries that happened to be asked.
+
+**Not built.** New homes could avoid the voters' machines while a cell has idle peers, as half of these were. A real week puts every peer in four groups, so that would help only the benchmark.
+A root could remember its slow relays, but it sees a query only every 11 s, and each change costs a handshake.
+
+### Small stripes
+
+With `--stripe-rows 2000`, the load **collapsed** at 35,000 stripes. It fell from 11 million rows a second to about one, and to none for 15 s at a time. No peer died and there was no election.
+The leader sent 31 to 46 MB a second while almost nothing was acknowledged. We stopped it after 95 s.
