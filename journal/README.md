@@ -163,4 +163,5 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)
+- [9,000 peers under the full load](nine-thousand.md)
 - [Switches that are off by default, and gain no speed](switches.md)
