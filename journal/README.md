@@ -149,6 +149,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
+- [Installing outside the checkout](installing.md)
 
 ## Testing and measuring
 

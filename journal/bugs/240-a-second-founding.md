@@ -28,4 +28,4 @@ A machine that is put back to before the founding, with the permit and without t
 A tester then showed that p0 never sees the note under the shipped unit, which hands it a copy of its file in another directory. So `found` also sets `found_was_run` in the file itself, in place.
 That key only forbids, so it is safe in any copy. Where the file is read-only, `found` still writes the permit, and says that a hidden one must be deleted by hand. So must it if the file is replaced by one without the key.
 
-The permit has not been tried under systemd itself.
+`found` was [tried under systemd itself](../installing.md#under-a-real-systemd) later.

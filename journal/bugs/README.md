@@ -256,3 +256,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [890](890-two-cells-salvage-one-append.md) | Two cells salvaged the same append | Fixed |
 | [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |
 | [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Fixed |
+| [930](930-unit-on-a-disk-of-its-own.md) | The systemd unit did not start on a disk of its own | Fixed |
