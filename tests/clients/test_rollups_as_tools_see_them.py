@@ -1,6 +1,7 @@
 """Grafana's buckets use rollups, SHOW CREATE TABLE writes them out, and EXPLAIN advises none that would be abandoned."""
 import random
 import re
+import subprocess
 from collections import Counter
 from datetime import datetime, timedelta
 from decimal import Decimal
@@ -23,6 +24,11 @@ def cluster(binary, tmp_path_factory):
 
 def built(cluster):
     return eventually(lambda: (rollups := cluster.status()["rollups"])["pending"] == 0 and rollups, "the rollups")
+
+
+def told_as_abandoned(cluster):
+    printed = subprocess.run([cluster.binary, "status", "--cluster", cluster.directory], capture_output=True, text=True).stdout
+    return set(re.findall(r"rollups +(\w+) is no longer built", printed))
 
 
 def explain(cluster, sql):
@@ -94,3 +100,4 @@ def test_a_rollup_is_advised_only_if_it_would_be_built(cluster):
     assert 2900 < int(re.search(r"about (\d+) so far", plan)[1]) < 3100
     cluster.ask(re.search("CREATE ROLLUP .*", plan)[0])
     assert set(built(cluster)["abandoned"]) == set(doomed)
+    eventually(lambda: told_as_abandoned(cluster) == set(doomed), "`shardcount status` to name them")

@@ -153,6 +153,10 @@ fn describe(status: &Value) {
             println!("salvage   {count} {what}");
         }
     }
+    for (rollup, why) in status["rollups"]["abandoned"].as_object().into_iter().flatten() {
+        let (rollup, why) = (printable(rollup), printable(why.as_str().unwrap_or_default()));
+        println!("rollups   {rollup} is no longer built ({why}): drop it, and create another");
+    }
     for rollup in status["rollups"]["outdated"].as_array().into_iter().flatten().filter_map(Value::as_str) {
         println!("rollups   {rollup} serves fewer queries since an upgrade: drop it and create it again");
     }

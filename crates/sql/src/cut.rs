@@ -81,7 +81,9 @@ fn correlated() -> DataFusionError {
 }
 
 fn raw_rows(how: &str) -> SqlError {
-    SqlError::RawRows(format!("{how} would return raw records; ask for aggregates of them instead"))
+    SqlError::RawRows(format!(
+        "{how} would return raw records; ask for aggregates of them, or for SELECT DISTINCT of some columns"
+    ))
 }
 
 impl Cutter<'_> {

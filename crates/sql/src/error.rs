@@ -177,6 +177,9 @@ impl From<DataFusionError> for SqlError {
                 .downcast_ref::<Self>()
                 .cloned()
                 .unwrap_or_else(|| Self::BadSql(brief(&cause.to_string()))),
+            DataFusionError::NotImplemented(what) if what.contains("array literal") => {
+                Self::unsupported("an array outside ANY and ALL")
+            }
             DataFusionError::NotImplemented(what) => {
                 Self::Unsupported(brief(&format!("not supported: {what}")))
             }

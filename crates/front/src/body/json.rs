@@ -60,7 +60,7 @@ impl Objects {
             self.refusal.take().unwrap_or_else(|| BodyError::Value {
                 place,
                 column: format!("at byte {}", error.column()),
-                flaw: Flaw::Expected("one whole JSON object on the line"),
+                flaw: syntax_flaw(line, error.column()),
             })
         })?;
         if self.ignored_on == self.line && !self.given_on.contains(&self.line) {
@@ -121,6 +121,15 @@ impl<'de> Visitor<'de> for &mut Objects {
         }
         Ok(())
     }
+}
+
+/// Of a line that stops being JSON at this byte, from 1. Python's `json` writes a bare `NaN` or `Infinity`.
+fn syntax_flaw(line: &str, byte: usize) -> Flaw {
+    let rest = line.get(byte.saturating_sub(1)..).unwrap_or_default();
+    Flaw::Expected(match rest.starts_with("NaN") || rest.starts_with("Infinity") {
+        true => "null or quotes, since JSON has no NaN or Infinity",
+        false => "one whole JSON object on the line",
+    })
 }
 
 /// Valid JSON without the spaces between its parts, so that equal lists are equal strings however they were laid out.

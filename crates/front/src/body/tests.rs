@@ -178,6 +178,14 @@ fn json_transcripts() {
         ("[\n{\n\"id\": 1\n},\n{\n\"id\": true}]", "line 5, column id: expected a number"),
         (r#"[{"id": 1}"#, "the body cannot be read as JSON: the array is not closed, on line 1"),
         (r#"{"id": 1, "note": "\ud800"}"#, "line 1, column note: expected valid escapes"),
+        (
+            r#"{"id": NaN}"#,
+            "line 1, column at byte 8: expected null or quotes, since JSON has no NaN or Infinity",
+        ),
+        (
+            r#"{"id": -Infinity}"#,
+            "line 1, column at byte 9: expected null or quotes, since JSON has no NaN or Infinity",
+        ),
         (r#"{"id": 1, "id": 1}"#, "line 1, column id: the column is given twice"),
         (r#"{"id": 1} {"id": 2}"#, "line 1, column at byte 11: expected one whole JSON object on the line"),
     ] {

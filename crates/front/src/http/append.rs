@@ -313,8 +313,8 @@ impl Content {
             "application/vnd.apache.arrow.stream" => Ok(Self::Direct(Format::Arrow)),
             "application/vnd.apache.parquet" => Ok(Self::Parquet),
             _ => Err(Refusal::bad_request(
-                "set Content-Type to text/csv, application/x-ndjson, application/vnd.apache.arrow.stream \
-                 or application/vnd.apache.parquet",
+                "set Content-Type to text/csv, application/x-ndjson, application/json, \
+                 application/vnd.apache.arrow.stream or application/vnd.apache.parquet",
             )),
         }
     }

@@ -112,7 +112,11 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 Place::Row(number) => (Place::Row(number + chunk.skipped).to_string(), row),
                 Place::Schema => ("its schema".into(), "correct the file's columns, or change the table"),
             };
-            let advice = if flaw == Flaw::Expected("UTF-8") { "save the file as UTF-8" } else { advice };
+            let advice = match flaw {
+                Flaw::Expected("UTF-8") => "save the file as UTF-8",
+                Flaw::Unknown => "correct the name, add the column, or pass over it with --ignore",
+                _ => advice,
+            };
             Err(anyhow!("bad_rows: {}, {place}, column {column}: {flaw}; {advice}", chunk.file))
         }
         Err(error) => Err(error).context(chunk.start()),

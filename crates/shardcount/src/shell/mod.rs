@@ -11,14 +11,13 @@ use std::convert::Infallible;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
 
-use client::{Client, Policy};
+use client::{Answer, Client, Policy};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::Connect;
-use render::Exact;
 
 /// A statement that takes less shows no progress.
 const QUIET: Duration = Duration::from_millis(500);
@@ -83,7 +82,7 @@ async fn execute(client: &Client, args: &Args, sql: &str) -> anyhow::Result<()> 
         (reply, _) = client.ask(&question) => reply.map_err(|failure| anyhow::anyhow!(render::error(&failure.to_string(), sql)))?,
         never = show_progress(args.timeout) => match never {},
     };
-    let answer: Exact = serde_json::from_str(reply.get())?;
+    let answer: Answer<&RawValue> = serde_json::from_str(reply.get())?;
     let text = match args.format {
         Format::Table => render::table(&answer),
         Format::Csv => render::csv(&answer),

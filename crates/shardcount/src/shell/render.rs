@@ -1,5 +1,9 @@
 //! An answer as text.
 
+use std::borrow::Cow;
+use std::iter::{once, repeat_n};
+use std::ops::Deref;
+
 use client::Answer;
 use indicatif::HumanBytes;
 use serde_json::value::RawValue;
@@ -8,36 +12,56 @@ use serde_json::value::RawValue;
 pub type Exact = Answer<Box<RawValue>>;
 
 /// `None` for NULL.
-fn text(cell: &RawValue) -> Option<String> {
-    serde_json::from_str(cell.get()).unwrap_or_else(|_| Some(cell.get().to_owned()))
+fn text(cell: &RawValue) -> Option<Cow<'_, str>> {
+    let source = cell.get();
+    match source.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(inside) if inside.contains('\\') => Some(serde_json::from_str(source).unwrap_or(source.into())),
+        Some(inside) => Some(inside.into()),
+        None => (source != "null").then_some(source.into()),
+    }
 }
 
 /// Nothing for a statement that has no columns.
-pub fn table(answer: &Exact) -> String {
-    let names = answer.columns.iter().map(|column| printable(&column.name)).collect();
-    let shown = |cell: &RawValue| text(cell).map_or("NULL".into(), |text| printable(&text));
+pub fn table(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
+    let names = answer.columns.iter().map(|column| printable(&column.name).into()).collect();
+    let shown = |cell| match text(cell) {
+        Some(text) if text.contains(char::is_control) => printable(&text).into(),
+        text => text.unwrap_or("NULL".into()),
+    };
     let rows = answer.rows.iter().map(|row| row.iter().map(|cell| shown(cell)).collect());
     let is_number = |ty: &str| ["INT", "DOUBLE", "DECIMAL"].iter().any(|number| ty.contains(number));
     let to_the_right: Vec<bool> = answer.columns.iter().map(|column| is_number(&column.ty)).collect();
-    grid(&std::iter::once(names).chain(rows).collect::<Vec<_>>(), &to_the_right)
+    grid(&once(names).chain(rows).collect::<Vec<_>>(), &to_the_right)
 }
 
 /// Lines up rows under the first, which holds the headings.
-pub fn grid(rows: &[Vec<String>], to_the_right: &[bool]) -> String {
-    let width = |column: usize| rows.iter().filter_map(|row| Some(row.get(column)?.chars().count())).max();
+pub fn grid(rows: &[Vec<impl AsRef<str>>], to_the_right: &[bool]) -> String {
+    let width =
+        |column: usize| rows.iter().filter_map(|row| Some(row.get(column)?.as_ref().chars().count())).max();
     let widths: Vec<usize> = (0..to_the_right.len()).filter_map(width).collect();
+    let mut out = String::new();
     if widths.is_empty() {
-        return String::new();
+        return out;
     }
-    let line = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).zip(to_the_right).map(|((cell, &width), &right)| {
-            let padding = " ".repeat(width - cell.chars().count());
-            if right { padding + cell } else { cell.clone() + &padding }
-        });
-        format!(" {}\n", cells.collect::<Vec<_>>().join(" │ ").trim_end())
-    };
-    let rule = widths.iter().map(|width| "─".repeat(width + 2)).collect::<Vec<_>>().join("┼") + "\n";
-    [line(&rows[0]), rule].into_iter().chain(rows[1..].iter().map(line)).collect()
+    for (number, row) in rows.iter().enumerate() {
+        out.push(' ');
+        let start = out.len();
+        for (column, ((cell, width), &right)) in row.iter().zip(&widths).zip(to_the_right).enumerate() {
+            let padding = width - cell.as_ref().chars().count();
+            let (before, after) = if right { (padding, 0) } else { (0, padding) };
+            out += if column == 0 { "" } else { " │ " };
+            out.extend(repeat_n(' ', before));
+            out += cell.as_ref();
+            out.extend(repeat_n(' ', after));
+        }
+        out.truncate(start + out[start..].trim_end().len());
+        out.push('\n');
+        if number == 0 {
+            out += &widths.iter().map(|width| "─".repeat(width + 2)).collect::<Vec<_>>().join("┼");
+            out.push('\n');
+        }
+    }
+    out
 }
 
 /// An error's message and, if it names a place in the statement, that line with a mark under the place.
@@ -61,21 +85,35 @@ pub fn printable_lines(text: &str) -> String {
 }
 
 /// As appends are read: NULL is an empty field, and an empty string is quoted.
-pub fn csv(answer: &Exact) -> String {
-    let field = |text: Option<String>| match text {
-        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
-            format!("\"{}\"", text.replace('"', "\"\""))
+pub fn csv(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
+    let mut out = String::new();
+    if !answer.columns.is_empty() {
+        push_record(&mut out, answer.columns.iter().map(|column| Some(column.name.as_str().into())));
+        answer.rows.iter().for_each(|row| push_record(&mut out, row.iter().map(|cell| text(cell))));
+    }
+    out
+}
+
+fn push_record<'a>(out: &mut String, fields: impl Iterator<Item = Option<Cow<'a, str>>>) {
+    for (column, field) in fields.enumerate() {
+        if column > 0 {
+            out.push(',');
         }
-        text => text.unwrap_or_default(),
-    };
-    let names: Vec<String> = answer.columns.iter().map(|column| field(Some(column.name.clone()))).collect();
-    let rows = answer.rows.iter().map(|row| row.iter().map(|cell| field(text(cell))).collect());
-    let lines = std::iter::once(names).chain(rows).filter(|fields| !fields.is_empty());
-    lines.map(|fields| fields.join(",") + "\n").collect()
+        match field {
+            Some(text)
+                if text.is_empty()
+                    || text.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\n' | b'\r')) =>
+            {
+                out.extend(["\"", &text.replace('"', "\"\""), "\""]);
+            }
+            text => out.extend(text),
+        }
+    }
+    out.push('\n');
 }
 
 /// The snapshot, how the answer came about, the bound of each approximate column, and which rows have expired.
-pub fn footer(answer: &Exact) -> String {
+pub fn footer<Cell>(answer: &Answer<Cell>) -> String {
     let (stats, count) =
         (&answer.stats, |rows| if rows == 1 { "1 row".into() } else { format!("{rows} rows") });
     let what = match answer.stored {
