@@ -43,4 +43,4 @@ Casts round, so a stored value is cast back and compared. That one rule covers a
 ## How it was checked
 
 `tests/summaries` races six copies of each statement, and kills or freezes the peer that was asked at eight moments. Its first run found that the PostgreSQL port refused every `INSERT` with parameters,
-since it looked for a following `Sync` only after a deletion. Nothing here has been timed, and neither the simulation nor the promise check sends these statements.
+since it looked for a following `Sync` only after a deletion. It was [timed later](interfaces.md). Neither the simulation nor the promise check sends these statements.
