@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use catalog::{Catalog, Command, Commit, Outcome, Settings};
@@ -94,6 +95,23 @@ impl Rig {
             altered: table.schema.altered(),
         };
         Rig { nodes, table, scan, _dir: dir }
+    }
+
+    /// From now on a ping may take two seconds, as in a crowded cell. Otherwise a sound member that waits 20 ms for a core is
+    /// passed over like a frozen one, which moves more bytes, and is one loss more than the test has made.
+    pub fn be_patient(&self) {
+        for node in &self.nodes {
+            let net = node.net.clone();
+            node.runtime.spawn(async move {
+                loop {
+                    net.hear_of_cell(flow::CellLag {
+                        usual: Duration::from_millis(500),
+                        busiest: Vec::new(),
+                    });
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            });
+        }
     }
 
     pub fn member(&self, slot: Slot) -> &Node {

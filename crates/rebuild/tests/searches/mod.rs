@@ -12,6 +12,7 @@ const COLUMNS: &[&str] = &["size", "note", "wide"];
 /// Two sealed stripes and an open one, with 25,000 lines in all.
 async fn loaded() -> Rig {
     let mut rig = Rig::start(COLUMNS).await;
+    rig.be_patient();
     for rows in [100_000, 100_003] {
         rig.append(rows, &[]).await;
         rig.seal().await;
