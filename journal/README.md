@@ -87,6 +87,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
+- [The same job through each interface](interfaces.md)
 - [The console](console.md)
 
 ## Answering a query
@@ -149,6 +150,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
+- [Installing outside the checkout](installing.md)
 
 ## Testing and measuring
 
@@ -156,10 +158,12 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Checking the promises from outside](faults.md)
 - [Runs of the promise check](promise-checks.md)
 - [A quick CI](quick-ci.md)
+- [Tests that failed now and then](steady-tests.md)
 - [The baseline](baseline.md)
 - [1,260 peers on 12 cores: the last release and 580c9efb, in turn](old-and-new-in-turn.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)
+- [9,000 peers under the full load](nine-thousand.md)
 - [Switches that are off by default, and gain no speed](switches.md)
