@@ -388,7 +388,7 @@ The list gained promises 100 to 109, and its last column names today's scenarios
 | `rollout-among-moves` | a rollout that begins while stripes move |
 | `five-cells`, and 15 repeats in two cells | more than two cells; and power cuts, rot, old voters, late appends, loads and the trash beyond one |
 
-On seeds 91002, 91003 and 91005, these and 16 older parts ran 44 times in all, and passed 38 times. No answer was wrong, and no row was lost. No bug was planted to see the new ones fail.
+On seeds 91002, 91003 and 91005, these and 17 older parts ran 44 times, not counting repeats of a seed, and passed 38 times. No answer was wrong, and no row was lost. No bug was planted to see the new ones fail.
 
 - **`stolen-peer`: 64.** What is left of bug 53.
 - **`routing-table-in-cells`: 103.** Four joins timed out after 30 s each. The scenario got 0.7 of a core for its 40 peers. With 2.1 cores the same seed passed, and no join took over 12 s.
