@@ -257,3 +257,4 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [891](891-a-burst-of-long-heads.md) | A burst of long HTTP heads took a peer past its memory | Fixed |
 | [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Fixed |
 | [920](920-feeders-shunned-for-too-long.md) | After most voters had been paused, one dead feeder failed its peers' queries | Fixed |
+| [930](930-unit-on-a-disk-of-its-own.md) | The systemd unit did not start on a disk of its own | Fixed |
