@@ -56,12 +56,16 @@ struct Record {
     heard: Option<Instant>,
     latest: Option<Answer>,
     slowest: Option<Answer>,
+    /// The round trip before the latest.
+    earlier: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct Answer {
     when: Instant,
     round_trip: Duration,
+    /// See [`Estimate::distance`].
+    distance: Duration,
     load: Load,
 }
 
@@ -72,7 +76,9 @@ pub struct Estimate {
     pub silence: Duration,
     /// What its latest ping took.
     pub round_trip: Duration,
-    /// The least that its next reply will take: that, or the age of a ping that is under way.
+    /// The least that its latest few did. A relay's own burst of requests lengthens some of them, and a slow link all.
+    pub distance: Duration,
+    /// The least that its next reply will take: its latest round trip, or the age of a ping that is under way.
     pub lag: Duration,
     pub load: Load,
     /// When any byte last came from it.
@@ -90,6 +96,8 @@ pub struct Usual {
     pub load: Load,
     /// Like `load.short`, but of all that have answered lately. A round soon pings only the few that it waits for.
     pub short_wait: Duration,
+    /// The [`Estimate::distance`] that more than a few peers have reached.
+    pub distance: Duration,
 }
 
 impl Estimate {
@@ -113,6 +121,16 @@ impl Estimate {
 
     pub fn has_slow_link(&self, usual: &Usual) -> bool {
         self.lag > usual.timeout.max(LEAST_SLOW) + self.allowance(usual)
+    }
+
+    /// Whether it is always slow to answer. A busy relay's timeout follows its slowest pings, and may be longer than that.
+    fn is_distant(&self, usual: &Usual) -> bool {
+        self.distance > (usual.distance * MARGIN).max(LEAST_SLOW + usual.lag) + self.allowance(usual)
+    }
+
+    /// Whether a query should do without it, however long it could wait for a silent peer.
+    pub fn is_unfit(&self, usual: &Usual) -> bool {
+        self.is_distant(usual) || self.has_slow_machine(usual) || self.load.is_refilling
     }
 
     /// Whether its disk, or its queue of short work, keeps it waiting far longer than the others' do.
@@ -154,13 +172,16 @@ impl<P: Ord + Copy> Estimates<P> {
     pub fn answered(&mut self, peer: P, load: Load, now: Instant) -> bool {
         let record = self.peers.entry(peer).or_default();
         let Some((asked, trips)) = record.asked.take() else { return false };
-        let answer = Answer { when: now, round_trip: (now - asked) / trips, load };
+        let round_trip = (now - asked) / trips;
+        let before = record.latest.map_or(Duration::ZERO, |before| before.round_trip);
+        let distance = round_trip.min(before).min(std::mem::replace(&mut record.earlier, before));
+        let answer = Answer { when: now, round_trip, distance, load };
         let is_outdone =
             |slowest: Answer| answer.round_trip > slowest.round_trip || now - slowest.when > RECENT;
         if record.slowest.is_none_or(is_outdone) {
             record.slowest = Some(answer);
         }
-        let before = record.latest.replace(answer).map_or(Duration::ZERO, |before| before.round_trip);
+        record.latest = Some(answer);
         answer.round_trip > LEAST_SLOW.max(before * MARGIN)
     }
 
@@ -200,7 +221,8 @@ impl<P: Ord + Copy> Estimates<P> {
         let mut load = latest.map(|latest| latest.load).unwrap_or_default();
         let told = self.cell_lag(now).and_then(|cell| cell.busiest.iter().find(|(busy, _)| *busy == peer));
         load.lag = told.map_or(load.lag, |&(_, lag)| lag.max(load.lag));
-        Estimate { silence, round_trip, lag: round_trip.max(waited), load, heard: record.heard }
+        let distance = latest.map_or(Duration::ZERO, |latest| latest.distance);
+        Estimate { silence, round_trip, distance, lag: round_trip.max(waited), load, heard: record.heard }
     }
 
     fn cell_lag(&self, now: Instant) -> Option<&CellLag<P>> {
@@ -224,10 +246,10 @@ impl<P: Ord + Copy> Estimates<P> {
             let slowest = record.slowest.filter(|slowest| is_within(slowest.when, MEMORY));
             waited.map(|(asked, trips)| (now - asked) / trips).max(slowest.map(|slowest| slowest.round_trip))
         };
-        let reported = |span, part: fn(Load) -> Duration| {
-            let answers = self.peers.values().filter_map(|record| record.latest);
-            answers.filter(move |it| is_within(it.when, span)).map(move |it| part(it.load))
+        let answers = |span| {
+            self.peers.values().filter_map(|record| record.latest).filter(move |it| is_within(it.when, span))
         };
+        let reported = |span, part: fn(Load) -> Duration| answers(span).map(move |it| part(it.load));
         let round_trip = reached(self.peers.values().filter_map(round_trip), UNUSUAL);
         let lag = usual_of(reported(RECENT, |load| load.lag)).max(self.own_lag);
         let lag = self.cell_lag(now).map_or(lag, |cell| cell.usual.max(lag)).min(MOST_TIMEOUT);
@@ -241,6 +263,7 @@ impl<P: Ord + Copy> Estimates<P> {
                 ..Load::default()
             },
             short_wait: reached(reported(MEMORY, |load| load.short), UNUSUAL),
+            distance: reached(answers(MEMORY).map(|it| it.distance), UNUSUAL),
         };
         self.usual.insert((usual, now)).0
     }
@@ -252,7 +275,7 @@ pub(crate) fn usual_of(times: impl Iterator<Item = Duration>) -> Duration {
 }
 
 /// The longest of `times`, once one in so many are set aside, and at least the stragglers. Zero if none is left.
-fn reached(times: impl Iterator<Item = Duration>, one_in: usize) -> Duration {
+pub(crate) fn reached(times: impl Iterator<Item = Duration>, one_in: usize) -> Duration {
     let mut times = Vec::from_iter(times);
     let n = STRAGGLERS.max(times.len() / one_in);
     if n < times.len() { *times.select_nth_unstable_by(n, |a, b| b.cmp(a)).1 } else { Duration::ZERO }

@@ -1,19 +1,21 @@
 //! Which peers one round of a query does without.
 //!
 //! Doing without a holder means rebuilding its columns from ten others, so it pays only if that ends sooner than the
-//! holder would. There are two cases:
+//! holder would. There are three cases:
 //!
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
-//!   timed out, or its disk or its short work is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
+//!   timed out, its link, disk or short work is far slower than theirs, or it is refilling its disk. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
 //!   but only once: each change of mind throws away the work that is under way. Every such wait grows with the cell's lag.
+//! - **It is behind:** most calls have long ended, and it says that its own scans or reads are taking far longer than the
+//!   others' did. This comes out of the same budget as the next.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
 //!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use crate::estimate::LEAST_SLOW;
+use crate::estimate::{LEAST_SLOW, reached};
 use crate::{Estimate, STRAGGLERS, Usual};
 
 /// Rebuilding takes about this many times as long as the holder would have, as several stand-ins share it.
@@ -36,6 +38,10 @@ const MOST_GRACE: Duration = Duration::from_millis(100);
 const LAGS: u32 = 3;
 /// The last few of many are one in so many.
 const FEW: usize = 16;
+/// A peer that is behind holds up its partners' calls too, but no more than one call in so many.
+const HELD_UP: usize = 3;
+/// No peer is behind by less.
+const LEAST_BEHIND: Duration = Duration::from_millis(50);
 /// A relay sends no more than one ping in this time, after its first to each peer.
 const FOR_A_PING: Duration = Duration::from_millis(2);
 /// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
@@ -67,6 +73,8 @@ pub struct Hedge<P> {
     hedged: BTreeSet<P>,
     /// Since when only the last calls have been left.
     tail: Option<Instant>,
+    /// When most of the calls had first ended.
+    mostly_done: Option<Instant>,
 }
 
 /// The calls of a round.
@@ -92,6 +100,7 @@ impl<P: Ord + Copy> Hedge<P> {
             relapsed: VecDeque::new(),
             hedged: BTreeSet::new(),
             tail: None,
+            mostly_done: None,
         }
     }
 
@@ -142,13 +151,19 @@ impl<P: Ord + Copy> Hedge<P> {
             };
             is_absent(estimate)
                 || estimate.lag > borne + estimate.allowance(usual)
-                || estimate.has_slow_machine(usual)
+                || estimate.is_unfit(usual)
         };
         let broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         self.note_broken(broken);
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
-        if let Some(peer) = self.busiest(now, usual, progress.open, &peers) {
+        let is_mostly_done = progress.is_awaited && progress.open.len() * HELD_UP < progress.made;
+        self.mostly_done = self.mostly_done.or(is_mostly_done.then_some(now));
+        let is_out = |peer| self.broken.contains(peer) || self.hedged.contains(peer);
+        let unexplained =
+            Vec::from_iter(progress.open.iter().copied().filter(|call| !call.iter().any(is_out)));
+        let behind = self.furthest_behind(now, usual, &unexplained, &peers);
+        if let Some(peer) = behind.or_else(|| self.busiest(now, usual, &unexplained, &peers)) {
             self.afford(peer);
         }
         &self.broken | &self.hedged
@@ -165,13 +180,31 @@ impl<P: Ord + Copy> Hedge<P> {
         self.broken.extend(&self.relapsed);
     }
 
+    /// Since most calls ended, it has had the time for all its work again. Its own word tells it from its partners, which
+    /// are as late as it is.
+    fn furthest_behind(
+        &self,
+        now: Instant,
+        usual: &Usual,
+        unexplained: &[&[P]],
+        peers: &BTreeMap<P, Estimate>,
+    ) -> Option<P> {
+        if now - self.mostly_done? <= self.most.max(SMALL) + usual.lag {
+            return None;
+        }
+        let behind = |peer: &P| peers[peer].load.scan.max(peers[peer].load.disk).max(peers[peer].load.short);
+        let others = reached(peers.keys().map(behind), FEW);
+        let least = (others * OVERDUE).max(self.most).max(LEAST_BEHIND + usual.lag * LAGS);
+        unexplained.iter().copied().flatten().copied().max_by_key(behind).filter(|peer| behind(peer) >= least)
+    }
+
     /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
     /// The likeliest has a long queue, or else is one that the other calls wait for too.
     fn busiest(
         &self,
         now: Instant,
         usual: &Usual,
-        open: &[&[P]],
+        unexplained: &[&[P]],
         peers: &BTreeMap<P, Estimate>,
     ) -> Option<P> {
         let tail = self.tail?;
@@ -179,8 +212,6 @@ impl<P: Ord + Copy> Hedge<P> {
         if now - tail <= borne {
             return None;
         }
-        let is_out = |peer| self.broken.contains(peer) || self.hedged.contains(peer);
-        let unexplained: Vec<_> = open.iter().filter(|call| !call.iter().any(is_out)).collect();
         let queue =
             |peer: &P| Some(peers[peer].load.long.max(peers[peer].load.short)).filter(|&it| it >= SMALL);
         let calls = |peer: &P| unexplained.iter().filter(|call| call.contains(peer)).count();

@@ -17,6 +17,7 @@ mod memory;
 mod network;
 mod permits;
 mod pool;
+mod scans;
 mod thread;
 mod throttle;
 mod watched;
@@ -53,6 +54,7 @@ pub struct Host {
     machine: Arc<dyn Machine>,
     memory: Memory,
     permits: permits::Permits,
+    scans: scans::Scans,
     read_waits: Arc<watched::Waits>,
     allowance: Arc<haste::Allowance>,
     costs: Arc<costs::Costs>,
@@ -70,6 +72,7 @@ impl Host {
             machine,
             memory: Memory::unlimited(),
             permits: <_>::default(),
+            scans: <_>::default(),
             read_waits,
             allowance: Arc::default(),
             first_tick: Instant::now(),
@@ -103,7 +106,13 @@ impl Host {
     pub fn load(&self) -> flow::Load {
         let wait = |tier| self.machine.queue_wait(tier);
         let long = wait(Tier::Long).max(self.permits.wait());
-        flow::Load { short: wait(Tier::Short), long, disk: self.read_waits(), ..<_>::default() }
+        flow::Load {
+            short: wait(Tier::Short),
+            long,
+            disk: self.read_waits(),
+            scan: self.scans.oldest(),
+            ..<_>::default()
+        }
     }
 
     /// Waits until a scan may begin to take memory.
@@ -182,7 +191,11 @@ impl Host {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
         let (account, costs) = (Account::current(), self.costs.clone());
-        let work = move || account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))));
+        let scan = matches!(priority, Priority::Scan(_)).then(|| self.scans.count());
+        let work = move || {
+            let _scan = scan;
+            account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))))
+        };
         // It belongs to the future, so that what it holds is freed with that, however long the queue is.
         let work = Arc::new(Mutex::new(Some(work)));
         let queued = Arc::downgrade(&work);

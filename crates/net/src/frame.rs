@@ -94,16 +94,18 @@ pub(crate) enum Kind {
     Alive,
 }
 
-/// Two bytes for each part, in milliseconds.
-pub(crate) fn write_load(Load { short, long, disk, lag }: Load) -> [[u8; 2]; 4] {
-    [short, long, disk, lag].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX).to_le_bytes())
+/// Two bytes for each part. Times are in milliseconds.
+pub(crate) fn write_load(Load { short, long, disk, lag, scan, is_refilling }: Load) -> [[u8; 2]; 6] {
+    let [short, long, disk, lag, scan] =
+        [short, long, disk, lag, scan].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX));
+    [short, long, disk, lag, scan, is_refilling.into()].map(u16::to_le_bytes)
 }
 
 pub(crate) fn read_load(bytes: &[u8]) -> Load {
-    let Ok(parts) = <[[u8; 2]; 4]>::try_from(bytes.as_chunks().0) else { return Load::default() };
-    let [short, long, disk, lag] =
-        parts.map(|millis| Duration::from_millis(u16::from_le_bytes(millis).into()));
-    Load { short, long, disk, lag }
+    let part = |place: usize| bytes.as_chunks().0.get(place).map_or(0, |&part| u16::from_le_bytes(part));
+    let [short, long, disk, lag, scan] =
+        std::array::from_fn(|place| Duration::from_millis(part(place).into()));
+    Load { short, long, disk, lag, scan, is_refilling: part(5) != 0 }
 }
 
 /// A kind's place here is its byte on the wire.

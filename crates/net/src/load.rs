@@ -25,6 +25,7 @@ pub(crate) struct Gauges {
 struct State {
     lag: Lag,
     sampled: Option<Instant>,
+    is_refilling: bool,
 }
 
 impl Gauges {
@@ -41,7 +42,12 @@ impl Gauges {
 impl Net {
     pub fn load(&self) -> Load {
         let (load, state) = (self.0.host.load(), self.0.gauges.state.lock());
-        Load { lag: state.lag.lately(now()), ..load }
+        Load { lag: state.lag.lately(now()), is_refilling: state.is_refilling, ..load }
+    }
+
+    /// See [`Load::is_refilling`].
+    pub fn set_refilling(&self, is_refilling: bool) {
+        self.0.gauges.state.lock().is_refilling = is_refilling;
     }
 
     /// It counts for a few seconds.

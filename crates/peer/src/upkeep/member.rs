@@ -27,6 +27,8 @@ const FEW_TASKS: usize = 128;
 const LINE_UP: Duration = Duration::from_millis(100);
 /// The pace slows by as much again for each so many.
 const MANY_TASKS: usize = 4096;
+/// Queries do without a peer that lacks so many of its fragments. A few it fetches from stand-ins by itself.
+const MANY_LACKING: usize = 32;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -93,6 +95,7 @@ impl Member {
                     tick = self.peer.0.host.next_tick();
                     self.follow();
                     self.review_newcomers();
+                    self.peer.0.net.set_refilling(self.is_refilling());
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
                         let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
@@ -139,9 +142,17 @@ impl Member {
     /// Whether the peer has all that the catalog gives it. A fragment that is only moving to it does not count, since
     /// that may be waiting for the log to be erased.
     pub fn has_all(&self) -> bool {
-        let is_newcomer =
-            |id| self.view.stripe(id).is_some_and(|it| self.peer.slot_in(&self.view, it.group).is_none());
-        self.tasks.iter().all(|(&id, task)| task.chore == Chore::Acquire && is_newcomer(id))
+        self.tasks.iter().all(|(&id, task)| task.chore == Chore::Acquire && self.is_newcomer(id))
+    }
+
+    fn is_refilling(&self) -> bool {
+        let mut lacking =
+            self.tasks.iter().filter(|&(&id, task)| task.chore == Chore::Acquire && !self.is_newcomer(id));
+        lacking.nth(MANY_LACKING - 1).is_some()
+    }
+
+    fn is_newcomer(&self, id: StripeId) -> bool {
+        self.view.stripe(id).is_some_and(|it| self.peer.slot_in(&self.view, it.group).is_none())
     }
 
     pub fn gaps(&self) -> Gaps {

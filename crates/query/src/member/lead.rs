@@ -30,8 +30,13 @@ use crate::protocol::{
 };
 use crate::{Node, memory, partials};
 
-/// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
+/// The relay notices a peer that is out. These are for one that only the lead cannot reach: it is given up once a ping has
+/// taken so long, or once nothing at all has come from it during a small or a large step.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
+const SILENCE_IN_A_SMALL_STEP: Duration = Duration::from_millis(80);
+const SILENCE_IN_A_LARGE_STEP: Duration = Duration::from_millis(200);
+/// The lead looks so many times during such a silence.
+const LOOKS: u32 = 2;
 
 impl Task {
     /// Whether it has been done already, for an earlier round or before a hedge.
@@ -390,22 +395,37 @@ impl<'a> Lead<'a> {
                 call.await?
             }
         };
-        let given_up = async |peer| loop {
-            tokio::time::sleep(net.stretched(GIVE_UP_AFTER)).await;
-            net.ping(peer, Duration::ZERO);
-            if net.unanswered(peer) >= GIVE_UP_AFTER
-                && net.health(peer) != Health::Up
-                && !portion.origin.options.no_hedges
-            {
-                break;
-            }
-        };
+        let given_up = |peer| self.until_out_of_reach(peer);
         let done = first_of(candidates, ask, given_up).await.map_err(|failure| match failure {
             Failure::Unable => plan::failure_of_all(self.node, candidates, families),
             failure => failure,
         })?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
+    }
+
+    async fn until_out_of_reach(&self, peer: PeerId) {
+        let (Portion { origin, size, .. }, net) = (&self.task.portion, &self.node.net);
+        if origin.options.no_hedges || peer == net.me() {
+            return std::future::pending().await;
+        }
+        let least = match size {
+            _ if origin.options.background => GIVE_UP_AFTER,
+            Size::Small => SILENCE_IN_A_SMALL_STEP,
+            Size::Large | Size::Costly => SILENCE_IN_A_LARGE_STEP,
+        };
+        let mut borne = least;
+        loop {
+            tokio::time::sleep(borne / LOOKS).await;
+            // If this process was held up, the answer may lie unread.
+            tokio::task::yield_now().await;
+            borne = net.usual().sure_after(least);
+            let is_overdue = net.estimate(peer).silence >= borne || net.unanswered(peer) >= GIVE_UP_AFTER;
+            if is_overdue && net.health(peer) != Health::Up {
+                return;
+            }
+            net.ping(peer, borne / LOOKS / 2);
+        }
     }
 }
 

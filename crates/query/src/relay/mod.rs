@@ -33,7 +33,7 @@ use tokio::time::Instant;
 use self::census::Asked;
 pub use self::coded::is_linear;
 use self::deleted::Deleted;
-pub(crate) use self::doubts::Doubts;
+pub(crate) use self::doubts::{Doubts, Followed};
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::{Sought, Stretch};
 use crate::Node;
