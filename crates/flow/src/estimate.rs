@@ -314,6 +314,22 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_is_distant_from_its_third_slow_answer_in_a_row_until_a_quick_one_unless_many_are() {
+        for (slow, expected) in [(1, [0, 0, 1, 1, 0]), (5, [0; 5])] {
+            let (mut estimates, mut now) = pinged();
+            let distant = [200, 200, 200, 200, 10].map(|took| {
+                answer(&mut estimates, slow..14, Load::default(), now + ms(10));
+                answer(&mut estimates, 0..slow, Load::default(), now + ms(took));
+                now += ms(500);
+                (0..14).for_each(|peer| assert!(estimates.ping(peer, Duration::ZERO, now)));
+                let usual = estimates.usual(now);
+                (0..14).filter(|&peer| estimates.of(peer, now).is_distant(&usual)).count()
+            });
+            assert_eq!(distant, expected);
+        }
+    }
+
+    #[test]
     fn when_all_are_slow_none_is_until_that_has_lasted() {
         let (mut estimates, start) = pinged();
         assert_eq!(silent(&mut estimates, start + ms(500)), []);

@@ -385,6 +385,42 @@ mod tests {
         assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
     }
 
+    /// Peer 9 says `load`, and the others that their oldest scan is so many ms old.
+    fn one_with(load: Load, others: u64) -> impl Fn(u32) -> Estimate + Copy {
+        let others = Load { scan: ms(others), long: ms(5_000), ..Load::default() };
+        move |peer| Estimate { load: if peer == 9 { load } else { others }, ..answered(10) }
+    }
+
+    #[test]
+    fn a_peer_that_is_behind_is_hedged_once_it_could_have_done_its_work_again_and_its_partners_are_not() {
+        for load in [Load { scan: ms(400), ..Load::default() }, Load { disk: ms(400), ..Load::default() }] {
+            let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 9], &[9, 1]].repeat(5));
+            let out = [300, 400, 410, 9_000].map(|after| round.judge(after, &open, one_with(load, 150)));
+            assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
+        }
+    }
+
+    #[test]
+    fn nobody_is_behind_while_the_others_are_nearly_as_slow_or_still_at_work() {
+        let load = Load { scan: ms(400), ..Load::default() };
+        for (others, calls) in [(250, 15), (0, 50)] {
+            let (mut round, open) = (Round::of(140, 100), [&[1, 9][..]].repeat(calls));
+            assert_eq!(
+                [300, 9_000].map(|after| round.judge(after, &open, one_with(load, others))),
+                [NONE; 2]
+            );
+        }
+    }
+
+    #[test]
+    fn a_refilling_or_distant_peer_is_done_without_at_once_however_long_the_timeout() {
+        let refilling = Estimate { load: Load { is_refilling: true, ..Load::default() }, ..answered(10) };
+        for unfit in [refilling, Estimate { distance: ms(200), ..answered(200) }] {
+            assert_eq!(Round::of(14, 100).out(0, 14, 1, unfit), [0]);
+        }
+        assert_eq!(Round::of(14, 100).out(0, 14, 1, answered(200)), NONE);
+    }
+
     #[test]
     fn slow_disks_are_done_without_at_once() {
         let mut round = Round::of(14, 100);
