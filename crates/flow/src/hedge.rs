@@ -7,7 +7,7 @@
 //!   timed out, its link, disk or short work is far slower than theirs, or it is refilling its disk. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
 //!   but only once: each change of mind throws away the work that is under way. Every such wait grows with the cell's lag.
-//! - **It is behind:** most calls have long ended, and it says that its own scans or reads are taking far longer than the
+//! - **It is behind:** most calls have long ended, and it says that its own jobs or reads are taking far longer than the
 //!   others' did. This comes out of the same budget as the next.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
 //!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use crate::estimate::{LEAST_SLOW, reached};
-use crate::{Estimate, STRAGGLERS, Usual};
+use crate::{Estimate, Load, STRAGGLERS, Usual};
 
 /// Rebuilding takes about this many times as long as the holder would have, as several stand-ins share it.
 const REBUILDING: u32 = 3;
@@ -192,7 +192,10 @@ impl<P: Ord + Copy> Hedge<P> {
         if now - self.mostly_done? <= self.most.max(SMALL) + usual.lag {
             return None;
         }
-        let behind = |peer: &P| peers[peer].load.scan.max(peers[peer].load.disk).max(peers[peer].load.short);
+        let behind = |peer: &P| {
+            let Load { job, disk, lag, .. } = peers[peer].load;
+            job.max(disk).max(lag)
+        };
         let others = reached(peers.keys().map(behind), FEW);
         let least = (others * OVERDUE).max(self.most).max(LEAST_BEHIND + usual.lag * LAGS);
         unexplained.iter().copied().flatten().copied().max_by_key(behind).filter(|peer| behind(peer) >= least)
@@ -247,7 +250,7 @@ fn few(of: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Load, epoch, ms};
+    use crate::{epoch, ms};
 
     const NONE: [u32; 0] = [];
 
@@ -387,13 +390,13 @@ mod tests {
 
     /// Peer 9 says `load`, and the others that their oldest scan is so many ms old.
     fn one_with(load: Load, others: u64) -> impl Fn(u32) -> Estimate + Copy {
-        let others = Load { scan: ms(others), long: ms(5_000), ..Load::default() };
+        let others = Load { job: ms(others), long: ms(5_000), ..Load::default() };
         move |peer| Estimate { load: if peer == 9 { load } else { others }, ..answered(10) }
     }
 
     #[test]
     fn a_peer_that_is_behind_is_hedged_once_it_could_have_done_its_work_again_and_its_partners_are_not() {
-        for load in [Load { scan: ms(400), ..Load::default() }, Load { disk: ms(400), ..Load::default() }] {
+        for load in [Load { job: ms(400), ..Load::default() }, Load { disk: ms(400), ..Load::default() }] {
             let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 9], &[9, 1]].repeat(5));
             let out = [300, 400, 410, 9_000].map(|after| round.judge(after, &open, one_with(load, 150)));
             assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
@@ -402,7 +405,7 @@ mod tests {
 
     #[test]
     fn nobody_is_behind_while_the_others_are_nearly_as_slow_or_still_at_work() {
-        let load = Load { scan: ms(400), ..Load::default() };
+        let load = Load { job: ms(400), ..Load::default() };
         for (others, calls) in [(250, 15), (0, 50)] {
             let (mut round, open) = (Round::of(140, 100), [&[1, 9][..]].repeat(calls));
             assert_eq!(

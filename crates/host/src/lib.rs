@@ -7,6 +7,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
 mod account;
+mod awaited;
 mod capped;
 mod checkpoint;
 mod costs;
@@ -17,7 +18,6 @@ mod memory;
 mod network;
 mod permits;
 mod pool;
-mod scans;
 mod thread;
 mod throttle;
 mod watched;
@@ -54,7 +54,7 @@ pub struct Host {
     machine: Arc<dyn Machine>,
     memory: Memory,
     permits: permits::Permits,
-    scans: scans::Scans,
+    awaited: awaited::Awaited,
     read_waits: Arc<watched::Waits>,
     allowance: Arc<haste::Allowance>,
     costs: Arc<costs::Costs>,
@@ -72,7 +72,7 @@ impl Host {
             machine,
             memory: Memory::unlimited(),
             permits: <_>::default(),
-            scans: <_>::default(),
+            awaited: <_>::default(),
             read_waits,
             allowance: Arc::default(),
             first_tick: Instant::now(),
@@ -110,7 +110,7 @@ impl Host {
             short: wait(Tier::Short),
             long,
             disk: self.read_waits(),
-            scan: self.scans.oldest(),
+            job: self.awaited.oldest(),
             ..<_>::default()
         }
     }
@@ -191,9 +191,9 @@ impl Host {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
         let (account, costs) = (Account::current(), self.costs.clone());
-        let scan = matches!(priority, Priority::Scan(_)).then(|| self.scans.count());
+        let counted = matches!(priority, Priority::Urgent | Priority::Scan(_)).then(|| self.awaited.count());
         let work = move || {
-            let _scan = scan;
+            let _counted = counted;
             account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))))
         };
         // It belongs to the future, so that what it holds is freed with that, however long the queue is.

@@ -381,12 +381,12 @@ mod tests {
         tokio::time::advance(second).await;
         let newer = scan();
         tokio::time::advance(second).await;
-        assert_eq!(host.load().scan, second * 2);
+        assert_eq!(host.load().job, second * 2);
         drop(older);
-        assert_eq!(host.load().scan, second);
+        assert_eq!(host.load().job, second);
         drop(release);
         newer.await;
-        assert_eq!(host.load().scan, Duration::ZERO);
+        assert_eq!(host.load().job, Duration::ZERO);
     }
 
     #[cfg(target_os = "linux")]

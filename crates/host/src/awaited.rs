@@ -1,4 +1,5 @@
-//! The age of a peer's oldest scan. One that has lost most of its core still answers pings at once, so it has to say.
+//! The age of the oldest job that a client waits for. A peer that has lost most of its core still answers pings at once, and
+//! a job that is running is in no queue.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// When each scan was queued that somebody still waits for.
+/// When each job was queued.
 #[derive(Clone, Default)]
-pub(crate) struct Scans(Arc<Mutex<Vec<Instant>>>);
+pub(crate) struct Awaited(Arc<Mutex<Vec<Instant>>>);
 
-/// A scan counts until this is dropped.
-pub(crate) struct Counted(Scans, Instant);
+/// A job counts until this is dropped.
+pub(crate) struct Counted(Awaited, Instant);
 
-impl Scans {
+impl Awaited {
     pub(crate) fn count(&self) -> Counted {
         let now = Instant::now();
         self.0.lock().push(now);
@@ -29,6 +30,6 @@ impl Drop for Counted {
     fn drop(&mut self) {
         let mut queued = self.0.0.lock();
         let place = queued.iter().position(|&time| time == self.1);
-        queued.swap_remove(place.expect("a scan was noted when it was queued"));
+        queued.swap_remove(place.expect("a job was noted when it was queued"));
     }
 }
