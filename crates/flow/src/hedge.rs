@@ -189,7 +189,9 @@ impl<P: Ord + Copy> Hedge<P> {
         unexplained: &[&[P]],
         peers: &BTreeMap<P, Estimate>,
     ) -> Option<P> {
-        if now - self.mostly_done? <= self.most.max(SMALL) + usual.lag {
+        let done = self.mostly_done?;
+        // The guess at the work is far too low for costly expressions, and on shared cores.
+        if now - done <= self.most.max((done - self.began) / 2).max(SMALL) + usual.lag {
             return None;
         }
         let behind = |peer: &P| {
@@ -395,10 +397,10 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_is_behind_is_hedged_once_it_could_have_done_its_work_again_and_its_partners_are_not() {
+    fn a_peer_that_is_behind_is_hedged_after_half_as_long_again_and_its_partners_are_not() {
         for load in [Load { job: ms(400), ..Load::default() }, Load { disk: ms(400), ..Load::default() }] {
             let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 9], &[9, 1]].repeat(5));
-            let out = [300, 400, 410, 9_000].map(|after| round.judge(after, &open, one_with(load, 150)));
+            let out = [300, 450, 460, 9_000].map(|after| round.judge(after, &open, one_with(load, 150)));
             assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
         }
     }
