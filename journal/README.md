@@ -87,6 +87,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
+- [The same job through each interface](interfaces.md)
 - [The console](console.md)
 
 ## Answering a query
@@ -149,6 +150,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
+- [Installing outside the checkout](installing.md)
 
 ## Testing and measuring
 
@@ -163,4 +165,5 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)
+- [9,000 peers under the full load](nine-thousand.md)
 - [Switches that are off by default, and gain no speed](switches.md)
