@@ -129,6 +129,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 - [A real cell, a third time](a-cell-a-third-time.md)
+- [Peers that answer their pings and are late all the same](prompt-but-late.md)
 
 ## Memory, caps and overload
 

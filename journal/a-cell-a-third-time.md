@@ -40,3 +40,4 @@ From the logged steps of the new calm run, and of rough 1 and 2. The machines' c
 3. **Waits of 1 to 2 s at a few peers, with no scan of the query running.** Some are at a peer with a slow link, which should not have been waited for. Others may still be TCP's timeouts. They were not traced.
 
 Next would be to find the first one's cause, with counters, and to have a member's replies for large rebuilds queue with its scans, as the decoding now does.
+[A closer reading of the same logs](prompt-but-late.md) cleared repair of the first, and found another cause of the third.
