@@ -57,6 +57,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)
 - [Elections among slow voters](elections.md)
+- [More proposals than the log can carry](catalog-overload.md)
 
 ## Placement and repair
 

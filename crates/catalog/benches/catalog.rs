@@ -1,4 +1,6 @@
-//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet|cells|larchmont]`.
+//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet|cells|larchmont|narrow]`.
+
+#![allow(clippy::disallowed_methods, reason = "a benchmark is not replayed")]
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -9,13 +11,15 @@ use std::time::Duration;
 
 use common::{Cluster, Peer, eventually};
 use futures::future::join_all;
-use layout::TableId;
+use layout::{StripeId, TableId};
 use net::PeerId;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use shardcount_catalog::{Catalog, Command, Settings};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PEERS: u32 = 28;
 
@@ -180,6 +184,62 @@ async fn cells(rates: &[usize], read_rate: usize) {
     }
 }
 
+/// A bulk load of 9,000 open appends, of which each fills a stripe, where a follower takes in the log at so many bytes a second.
+async fn narrow(bytes_a_second: u32) {
+    const RUNNING: u32 = 4 * 14;
+    const SECOND: i64 = 1_000_000;
+    let cluster = Cluster::start(RUNNING, Settings { cell_size: 14, ..Settings::default() }).await;
+    let (voters, table) = (cluster.voters().await, cluster.table);
+    let [acknowledged, failed, reported, logged] = [(); 4].map(|()| &*Box::leak(Box::<AtomicU64>::default()));
+    for id in 0..RUNNING {
+        cluster.peer(id).net.on_frame(move |frame| {
+            if frame.name == "raft.append" && !frame.is_reply {
+                logged.fetch_add(frame.payload.len() as u64, Relaxed);
+                std::thread::sleep(Duration::from_secs(frame.payload.len() as u64) / bytes_a_second);
+            }
+        });
+    }
+    let (mut clients, writers) = (JoinSet::new(), (0..RUNNING).filter(|id| !voters.contains(id)));
+    for (client, peer) in (0..9000_u32).zip(writers.cycle().map(|id| cluster.peer(id))) {
+        clients.spawn(async move {
+            let mut reports = JoinSet::new();
+            for sequence in 1.. {
+                let draw = |run: i64| (xxh3_64_with_seed(&run.to_le_bytes(), u64::from(client)) % 500) as i64;
+                let edge = |run| (1_800_000_000 + draw(-1) * 1000 + run * 600 + draw(run)) * SECOND;
+                let times = Vec::from_iter((0..32).map(|run| edge(run) + 30 * SECOND..edge(run + 1)));
+                let producer = Some((client.to_string(), sequence));
+                while peer.append_at(table, producer.clone(), times.clone()).await.is_err() {
+                    failed.fetch_add(1, Relaxed);
+                }
+                acknowledged.fetch_add(1, Relaxed);
+                // A writer gets ahead of its reports by two stripes at most.
+                while reports.len() > 14 {
+                    reports.join_next().await;
+                }
+                let (stripe, group) = (StripeId(sequence << 20 | u64::from(client)), layout::GroupId(1));
+                for member in (client..).take(14).map(PeerId) {
+                    let (peer, report) =
+                        (peer.clone(), Command::Holds { stripe, group, peer: member, moves: 0 });
+                    reports.spawn(async move {
+                        while peer.propose(report.clone()).await.is_err() {
+                            sleep(Duration::from_millis(250)).await;
+                        }
+                        reported.fetch_add(1, Relaxed);
+                    });
+                }
+            }
+        });
+    }
+    println!("{bytes_a_second} bytes a second to each follower; in each second:");
+    for _ in 0..6 {
+        sleep(Duration::from_secs(5)).await;
+        let [acknowledged, failed, reported, logged] =
+            [acknowledged, failed, reported, logged].map(|count| count.swap(0, Relaxed) / 5);
+        println!("  {acknowledged} commits, {failed} in doubt, {reported} reports, {} bytes", logged / 12);
+    }
+    clients.shutdown().await;
+}
+
 #[tokio::main(worker_threads = 4)]
 async fn main() {
     let chosen: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
@@ -195,6 +255,11 @@ async fn main() {
     }
     if wanted("larchmont") {
         cells(&[3_600; 4], 6).await;
+    }
+    if wanted("narrow") {
+        for bytes_a_second in [3_000_000, 1_000_000, 300_000] {
+            narrow(bytes_a_second).await;
+        }
     }
     if wanted("fleet") {
         fleet().await;

@@ -31,6 +31,7 @@ mod steward;
 mod tokens;
 mod views;
 mod warrant;
+mod window;
 
 pub use config::{Config, Founding};
 pub use consensus::VOTERS;

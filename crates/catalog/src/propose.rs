@@ -3,7 +3,8 @@
 //! asked directly, or through another voter if only the link to it is broken.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
-//! because the state machine knows a second delivery.
+//! because the state machine knows a second delivery. It adds nothing to an overload, because each hop passes on only a
+//! [`Window`] of proposals at a time, and the leader writes no copies (see `steward::copies`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,13 +25,21 @@ use crate::machine::{Seat, Voter};
 use crate::routes::Routes;
 use crate::views::Views;
 use crate::warrant::{GuardPost, Warrant};
+use crate::window::{Place, Window};
 
 const MOST_WAITING: usize = 16_384;
-/// By [`Pending::weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
+/// The leader's windows, by [`Lane`] and [`weight`]. The first is about a second of Larchmont's commits.
+const WRITTEN_AT_ONCE: [usize; 2] = [512 << 10, 256 << 10];
+/// Those of a feeder, or of a voter that does not lead.
+const RELAYED_AT_ONCE: [usize; 2] = [256 << 10, 64 << 10];
+/// By [`weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
 /// A feeder holds hardly any back: they would miss the entry that its last batch is waiting for, and wait for the next as well.
-const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay: Duration::from_millis(2) };
+const PROPOSALS: Batching =
+    Batching { size: 64 << 10, period: Duration::ZERO, delay: Duration::from_millis(2) };
 /// Added to that delay at a writer, and at a voter that passes on those of several cells. Each may have thousands in a second.
 const HELD_BACK: Duration = Duration::from_millis(18);
+/// Added at every hop, for upkeep.
+const UNHURRIED: Duration = Duration::from_millis(50);
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
@@ -39,37 +48,88 @@ const UNWATCHED: Duration = Duration::from_millis(100);
 /// by itself, so an election must not find hundreds.
 const SLOWING: u32 = 4;
 
+/// A batch is answered as a whole, so each lane has its own batches, and its own windows. Neither can crowd the other out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Prompt,
+    /// What thousands of peers may propose at once, and no acknowledgement needs.
+    Upkeep,
+}
+
+impl Lane {
+    const ALL: [Lane; 2] = [Lane::Prompt, Lane::Upkeep];
+
+    pub fn of(proposal: &Proposal) -> Lane {
+        match proposal.command {
+            Command::Holds { .. } | Command::Rechain(_) | Command::AdmitLabels { .. } => Lane::Upkeep,
+            _ => Lane::Prompt,
+        }
+    }
+}
+
+/// Its bytes, and no fewer than it is worth in work.
+fn weight(proposal: &Proposal) -> usize {
+    postcard::experimental::serialized_size(proposal).expect("it can be serialised").max(64)
+}
+
 pub(crate) struct Pending {
     pub proposal: Proposal,
     pub reply: oneshot::Sender<Receipt>,
+    /// In the leader's window. It stays taken while the entry is on its way, even if nobody waits for that any more.
+    pub _place: Option<Arc<Place>>,
 }
 
 impl Pending {
-    /// One, and more for a long command, so that a batch stays within a few MiB.
     pub fn weight(&self) -> usize {
-        1 + postcard::experimental::serialized_size(&self.proposal).expect("it can be serialised") / 2048
+        weight(&self.proposal)
     }
 }
 
+/// The other ends of a [`Queue`], by lane.
+type Waiting = [mpsc::Receiver<Pending>; 2];
+
 /// A bounded queue of proposals that are waiting to be batched.
 #[derive(Clone)]
-struct Queue(mpsc::Sender<Pending>);
+struct Queue {
+    lanes: [mpsc::Sender<Pending>; 2],
+    windows: [Arc<Window>; 2],
+    is_inbox: bool,
+}
 
 impl Queue {
-    pub fn new() -> (Queue, mpsc::Receiver<Pending>) {
-        let (sender, receiver) = mpsc::channel(MOST_WAITING);
-        (Queue(sender), receiver)
+    fn outgoing() -> (Queue, Waiting) {
+        let [prompt, upkeep] = Lane::ALL.map(|_| mpsc::channel(MOST_WAITING));
+        let (lanes, windows) = ([prompt.0, upkeep.0], RELAYED_AT_ONCE.map(Window::new));
+        (Queue { lanes, windows, is_inbox: false }, [prompt.1, upkeep.1])
     }
 
-    fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
-        let (reply, receipt) = oneshot::channel();
-        self.0.try_send(Pending { proposal, reply }).map_err(|_| CatalogError::Overloaded)?;
+    /// The leader's. Past their windows, the lanes share entries.
+    fn inbox() -> (Queue, mpsc::Receiver<Pending>) {
+        let (sender, waiting) = mpsc::channel(MOST_WAITING);
+        let (lanes, windows) = ([sender.clone(), sender], WRITTEN_AT_ONCE.map(Window::new));
+        (Queue { lanes, windows, is_inbox: true }, waiting)
+    }
+
+    fn send(
+        &self,
+        proposal: Proposal,
+        place: Option<Arc<Place>>,
+    ) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
+        let ((reply, receipt), lane) = (oneshot::channel(), &self.lanes[Lane::of(&proposal) as usize]);
+        lane.try_send(Pending { proposal, reply, _place: place }).map_err(|_| CatalogError::Overloaded)?;
         Ok(receipt)
     }
 
-    pub async fn send_all(&self, link: &Link, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
-        let receipts: Result<Vec<_>, _> = proposals.into_iter().map(|proposal| self.send(proposal)).collect();
-        link.within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
+    /// For another hop's batch.
+    async fn send_all(&self, link: &Link, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+        let decided = async {
+            let window = &self.windows[proposals.first().map_or(Lane::Prompt, Lane::of) as usize];
+            let place = Arc::new(window.enter(proposals.iter().map(weight).sum()).await);
+            let send = |proposal| self.send(proposal, self.is_inbox.then(|| place.clone()));
+            let receipts: Result<Vec<_>, _> = proposals.into_iter().map(send).collect();
+            try_join_all(receipts.ok()?).await.ok()
+        };
+        link.within(HOLD_LIMIT, decided).await.ok()?
     }
 }
 
@@ -116,15 +176,15 @@ impl Outbox {
         seat: Arc<Seat>,
         views: Arc<Views>,
         routes: Arc<Routes>,
-    ) -> (Arc<Outbox>, [mpsc::Receiver<Pending>; 2]) {
-        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
+    ) -> (Arc<Outbox>, [Waiting; 2]) {
+        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::outgoing(), Queue::outgoing());
         let (inbox, guard, named) = Default::default();
         let outbox = Outbox { link, seat, views, routes, own, relayed, inbox, guard, named };
         (Arc::new(outbox), [own_waiting, relayed_waiting])
     }
 
     pub fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
-        self.own.send(proposal)
+        self.own.send(proposal, None)
     }
 
     /// Proposes a command that may be delivered any number of times, and returns the snapshot of one of them.
@@ -140,7 +200,7 @@ impl Outbox {
 
     /// The proposals that reach this peer as the leader from now on.
     pub fn open_inbox(&self) -> mpsc::Receiver<Pending> {
-        let (inbox, waiting) = Queue::new();
+        let (inbox, waiting) = Queue::inbox();
         *self.inbox.lock() = Some(inbox);
         waiting
     }
@@ -156,7 +216,7 @@ impl Outbox {
         self.guard.screen(voter, proposals, warrant, |passed| inbox.send_all(&self.link, passed)).await
     }
 
-    pub fn start(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
+    pub fn start(self: &Arc<Self>, [own, relayed]: [Waiting; 2]) {
         self.link.serve(self, |outbox, _, WhoLeads| async move {
             let voter = outbox.seat.voter()?;
             voter.doubted.notify_one();
@@ -170,12 +230,14 @@ impl Outbox {
             };
             Some((receipts, outbox.routes.leader()))
         });
-        for (waiting, is_own) in [(own, true), (relayed, false)] {
-            self.link.spawn(self.clone().deliver_all(waiting, is_own));
+        for (lanes, is_own) in [(own, true), (relayed, false)] {
+            for (lane, waiting) in Lane::ALL.into_iter().zip(lanes) {
+                self.link.spawn(self.clone().deliver_all(waiting, lane, is_own));
+            }
         }
     }
 
-    async fn deliver_all(self: Arc<Self>, waiting: mpsc::Receiver<Pending>, is_own: bool) {
+    async fn deliver_all(self: Arc<Self>, waiting: mpsc::Receiver<Pending>, lane: Lane, is_own: bool) {
         let unanswered_since = Mutex::new(None::<Instant>);
         let deliver = async |batch| {
             unanswered_since.lock().get_or_insert_with(Instant::now);
@@ -186,7 +248,11 @@ impl Outbox {
             let is_feeder = !is_own && (!self.seat.is_member() || self.views.view().cells().len() <= 1);
             let unanswered = unanswered_since.lock().map_or(Duration::ZERO, |it| it.elapsed());
             let slowed = unanswered.min(HOLD_LIMIT).saturating_sub(UNWATCHED) / SLOWING;
-            if is_feeder { slowed } else { slowed + HELD_BACK }
+            match lane {
+                Lane::Upkeep => slowed + UNHURRIED,
+                Lane::Prompt if is_feeder => slowed,
+                Lane::Prompt => slowed + HELD_BACK,
+            }
         };
         self.link.net.clone().in_paced_batches(waiting, PROPOSALS, longer, Pending::weight, deliver).await;
     }

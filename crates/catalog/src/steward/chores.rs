@@ -118,7 +118,9 @@ impl Steward {
             self.may_decide(voter).await.then_some(())?;
             return voter.change_members(change).await;
         }
-        let grace = self.link.net.stretched(Duration::from_millis(settings.voter_grace_ms));
+        // The stretch comes and goes within a second. It must not dismiss a learner, since every peer saves every roster.
+        let grace = Duration::from_millis(settings.voter_grace_ms);
+        let grace = if seated.values().all(|it| it.votes) { self.link.net.stretched(grace) } else { grace };
         let situation = Situation {
             leader: self.link.me(),
             members: members.collect(),

@@ -10,23 +10,27 @@ use std::time::Duration;
 
 use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
+use layout::Snapshot;
 use net::timing;
 use parking_lot::Mutex;
-use records::{Command, Proposal};
+use records::{Command, Proposal, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::Steward;
+use super::copies::Copies;
 use crate::machine::Voter;
 use crate::propose::Pending;
 
 /// Appends are written unconfirmed for this long after a confirmed entry, so that voters that were given up soon write nothing.
 /// No answer rests on it.
 const FOLLOWING: Duration = Duration::from_secs(1);
+/// An entry that is given up stays in the log, and its proposals will be written again. So this is far longer than anyone waits.
+const LONGEST_WRITE: Duration = Duration::from_secs(10);
 
 /// By [`Pending::weight`]. The delay is on top of the [`gap`].
 const ENTRIES: Batching =
-    Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
+    Batching { size: 256 << 10, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
 
 /// How far apart a busy leader's entries are, on average. Whatever it holds, an entry costs thirteen syncs and 40 to 120 calls, by the size
 /// of the panel. This is 25 ms for a cell of 140, and nothing beyond the period of [`ENTRIES`] in a small cluster.
@@ -58,14 +62,24 @@ fn is_join(proposal: &Proposal) -> bool {
     matches!(proposal.command, Command::Join { .. })
 }
 
+/// The 14 reports of a seal do the same however often they come, so the log needs neither their ids nor their births. Without
+/// those, and side by side, they compress to a few bytes each.
+fn for_the_log(proposal: &Proposal) -> Proposal {
+    match proposal.command {
+        Command::Holds { .. } => Proposal::new(0, Snapshot(0), proposal.command.clone()),
+        _ => proposal.clone(),
+    }
+}
+
 impl Steward {
     pub(super) async fn write_entries(self: Arc<Self>, voter: Arc<Voter>, waiting: mpsc::Receiver<Pending>) {
         let (last_confirmed, pace) =
             (Mutex::default(), Mutex::new(Pace { next: Instant::now(), lone_entries: 0 }));
+        let copies = Mutex::default();
         let gap = || gap(voter.replica.read(|state| state.common.peers.len()));
         let commit = async |batch: Vec<Pending>| {
             let next = pace.lock().after_entry(batch.len(), gap(), Instant::now());
-            self.commit(&voter, batch, &last_confirmed).await;
+            self.commit(&voter, batch, &last_confirmed, &copies).await;
             if next > Instant::now() {
                 sleep_until(next).await;
             }
@@ -78,6 +92,7 @@ impl Steward {
         voter: &Voter,
         batch: Vec<Pending>,
         last_confirmed: &Mutex<Option<Instant>>,
+        copies: &Mutex<Copies>,
     ) -> Option<()> {
         // Too few voters acknowledge nothing. But more are enlisted only from the cells, so until there are any, joins are written.
         let is_short = self.link.roster()?.voters.len() < FEWEST_VOTERS;
@@ -87,26 +102,44 @@ impl Steward {
         let follows = last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING);
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));
-        let wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
+        let mut wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
         let takes_all =
             !is_short && (wanted.iter().all(|it| goes_ahead(&it.proposal)) || self.may_decide(voter).await);
-        let wanted = wanted.into_iter().filter(|it| takes_all || is_join(&it.proposal));
-        let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
-        if proposals.is_empty() {
+        wanted.retain(|it| takes_all || is_join(&it.proposal));
+        wanted.sort_by_cached_key(|it| match it.proposal.command {
+            Command::Holds { stripe, peer, .. } => Some((stripe, peer)),
+            _ => None,
+        });
+        let now = Instant::now();
+        let unless_copy = |it: Pending| {
+            Some(Pending { reply: copies.lock().unless_copy(&it.proposal, it.reply, now)?, ..it })
+        };
+        let firsts = Vec::from_iter(wanted.into_iter().filter_map(unless_copy));
+        if firsts.is_empty() {
             return None;
         }
-        let (mark, receipts) = voter.write(&proposals).await?;
-        if proposals.iter().any(is_join) {
-            self.arbiters.note_join();
-        }
-        if is_short {
-            return None;
-        }
-        let committed = Instant::now();
-        self.link.within(timing::ANSWER, self.arbiters.spread_mark(mark)).await.ok()??;
-        *last_confirmed.lock() = Some(committed);
-        for (reply, receipt) in replies.into_iter().zip(receipts) {
-            let _ = reply.send(receipt);
+        let decided = async {
+            let proposals = Vec::from_iter(firsts.iter().map(|it| for_the_log(&it.proposal)));
+            let (mark, receipts) = voter.write_within(LONGEST_WRITE, &proposals).await?;
+            if proposals.iter().any(is_join) {
+                self.arbiters.note_join();
+            }
+            if is_short {
+                return None;
+            }
+            let committed = Instant::now();
+            self.link.within(timing::ANSWER, self.arbiters.spread_mark(mark)).await.ok()??;
+            *last_confirmed.lock() = Some(committed);
+            Some(receipts)
+        };
+        let receipts: Vec<Receipt> = decided.await.unwrap_or_default();
+        let (mut copies, now) = (copies.lock(), Instant::now());
+        for (index, Pending { proposal, reply, .. }) in firsts.into_iter().enumerate() {
+            let receipt = receipts.get(index).copied();
+            copies.settle(&proposal, receipt, now);
+            if let Some(receipt) = receipt {
+                let _ = reply.send(receipt);
+            }
         }
         Some(())
     }

@@ -2,6 +2,7 @@
 
 mod choice;
 mod chores;
+mod copies;
 mod entries;
 
 use std::io;

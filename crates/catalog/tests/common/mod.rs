@@ -20,7 +20,6 @@ pub const SEEDS: u32 = 14;
 #[derive(Clone)]
 pub struct Peer {
     pub catalog: Catalog,
-    #[allow(dead_code, reason = "the benchmark shares this module, and watches no frames")]
     pub net: Net,
     runtime: Handle,
 }
@@ -47,6 +46,16 @@ impl Peer {
         table: TableId,
         producer: Option<(String, u64)>,
     ) -> Result<Snapshot, CatalogError> {
+        self.append_at(table, producer, Vec::new()).await
+    }
+
+    /// The same, with [`Commit::times`].
+    pub async fn append_at(
+        &self,
+        table: TableId,
+        producer: Option<(String, u64)>,
+        times: Vec<std::ops::Range<i64>>,
+    ) -> Result<Snapshot, CatalogError> {
         static APPENDS: AtomicU64 = AtomicU64::new(1);
         let view = self.catalog.view();
         let group = view.groups().next().ok_or(CatalogError::Overloaded)?.id;
@@ -60,7 +69,7 @@ impl Peer {
             summary,
             lookup_bytes: 0,
             outlasts: false,
-            times: Vec::new(),
+            times,
             no_rows_in: 0..0,
             producer,
             author: shardcount_catalog::Author::Peer,

@@ -180,10 +180,19 @@ impl<S: StateMachine> Voter<S> {
 
     /// Commits a new entry, if this is the leader of a quorum.
     pub async fn write(&self, proposals: &[S::Proposal]) -> Option<(EntryId, Vec<S::Receipt>)> {
+        self.write_within(timing::ANSWER, proposals).await
+    }
+
+    /// The entry may still be committed after `limit`.
+    pub async fn write_within(
+        &self,
+        limit: Duration,
+        proposals: &[S::Proposal],
+    ) -> Option<(EntryId, Vec<S::Receipt>)> {
         let process = self.link.process;
         let written = self
             .link
-            .within(timing::ANSWER, self.raft.client_write(Batch::of(process, proposals)))
+            .within(limit, self.raft.client_write(Batch::of(process, proposals)))
             .await
             .ok()?
             .ok()?;
