@@ -1,22 +1,21 @@
 //! Which peers one round of a query does without.
 //!
 //! Doing without a holder means rebuilding its columns from ten others, so it pays only if that ends sooner than the
-//! holder would. There are three cases:
+//! holder would. There are two cases:
 //!
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
 //!   timed out, its link, disk or short work is far slower than theirs, or it is refilling its disk. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
 //!   but only once: each change of mind throws away the work that is under way. Every such wait grows with the cell's lag.
-//! - **It is behind:** most calls have long ended, and it says that its own jobs or reads are taking far longer than the
-//!   others' did. This comes out of the same budget as the next.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
-//!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
+//!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload. Every
+//!   rule that did it sooner has lost: see journal/prompt-but-late.md.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use crate::estimate::{LEAST_SLOW, reached};
-use crate::{Estimate, Load, STRAGGLERS, Usual};
+use crate::estimate::LEAST_SLOW;
+use crate::{Estimate, STRAGGLERS, Usual};
 
 /// Rebuilding takes about this many times as long as the holder would have, as several stand-ins share it.
 const REBUILDING: u32 = 3;
@@ -38,10 +37,6 @@ const MOST_GRACE: Duration = Duration::from_millis(100);
 const LAGS: u32 = 3;
 /// The last few of many are one in so many.
 const FEW: usize = 16;
-/// A peer that is behind holds up its partners' calls too, but no more than one call in so many.
-const HELD_UP: usize = 3;
-/// No peer is behind by less.
-const LEAST_BEHIND: Duration = Duration::from_millis(50);
 /// A relay sends no more than one ping in this time, after its first to each peer.
 const FOR_A_PING: Duration = Duration::from_millis(2);
 /// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
@@ -73,8 +68,6 @@ pub struct Hedge<P> {
     hedged: BTreeSet<P>,
     /// Since when only the last calls have been left.
     tail: Option<Instant>,
-    /// When most of the calls had first ended.
-    mostly_done: Option<Instant>,
 }
 
 /// The calls of a round.
@@ -100,7 +93,6 @@ impl<P: Ord + Copy> Hedge<P> {
             relapsed: VecDeque::new(),
             hedged: BTreeSet::new(),
             tail: None,
-            mostly_done: None,
         }
     }
 
@@ -157,13 +149,7 @@ impl<P: Ord + Copy> Hedge<P> {
         self.note_broken(broken);
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
-        let is_mostly_done = progress.is_awaited && progress.open.len() * HELD_UP < progress.made;
-        self.mostly_done = self.mostly_done.or(is_mostly_done.then_some(now));
-        let is_out = |peer| self.broken.contains(peer) || self.hedged.contains(peer);
-        let unexplained =
-            Vec::from_iter(progress.open.iter().copied().filter(|call| !call.iter().any(is_out)));
-        let behind = self.furthest_behind(now, usual, &unexplained, &peers);
-        if let Some(peer) = behind.or_else(|| self.busiest(now, usual, &unexplained, &peers)) {
+        if let Some(peer) = self.busiest(now, usual, progress.open, &peers) {
             self.afford(peer);
         }
         &self.broken | &self.hedged
@@ -180,36 +166,13 @@ impl<P: Ord + Copy> Hedge<P> {
         self.broken.extend(&self.relapsed);
     }
 
-    /// Since most calls ended, it has had the time for all its work again. Its own word tells it from its partners, which
-    /// are as late as it is.
-    fn furthest_behind(
-        &self,
-        now: Instant,
-        usual: &Usual,
-        unexplained: &[&[P]],
-        peers: &BTreeMap<P, Estimate>,
-    ) -> Option<P> {
-        let done = self.mostly_done?;
-        // The guess at the work is far too low for costly expressions, and on shared cores.
-        if now - done <= self.most.max((done - self.began) / 2).max(SMALL) + usual.lag {
-            return None;
-        }
-        let behind = |peer: &P| {
-            let Load { job, disk, lag, .. } = peers[peer].load;
-            job.max(disk).max(lag)
-        };
-        let others = reached(peers.keys().map(behind), FEW);
-        let least = (others * OVERDUE).max(self.most).max(LEAST_BEHIND + usual.lag * LAGS);
-        unexplained.iter().copied().flatten().copied().max_by_key(behind).filter(|peer| behind(peer) >= least)
-    }
-
     /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
     /// The likeliest has a long queue, or else is one that the other calls wait for too.
     fn busiest(
         &self,
         now: Instant,
         usual: &Usual,
-        unexplained: &[&[P]],
+        open: &[&[P]],
         peers: &BTreeMap<P, Estimate>,
     ) -> Option<P> {
         let tail = self.tail?;
@@ -217,6 +180,8 @@ impl<P: Ord + Copy> Hedge<P> {
         if now - tail <= borne {
             return None;
         }
+        let is_out = |peer| self.broken.contains(peer) || self.hedged.contains(peer);
+        let unexplained: Vec<_> = open.iter().filter(|call| !call.iter().any(is_out)).collect();
         let queue =
             |peer: &P| Some(peers[peer].load.long.max(peers[peer].load.short)).filter(|&it| it >= SMALL);
         let calls = |peer: &P| unexplained.iter().filter(|call| call.contains(peer)).count();
@@ -252,7 +217,7 @@ fn few(of: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{epoch, ms};
+    use crate::{Load, epoch, ms};
 
     const NONE: [u32; 0] = [];
 
@@ -388,33 +353,6 @@ mod tests {
         let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 3, 9], &[9, 1, 2]]);
         let out = [1_000, 2_900, 3_100, 9_000].map(|after| round.judge(after, &open, |_| answered(10)));
         assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
-    }
-
-    /// Peer 9 says `load`, and the others that their oldest scan is so many ms old.
-    fn one_with(load: Load, others: u64) -> impl Fn(u32) -> Estimate + Copy {
-        let others = Load { job: ms(others), long: ms(5_000), ..Load::default() };
-        move |peer| Estimate { load: if peer == 9 { load } else { others }, ..answered(10) }
-    }
-
-    #[test]
-    fn a_peer_that_is_behind_is_hedged_after_half_as_long_again_and_its_partners_are_not() {
-        for load in [Load { job: ms(400), ..Load::default() }, Load { disk: ms(400), ..Load::default() }] {
-            let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 9], &[9, 1]].repeat(5));
-            let out = [300, 450, 460, 9_000].map(|after| round.judge(after, &open, one_with(load, 150)));
-            assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
-        }
-    }
-
-    #[test]
-    fn nobody_is_behind_while_the_others_are_nearly_as_slow_or_still_at_work() {
-        let load = Load { job: ms(400), ..Load::default() };
-        for (others, calls) in [(250, 15), (0, 50)] {
-            let (mut round, open) = (Round::of(140, 100), [&[1, 9][..]].repeat(calls));
-            assert_eq!(
-                [300, 9_000].map(|after| round.judge(after, &open, one_with(load, others))),
-                [NONE; 2]
-            );
-        }
     }
 
     #[test]

@@ -66,8 +66,6 @@ pub struct Load {
     pub disk: Duration,
     /// See [`Lag`](crate::Lag).
     pub lag: Duration,
-    /// The age of its oldest scan or short job, running or not. It has no wait for a permit, and so none for another peer.
-    pub job: Duration,
     /// It lacks many of its own fragments, and is busy repairing them.
     pub is_refilling: bool,
 }

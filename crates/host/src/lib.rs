@@ -7,7 +7,6 @@
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
 mod account;
-mod awaited;
 mod capped;
 mod checkpoint;
 mod costs;
@@ -54,7 +53,6 @@ pub struct Host {
     machine: Arc<dyn Machine>,
     memory: Memory,
     permits: permits::Permits,
-    awaited: awaited::Awaited,
     read_waits: Arc<watched::Waits>,
     allowance: Arc<haste::Allowance>,
     costs: Arc<costs::Costs>,
@@ -72,7 +70,6 @@ impl Host {
             machine,
             memory: Memory::unlimited(),
             permits: <_>::default(),
-            awaited: <_>::default(),
             read_waits,
             allowance: Arc::default(),
             first_tick: Instant::now(),
@@ -106,13 +103,7 @@ impl Host {
     pub fn load(&self) -> flow::Load {
         let wait = |tier| self.machine.queue_wait(tier);
         let long = wait(Tier::Long).max(self.permits.wait());
-        flow::Load {
-            short: wait(Tier::Short),
-            long,
-            disk: self.read_waits(),
-            job: self.awaited.oldest(),
-            ..<_>::default()
-        }
+        flow::Load { short: wait(Tier::Short), long, disk: self.read_waits(), ..<_>::default() }
     }
 
     /// Waits until a scan may begin to take memory.
@@ -191,11 +182,7 @@ impl Host {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
         let (account, costs) = (Account::current(), self.costs.clone());
-        let counted = matches!(priority, Priority::Urgent | Priority::Scan(_)).then(|| self.awaited.count());
-        let work = move || {
-            let _counted = counted;
-            account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))))
-        };
+        let work = move || account.during(|| costs.charge(|| catch_unwind(AssertUnwindSafe(work))));
         // It belongs to the future, so that what it holds is freed with that, however long the queue is.
         let work = Arc::new(Mutex::new(Some(work)));
         let queued = Arc::downgrade(&work);

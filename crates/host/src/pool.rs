@@ -372,23 +372,6 @@ mod tests {
         assert_eq!(Arc::strong_count(&input), 1);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn the_load_has_the_age_of_the_oldest_scan_that_is_still_wanted() {
-        let (host, second) = (one_core(), Duration::from_secs(1));
-        let (release, _busy) = occupy(&host, Priority::Normal);
-        let scan = || host.compute(Priority::Scan(flow::Claim::default()), || ());
-        let older = scan();
-        tokio::time::advance(second).await;
-        let newer = scan();
-        tokio::time::advance(second).await;
-        assert_eq!(host.load().job, second * 2);
-        drop(older);
-        assert_eq!(host.load().job, second);
-        drop(release);
-        newer.await;
-        assert_eq!(host.load().job, Duration::ZERO);
-    }
-
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn work_that_had_to_wait_is_no_nicer_for_it() {

@@ -95,17 +95,16 @@ pub(crate) enum Kind {
 }
 
 /// Two bytes for each part. Times are in milliseconds.
-pub(crate) fn write_load(Load { short, long, disk, lag, job, is_refilling }: Load) -> [[u8; 2]; 6] {
-    let [short, long, disk, lag, job] =
-        [short, long, disk, lag, job].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX));
-    [short, long, disk, lag, job, is_refilling.into()].map(u16::to_le_bytes)
+pub(crate) fn write_load(Load { short, long, disk, lag, is_refilling }: Load) -> [[u8; 2]; 5] {
+    let [short, long, disk, lag] =
+        [short, long, disk, lag].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX));
+    [short, long, disk, lag, is_refilling.into()].map(u16::to_le_bytes)
 }
 
 pub(crate) fn read_load(bytes: &[u8]) -> Load {
     let part = |place: usize| bytes.as_chunks().0.get(place).map_or(0, |&part| u16::from_le_bytes(part));
-    let [short, long, disk, lag, job] =
-        std::array::from_fn(|place| Duration::from_millis(part(place).into()));
-    Load { short, long, disk, lag, job, is_refilling: part(5) != 0 }
+    let [short, long, disk, lag] = std::array::from_fn(|place| Duration::from_millis(part(place).into()));
+    Load { short, long, disk, lag, is_refilling: part(4) != 0 }
 }
 
 /// A kind's place here is its byte on the wire.

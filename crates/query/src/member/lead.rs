@@ -30,11 +30,10 @@ use crate::protocol::{
 };
 use crate::{Node, memory, partials};
 
-/// The relay notices a peer that is out. These are for one that only the lead cannot reach: it is given up once a ping has
-/// taken so long, or once nothing at all has come from it during a small or a large step.
+/// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
+/// A small step is cheap to rebuild, so it is given up once nothing at all has come from its peer for so long.
 const SILENCE_IN_A_SMALL_STEP: Duration = Duration::from_millis(80);
-const SILENCE_IN_A_LARGE_STEP: Duration = Duration::from_millis(200);
 /// The lead looks so many times during such a silence.
 const LOOKS: u32 = 2;
 
@@ -409,11 +408,8 @@ impl<'a> Lead<'a> {
         if origin.options.no_hedges || peer == net.me() {
             return std::future::pending().await;
         }
-        let least = match size {
-            _ if origin.options.background => GIVE_UP_AFTER,
-            Size::Small => SILENCE_IN_A_SMALL_STEP,
-            Size::Large | Size::Costly => SILENCE_IN_A_LARGE_STEP,
-        };
+        let is_urgent = *size == Size::Small && !origin.options.background;
+        let least = if is_urgent { SILENCE_IN_A_SMALL_STEP } else { GIVE_UP_AFTER };
         let mut borne = least;
         loop {
             tokio::time::sleep(borne / LOOKS).await;
