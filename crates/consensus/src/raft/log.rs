@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::Instant;
 
+use super::checked::Checked;
 use super::ids::{id_after, log_id, signed_id};
 use super::image::{Checkpoint, Image, Storage};
 use super::replica::Machine;
@@ -178,7 +179,7 @@ impl Log {
         let (disk, checkpoint, records) = (host.disk().clone(), image.checkpoint.clone(), contents.records());
         let left = storage.checkpoint.clone();
         let create = move || {
-            *left.lock() = Saved::default().replace(&*disk, &checkpoint)?;
+            *left.lock() = Saved::inherited::<S>(&*disk).unwrap_or_default().replace(&*disk, &checkpoint)?;
             Tail::replacing(&*disk, records)
         };
         let tail = Arc::new(Mutex::new(host.blocking(create).await?));
@@ -279,8 +280,8 @@ impl Log {
 
     /// Does that if the file is not as it was left. It is read beside the writer, so that no commit waits for it.
     pub async fn mend(&self, host: &Host) -> io::Result<()> {
-        let (disk, Tail { file, written, .. }) = (host.disk().clone(), self.tail.lock().clone());
-        let is_lost = host.blocking(move || written.is_lost(&*disk, LOG.name)).await;
+        let (disk, Tail { file, written, checked, .. }) = (host.disk().clone(), self.tail.lock().clone());
+        let is_lost = host.blocking(move || checked.is_lost(&*disk, LOG.name, &written)).await;
         // The writer makes its own check, and ends any rewrite that would explain what was found.
         let (done, checked) = Types::oneshot();
         self.write(false, IOFlushed::signal(done), |_| Vec::new()).await?;
@@ -312,12 +313,13 @@ struct Tail {
     file: Arc<dyn File>,
     written: Written,
     is_synced: bool,
+    checked: Checked,
 }
 
 impl Tail {
     fn replacing(disk: &dyn Disk, records: Vec<Record>) -> io::Result<Tail> {
         let (file, written) = files::replace(disk, LOG, records)?;
-        Ok(Tail { file, written, is_synced: true })
+        Ok(Tail { file, written, is_synced: true, checked: Checked::default() })
     }
 
     /// `None` if the file has been cut, deleted or replaced, so that the records would be lost.

@@ -2,6 +2,7 @@
 //!
 //! Nothing here decides when a peer may run Raft, or from which log: that is for `seat`.
 
+mod checked;
 mod elections;
 pub(crate) mod ids;
 pub(crate) mod image;

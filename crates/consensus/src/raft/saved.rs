@@ -13,11 +13,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use format::files::{self, CHUNK_BYTES, Written};
-use host::{Disk, File, Version};
-use parking_lot::Mutex;
+use format::record;
+use host::{Disk, File};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::checked::Checked;
 use super::image::Checkpoint;
 use super::parts::{Assembly, Flaw, Framer, record_of};
 use super::stored::{CHECKPOINT, PATCH};
@@ -51,11 +52,12 @@ pub(crate) struct Saved {
     first_patch_bytes: Option<u64>,
     /// By how much all patches together were larger than the first. A new base would have saved that.
     excess: u64,
-    /// The versions at which the base and the patch were last read and found as they were left.
-    found_sound: Arc<[Mutex<Option<Version>>; 2]>,
+    /// Of the base and of the patch.
+    checked: [Checked; 2],
 }
 
 /// Where a base has which bytes.
+#[derive(Default)]
 struct Contents {
     name: u64,
     /// In order: the hash and the offset of each stretch.
@@ -85,6 +87,14 @@ fn hash_of(stretch: &[u8]) -> [u8; 16] {
 }
 
 impl Contents {
+    /// Takes in the record at `offset`, and moves that past it.
+    fn add(&mut self, record: &[u8], offset: &mut u64) {
+        for stretch in stretches(record) {
+            self.stretches.push((hash_of(stretch), *offset));
+            *offset += stretch.len() as u64;
+        }
+    }
+
     /// It is not if a failed save has replaced it all the same.
     fn is_on(&self, disk: &dyn Disk) -> bool {
         let file = files::open(disk, CHECKPOINT).ok().flatten();
@@ -135,22 +145,43 @@ impl Saved {
         records: impl Iterator<Item = Vec<u8>>,
         make_room: &dyn Fn(),
     ) -> io::Result<Saved> {
-        let (mut offset, mut found) = (header.len() as u64, Vec::new());
-        let records = records.inspect(|record| {
-            for stretch in stretches(record) {
-                found.push((hash_of(stretch), offset));
-                offset += stretch.len() as u64;
-            }
-        });
+        let (mut offset, mut contents) = (header.len() as u64, Contents::default());
+        let records = records.inspect(|record| contents.add(record, &mut offset));
         let (file, base) =
             files::replace_in_chunks(disk, CHECKPOINT, once(header).chain(records), make_room)?;
         files::remove(disk, PATCH.name)?;
-        found.sort_unstable();
-        let contents = match base.len < LEAST_BASE {
-            true => None,
-            false => Some(Arc::new(Contents { name: xxh3_64(&first_bytes(&*file)?), stretches: found })),
-        };
-        Ok(Saved { base, contents, ..Saved::default() })
+        Saved::of_base(&*file, base, contents)
+    }
+
+    fn of_base(file: &dyn File, base: Written, mut contents: Contents) -> io::Result<Saved> {
+        if base.len < LEAST_BASE {
+            return Ok(Saved { base, ..Saved::default() });
+        }
+        contents.name = xxh3_64(&first_bytes(file)?);
+        contents.stretches.sort_unstable();
+        Ok(Saved { base, contents: Some(Arc::new(contents)), ..Saved::default() })
+    }
+
+    /// The base that an earlier process has left, if it is large, sound and of this version. Whatever state it holds, it is only
+    /// bytes for a patch to copy. So a voter that starts need not write all of its checkpoint before it votes.
+    pub fn inherited<S: StateMachine>(disk: &dyn Disk) -> Option<Saved> {
+        let (file, header) = (files::open(disk, CHECKPOINT).ok()??, files::header(Checkpoint::<S>::FILE));
+        let len = file.len().ok().filter(|&len| len >= LEAST_BASE)?;
+        let (mut base, mut contents, mut offset) =
+            (Written::default(), Contents::default(), header.len() as u64);
+        base.add(&file.read(header.len(), 0).ok().filter(|first| *first == header)?);
+        while offset < len {
+            let size =
+                record::HEAD + record::claimed_len(*file.read(record::HEAD, offset).ok()?.first_chunk()?);
+            let record = (offset + size as u64 <= len).then(|| file.read(size, offset))?.ok()?;
+            record::split(&record)?;
+            base.add(&record);
+            contents.add(&record, &mut offset);
+        }
+        // It may have just been copied from a backup.
+        file.sync().ok()?;
+        // Its age is not known, so all of each patch counts towards a new base.
+        Some(Saved { first_patch_bytes: Some(0), ..Saved::of_base(&*file, base, contents).ok()? })
     }
 
     fn with_patch(
@@ -165,20 +196,14 @@ impl Saved {
         let (_, patch) = files::replace_in_chunks(disk, PATCH.name, pieces, make_room)?;
         let first = self.first_patch_bytes.unwrap_or(patch.len);
         let excess = self.excess + patch.len.saturating_sub(first);
-        let found_sound = Arc::new([Mutex::new(*self.found_sound[0].lock()), Mutex::default()]);
-        Ok(Saved { patch: Some(patch), first_patch_bytes: Some(first), excess, found_sound, ..self.clone() })
+        let checked = [self.checked[0].clone(), Checked::default()];
+        Ok(Saved { patch: Some(patch), first_patch_bytes: Some(first), excess, checked, ..self.clone() })
     }
 
-    /// Whether a file is not as it was left. A large one is read again only once its version has changed. That read would
-    /// come from the kernel's cache, so rot is left to [`Saved::is_worth_keeping`].
+    /// Whether a file is not as it was left. Rot is left to [`Saved::is_worth_keeping`].
     pub fn is_lost(&self, disk: &dyn Disk) -> bool {
         let written = once((CHECKPOINT, &self.base)).chain(self.patch.iter().map(|it| (PATCH.name, it)));
-        written.zip(&*self.found_sound).any(|((name, written), found_sound)| {
-            let version = (written.len >= LEAST_BASE).then(|| files::version(disk, name)).flatten();
-            let is_known = version.is_some() && version == *found_sound.lock();
-            let note = |&is_sound: &bool| *found_sound.lock() = version.filter(|_| is_sound);
-            !is_known && files::has_changed(disk, name, |file| written.begins(file).inspect(note))
-        })
+        written.zip(&self.checked).any(|((name, written), checked)| checked.is_lost(disk, name, written))
     }
 
     /// Whether the base is large and can be read from the device, so that it is better patched than written anew.
@@ -340,11 +365,38 @@ mod tests {
         while files::version(&disk, CHECKPOINT).is_none() {
             std::thread::sleep(std::time::Duration::from_millis(100));
         }
-        assert!(!saved.is_lost(&disk) && saved.found_sound[0].lock().is_some());
+        assert!(!saved.is_lost(&disk) && saved.checked[0].0.lock().is_some());
         let mut bytes = fs::read(&base)?;
         bytes[1 << 20] ^= 1;
         fs::write(&base, bytes)?;
-        assert!(saved.is_lost(&disk) && saved.found_sound[0].lock().is_none());
+        assert!(saved.is_lost(&disk) && saved.checked[0].0.lock().is_none());
+        Ok(())
+    }
+
+    #[test]
+    fn a_new_process_patches_a_sound_base_and_writes_over_any_other() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (disk, base) = (LocalDisk::new(dir.path()), dir.path().join("catalog").join(CHECKPOINT));
+        let start_with = |index: u64| {
+            let text = text(0..300_000 + index * 1000);
+            let inherited = Saved::inherited::<Tape>(&disk).unwrap_or_default();
+            let saved = inherited.replace(&disk, &checkpoint(index, text.clone())).unwrap();
+            assert!(
+                found(&disk) == Some((index, text)) && !saved.is_lost(&disk) && saved.is_worth_keeping(&disk)
+            );
+            saved.last_bytes()
+        };
+        assert!(start_with(1) > LEAST_BASE);
+        assert!(start_with(2) < LEAST_BASE / 20 && start_with(3) < LEAST_BASE / 20);
+        let sound = fs::read(&base)?;
+        for place in [3, FIRST_BYTES as usize / 2, sound.len() / 2, sound.len() - 1] {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 4;
+            for damaged in [&flipped, &sound[..place]] {
+                fs::write(&base, damaged)?;
+                assert!(start_with(4) > LEAST_BASE, "at {place}");
+            }
+        }
         Ok(())
     }
 
