@@ -77,6 +77,12 @@ impl Entries {
         packed.chain(self.rest.iter().copied()).skip(offset - first * IN_A_BLOCK)
     }
 
+    /// Those of `snapshot` and later. The blocks before them are not unpacked.
+    pub fn no_older_than(&self, snapshot: Snapshot) -> impl Iterator<Item = Entry> + '_ {
+        let older = self.blocks.partition_point(|block| block.last < snapshot);
+        self.since(older * IN_A_BLOCK).skip_while(move |entry| entry.snapshot < snapshot)
+    }
+
     /// How many `snapshot` sees, their digest, and the snapshot of the last of them.
     pub fn seen_at(&self, snapshot: Snapshot) -> (u32, Digest, Snapshot) {
         let whole = self.blocks.partition_point(|block| block.last <= snapshot);
@@ -137,6 +143,7 @@ mod tests {
                 let digest = seen.iter().copied().fold(Digest::EMPTY, Digest::then);
                 let last = seen.last().map_or(Snapshot(0), |entry| entry.snapshot);
                 prop_assert_eq!(entries.seen_at(at), (seen.len() as u32, digest, last));
+                prop_assert!(entries.no_older_than(at).eq(plain.iter().copied().filter(|it| it.snapshot >= at)));
             }
         }
     }

@@ -65,7 +65,8 @@ impl State {
                 (stripe.group == commit.group || stripe.moves > 0) && stripe.first <= latest.snapshot
             })
         };
-        let mut entries = suspects().filter_map(|stripe| stripe.entries(0)).flatten();
+        let unsealed = suspects().filter_map(|stripe| stripe.entries.as_ref());
+        let mut entries = unsealed.flat_map(|entries| entries.no_older_than(commit.born));
         match entries.find(|entry| entry.append == commit.append) {
             Some(Entry { snapshot, .. }) => Some(Some(Outcome::Committed {
                 snapshot,
