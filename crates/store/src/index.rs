@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use crate::log::Record;
 use crate::open::Open;
 use crate::sealed::Sealed;
+use crate::segment::Segment;
 use crate::{FragmentError, Usage};
 
 /// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
@@ -63,6 +64,8 @@ pub struct Index {
     pub unregistered: BTreeSet<StripeId>,
     /// That of the fragments' directory, when it was last seen to have every sealed one.
     pub listed: Option<Version>,
+    /// That of the lists of spent pieces, with the log's segments, when none of the lists was obsolete.
+    pub all_spent_needed: Option<(Version, Vec<Segment>)>,
     /// Those that have been entered in `stripes` since upkeep last asked.
     pub newcomers: BTreeSet<StripeId>,
     pub damaged: watch::Sender<u64>,

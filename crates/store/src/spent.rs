@@ -45,12 +45,21 @@ impl Shared {
 }
 
 impl Store {
-    /// The lists whose pieces have left the log.
+    /// The lists whose pieces have left the log. Small stripes leave thousands, so if all were needed, they are read again only
+    /// once they or the segments have changed.
     pub async fn obsolete_spent(&self) -> Vec<String> {
-        let disk = self.0.host.disk().clone();
+        let shared = self.0.clone();
         let find = move || {
-            let Ok(segments) = Segment::list(&*disk) else { return Vec::new() };
-            SPENT.obsolete(&*disk, |spent| segments.iter().any(|it| spent.segments.contains(&it.number)))
+            let disk = &**shared.host.disk();
+            let Ok(segments) = Segment::list(disk) else { return Vec::new() };
+            let now = disk.version(SPENT.dir).map(|version| (version, segments.clone()));
+            if now.is_some() && now == shared.index.lock().all_spent_needed {
+                return Vec::new();
+            }
+            let obsolete =
+                SPENT.obsolete(disk, |spent| segments.iter().any(|it| spent.segments.contains(&it.number)));
+            shared.index.lock().all_spent_needed = now.filter(|_| obsolete.is_empty());
+            obsolete
         };
         self.0.host.blocking(find).await
     }

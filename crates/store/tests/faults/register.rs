@@ -14,7 +14,7 @@ use crate::sample::Sample;
 const ME: Owner = Owner { cluster: 7, peer: 1 };
 const FRAGMENTS: u64 = 600;
 
-/// Counts how often fragments are opened or listed. It syncs nothing, to be quick.
+/// Counts how often fragments are opened, and how often they or the spent pieces are listed. It syncs nothing, to be quick.
 struct Counted {
     disk: LocalDisk,
     opened: AtomicUsize,
@@ -65,7 +65,7 @@ impl Disk for Counted {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        self.listed.fetch_add((dir == "fragments").into(), Relaxed);
+        self.listed.fetch_add(["fragments", "spent"].contains(&dir).into(), Relaxed);
         self.disk.list(dir)
     }
 
@@ -127,4 +127,26 @@ async fn a_start_opens_and_a_look_lists_only_what_has_changed() {
     let lacking = samples.iter().filter(|sample| !store.holds(&sample.name(), sample.slot()));
     assert_eq!(Vec::from_iter(lacking.map(|sample| sample.name().id.0)), [1, 2, 300]);
     assert!(dir.path().join("set-aside/p2-of-7/fragments/1").exists());
+}
+
+#[tokio::test]
+async fn lists_of_spent_pieces_are_read_again_only_once_a_segment_has_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, disk) = start(dir.path(), ME).await;
+    seal(&store, &Sample::new(1, 3, &[5])).await;
+    while disk.version("spent").is_none() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let before = disk.listed.load(Relaxed);
+    for _ in 0..3 {
+        assert!(store.obsolete_spent().await.is_empty());
+    }
+    assert_eq!(disk.listed.load(Relaxed), before + 1);
+
+    for segment in disk.list("log").unwrap() {
+        disk.remove(&format!("log/{segment}")).unwrap();
+    }
+    for _ in 0..2 {
+        assert_eq!(store.obsolete_spent().await, ["spent/1"]);
+    }
 }
