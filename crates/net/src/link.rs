@@ -91,6 +91,22 @@ impl Net {
         }
     }
 
+    /// Takes word that a peer is back after a stop. Unless it is connected or being dialled, it is then like one never tried. Only
+    /// those who take an interest in a peer dial it again, so to all others it would still be Down when they next need it.
+    pub fn note_return(&self, peer: PeerId) {
+        let Some(link) = self.0.links.read().get(&peer).cloned() else { return };
+        let mut state = link.state.lock();
+        if state.current.is_none() && state.open.is_empty() && !state.revoked {
+            (state.is_down, state.incarnation) = (false, None);
+        }
+    }
+
+    /// Tells apart the processes of a peer. It is that of the last connection, unless the peer has [returned](Self::note_return) since.
+    pub fn incarnation(&self, peer: PeerId) -> Option<u64> {
+        let link = self.0.links.read().get(&peer).cloned()?;
+        link.state.lock().incarnation
+    }
+
     /// Where a peer says that it is, if it is connected now. What was [learned](Self::learn) may be out of date.
     pub fn connected_at(&self, peer: PeerId) -> Option<String> {
         let link = self.0.links.read().get(&peer).cloned()?;

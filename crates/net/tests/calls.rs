@@ -196,6 +196,26 @@ async fn a_dead_peer_is_down_and_up_again_once_restarted() {
     assert_eq!(echo(&a, B).await, Ok(A));
 }
 
+#[tokio::test]
+async fn word_of_a_peers_return_ends_what_was_known_of_its_last_process() {
+    let (a, b, _) = pair().await;
+    echo(&a, B).await.unwrap();
+    a.note_return(B);
+    assert!(a.incarnation(B).is_some(), "it is still connected");
+    b.shutdown();
+    eventually(|| a.is_down(B)).await;
+    // A dial that is under way decides instead.
+    eventually(|| {
+        a.note_return(B);
+        !a.is_down(B) && a.incarnation(B).is_none()
+    })
+    .await;
+
+    a.revoke(B);
+    a.note_return(B);
+    assert!(a.is_down(B));
+}
+
 #[tokio::test(start_paused = true)]
 #[expect(clippy::disallowed_methods, reason = "the frozen peer needs a thread of its own")]
 async fn a_frozen_peer_stalls_and_recovers_with_its_calls_intact() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
-use records::{CellId, Change, Common, CommonChange, History, Update, View};
+use records::{CellId, Change, Common, CommonChange, History, PeerInfo, Update, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -31,6 +31,15 @@ pub(crate) fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
     let cell = common.peers.get(&peer)?.cell;
     let feeders = common.feeders(cell).iter().map(|feeder| (feeder.id, feeder.address.clone())).collect();
     Some(Place { cell, feeders })
+}
+
+/// Passes on a record of a peer that is later than the view `before`.
+fn tell_of(peer: &PeerInfo, before: &View, net: &Net) {
+    let is_away = |peer: &PeerInfo| !peer.up || peer.stopping;
+    net.learn(peer.id, &peer.address);
+    if !is_away(peer) && before.peer(peer.id).is_some_and(is_away) {
+        net.note_return(peer.id);
+    }
 }
 
 #[derive(Default)]
@@ -85,13 +94,13 @@ impl Views {
         }
         let view = match update {
             Update::Whole(view) if old.cell() != cell && view.snapshot() >= old.snapshot() => {
-                view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
+                view.peers().for_each(|peer| tell_of(peer, &old, net));
                 *history = History::after(view.snapshot());
                 view
             }
             _ if old.cell() != cell => return,
             Update::Whole(view) if view.snapshot() > old.snapshot() => {
-                view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
+                view.peers().for_each(|peer| tell_of(peer, &old, net));
                 *history = History::after(view.snapshot());
                 view
             }
@@ -103,7 +112,7 @@ impl Views {
                     changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot())
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
-                        net.learn(peer.id, &peer.address);
+                        tell_of(peer, &view, net);
                     }
                     view.apply(&change);
                     history.push(snapshot, change, HISTORY);

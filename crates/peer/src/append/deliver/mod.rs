@@ -6,12 +6,14 @@
 
 mod draw;
 mod lags;
+mod outage;
 mod post;
 mod receive;
 mod send;
 mod slots;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::{Command, Condition, Group, Members, View, seats};
@@ -230,6 +232,7 @@ impl<'a> Delivery<'a> {
             return;
         }
         let view = self.peer.0.catalog.view();
+        overdue.extend(outage::suspects(view.peers_of(view.cell()), &self.troubled(&view)));
         let parts = &self.peer.0;
         let (draw, is_new) = parts.writer.draws.get(&view, &parts.config.settings, &parts.host);
         let Draw { loads, lot, .. } = &*draw;
@@ -254,6 +257,14 @@ impl<'a> Delivery<'a> {
             }
         }
         self.start(group, view.snapshot());
+    }
+
+    /// The members that have let this delivery down, and of which the catalog knows no ill.
+    fn troubled(&self, view: &View) -> BTreeSet<PeerId> {
+        let awaited = self.attempts.iter().filter(|attempt| !attempt.over).flat_map(Attempt::awaited);
+        let silent = awaited.filter(|&member| self.is_silent(member));
+        let told = self.failed.iter().chain(&self.held_up).copied();
+        silent.chain(told).filter(|&member| view.is_eligible(member)).collect()
     }
 
     fn is_going_well(&mut self, overdue: &[PeerId]) -> bool {

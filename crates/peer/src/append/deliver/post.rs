@@ -36,6 +36,13 @@ const ROUND: Duration = Duration::from_millis(80);
 
 type Key = [u8; 32];
 
+#[derive(Clone, Copy)]
+struct ToldKey {
+    key: Key,
+    /// The [`Net::incarnation`] of the member that told it.
+    incarnation: Option<u64>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(in crate::append) struct Letter {
     nonce: [u8; NONCE_LEN],
@@ -119,7 +126,7 @@ impl Letter {
 pub(in crate::append) struct Post {
     net: Net,
     /// As a writer, each member's key. It is `None` while it is being asked for.
-    keys: Arc<Mutex<BTreeMap<PeerId, Option<Key>>>>,
+    keys: Arc<Mutex<BTreeMap<PeerId, Option<ToldKey>>>>,
     /// As a postman.
     sender: Sender<(PeerId, Letter)>,
     /// As a member, what each writer's key is made from.
@@ -149,16 +156,24 @@ impl Post {
     }
 
     fn key_at(&self, member: PeerId) -> Option<Key> {
-        *self.keys.lock().entry(member).or_insert_with(|| {
+        let (incarnation, mut known) = (self.net.incarnation(member), self.keys.lock());
+        if known.get(&member).copied().flatten().is_some_and(|told| told.incarnation != incarnation) {
+            known.remove(&member);
+        }
+        let told = known.entry(member).or_insert_with(|| {
             let (net, keys) = (self.net.clone(), self.keys.clone());
             tokio::spawn(async move {
                 match timeout(LONGEST, net.call(member, AskKey)).await {
-                    Ok(Ok(key)) => keys.lock().insert(member, Some(key)),
+                    Ok(Ok(key)) => {
+                        let told = ToldKey { key, incarnation: net.incarnation(member) };
+                        keys.lock().insert(member, Some(told))
+                    }
                     _ => keys.lock().remove(&member),
                 }
             });
             None
-        })
+        });
+        told.map(|told| told.key)
     }
 
     /// `tell` is called with the news of the group's slots.
