@@ -2,15 +2,18 @@
 """Real voters with the catalog of 9,000 peers and a year of stripes: their memory, their restarts and what they write.
 
     cargo build --release --bin shardcount --example fleet
-    tools/fleet_voters.py target/release DIR          # 2 cores, 4 GB of memory, 5 GB of disk, some 8 minutes
+    tools/fleet_voters.py target/release DIR          # 12 cores, 4 GB of memory, 5 GB of disk, some 8 minutes
 
 The cluster has 28 peers. The example `fleet` adds 64 cells without machines to its voters' checkpoints, and then commits
 appends to them at a fleet's rate. Nobody seals those, so the open appends only grow. Memory is RssAnon, read every 20 ms.
+Each voter is kept to one of the cores that the tool may use, as on a switch.
 The bytes written are the kernel's count of whole pages, which it does not keep for a directory in memory.
 """
 import argparse
 import contextlib
+import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -32,6 +35,8 @@ class Voters:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.all = [int(name[1:]) for name in cluster.status()["catalog"]["voters"]]
+        for voter, core in zip(self.all, itertools.cycle(sorted(os.sched_getaffinity(0)))):
+            cluster.peers[voter]["argv"][:0] = ["taskset", "-c", str(core)]
         self.peaks: dict[int, float] = {}
         threading.Thread(target=self.watch_memory, daemon=True).start()
 

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """Grows a cluster of real peers to so many stripes, and prints what the same work costs at each size.
 
-    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 3000,30000                # 6 minutes of CPU, 2 GB
-    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # 80 minutes of CPU, 17 GB
+    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 3000,30000                # 6 minutes of CPU, 3 GB
+    tools/growth.py target/release/shardcount /dev/shm/growth --stripes 30000,300000 --peers 140  # 80 minutes of CPU, 31 GB
 
 Each append is one stripe of 20 rows, and a day has the same number at every size. So whatever an append, idling, a query of
 the last day or a status costs more at a later size is the price of older stripes. Each query is also asked over all the stripes, from
 within the first hour to within the last. Every answer is checked. At the end it prints the last size's costs as multiples of the
-first's, and a peer is killed for good, to time the repair. A stripe takes 14 blocks and 14 inodes.
+first's, and a peer is killed for good, to time the repair. A stripe takes up to 28 blocks and 28 inodes.
 """
 import argparse
 import itertools
@@ -36,6 +36,8 @@ GRACE_SECONDS = 10
 # Uneven loads are left for 10 s, and then evened out in batches.
 QUIET_SECONDS = 13
 YOUNG = 2000
+# For so long after its last work a peer frees caches and tidies up. The slowest of its frequent chores comes every 90 s.
+WINDING_DOWN_SECONDS, IDLE_SAMPLES, SAMPLE_SECONDS = 90, 9, 10
 TABLE = ("CREATE TABLE {} (ts TIMESTAMP NOT NULL, app INT NOT NULL, dst INT NOT NULL, bytes BIGINT NOT NULL, port INT NOT NULL,"
          " FAMILY a (app, bytes), FAMILY b (dst), FAMILY c (ts, port))")
 ROLLUPS = ["count(*), sum(bytes) FROM t GROUP BY 1", "app, sum(bytes) FROM t GROUP BY 1, 2", "port, count(*) FROM t GROUP BY 1, 2"]
@@ -216,8 +218,11 @@ class Growth:
         self.grow(stripes - STRIPES_A_DAY)
         self.settle(QUIET_SECONDS)
         self.idle_cores = 0
-        self.idle_cores = self.cost(lambda: time.sleep(10), 10) / 1000
-        figures: Figures = {"stripes": stripes, "idle_percent_a_peer": round(self.idle_cores / len(self.cluster.peers) * 100, 3)}
+        time.sleep(WINDING_DOWN_SECONDS)
+        idle = [self.cost(lambda: time.sleep(SAMPLE_SECONDS), SAMPLE_SECONDS) for _ in range(IDLE_SAMPLES)]
+        self.idle_cores = statistics.median(idle) / 1000
+        figures: Figures = {"stripes": stripes, "idle_cpu_ms_a_second": idle,
+                            "idle_percent_a_peer": round(statistics.mean(idle) / len(self.cluster.peers) / 10, 3)}
         figures["stripe_cpu_ms"] = self.cost(self.add_a_day, STRIPES_A_DAY)
         self.settle(QUIET_SECONDS)
         self.cluster.ask(TABLE.format("small"))

@@ -5,8 +5,9 @@
     tools/rollout.py target/release/shardcount rollout --peers 210 --seconds 100
 
 The cluster is that of crowd.py, with the usual grace period and larger stripes, and each twelfth of its peers is a zone. Each step is one run of
-`bench`, which checks every answer. It fails if a query fails, a wait is over 5 s, a fragment from before the step is copied, or the
-step outlasts the load.
+`bench`, which checks every answer. It fails if a query fails, a wait is over 5 s, the step outlasts the load, or a fragment from before
+the step is copied or rebuilt. Only whole stripes that move once the step has ended are let pass: the appends alone unbalance so small a
+cluster within a minute, and `calm` has those moves too.
 """
 import argparse
 import json
@@ -26,7 +27,9 @@ from crowd import WARM_UP, Crowd
 
 # With these stripes a cell gets no further home for 8 minutes of appends. One would set off rebalancing, which counts as copying here.
 DEV_FLAGS = "--stripe-rows 33000 --scrub-seconds 86400 --grace-seconds 900 --stash-mib 1".split()
-ZONES, LONGEST_MS, REBALANCE_AFTER = 12, 5000, 12
+ZONES, LONGEST_MS, REBALANCE_AFTER, WIDTH = 12, 5000, 12, 14
+# With its inode, since one that is rebuilt in place keeps its path.
+Fragment = tuple[Path, int]
 
 
 class Operator:
@@ -52,7 +55,7 @@ class Operator:
             self.await_rest()
             before = self.fragments()
             time.sleep(REBALANCE_AFTER)
-            print(f"{(copied := self.copies_since(before))} fragments were copied with nothing going on", flush=True)
+            print(f"{(copied := self.copies_since(before).total())} fragments were copied with nothing going on", flush=True)
             if not copied:
                 return
 
@@ -105,16 +108,18 @@ class Operator:
         with self.cluster.while_frozen(*self.peers_beside(int(self.cluster.status()["catalog"]["leader"][1:]))):
             time.sleep(self.arguments.zone_seconds)
 
-    def fragments(self) -> set[Path]:
-        return {file for peer in self.cluster.peers for file in Path(peer["dir"]).glob("fragments/[0-9]*")}
+    def fragments(self) -> set[Fragment]:
+        folders = filter(Path.exists, (Path(peer["dir"], "fragments") for peer in self.cluster.peers))
+        return {(Path(file), file.inode()) for folder in folders for file in os.scandir(folder) if file.name[0].isdigit()}
 
-    def copies_since(self, before: set[Path]) -> int:
-        stripes = {name for name, count in Counter(file.name for file in before).items() if count >= 14}
-        return sum(file.name in stripes for file in self.fragments() - before)
+    def copies_since(self, before: set[Fragment]) -> Counter[str]:
+        """For each stripe that was whole then."""
+        stripes = {name for name, count in Counter(file.name for file, _ in before).items() if count >= WIDTH}
+        return Counter(file.name for file, _ in self.fragments() - before if file.name in stripes)
 
     def under_load(self, step: Callable[[], None], seconds: int) -> bool:
         print(f"\n== {step.__name__}", flush=True)
-        self.await_rest()
+        self.await_even_shares()
         self.arguments.seconds, before = seconds, self.fragments()
         run = self.crowd.ask("--settle-limit", 0)
         time.sleep(2 * WARM_UP)
@@ -124,15 +129,20 @@ class Operator:
         except BaseException:
             run.kill()
             raise
-        took, report = time.monotonic() - began, self.crowd.report(run)
-        copied, queries = self.copies_since(before), report["queries"]
+        took, during, report = time.monotonic() - began, self.copies_since(before), self.crowd.report(run)
+        self.await_rest()
+        copies, queries = self.copies_since(before), report["queries"]
+        copied = sum(count for stripe, count in copies.items() if stripe in during or count % WIDTH)
+        for name, counts in {"during the step": during, "afterwards": copies - during}.items():
+            print(f"stripes with so many fragments copied {name}:", dict(Counter(counts.values())))
         failed = sum(query["verdict"] not in ("right", "unlucky") for query in queries + report["closing_counts"])
         longest = [max(query["ended_ms"] for query in queries), report["appends"]["waits"]["max"] or float("inf")]
         is_covered = took + WARM_UP < seconds
         passed = is_covered and not (failed or copied or run.returncode) and max(longest) <= LONGEST_MS
         print(f"{'PASS' if passed else 'FAIL'} {step.__name__} in {took:.0f} s{'' if is_covered else ', which outlasted the load'}: "
               f"{failed} of {len(queries)} queries failed or were wrong; the longest took {longest[0]:.0f} ms, and the longest append "
-              f"{longest[1]:.0f} ms; {copied} of {len(before)} fragments were copied", flush=True)
+              f"{longest[1]:.0f} ms; {copied} of {len(before)} fragments were copied, and {copies.total() - copied} evened out afterwards",
+              flush=True)
         return bool(passed)
 
 
@@ -160,7 +170,6 @@ def main() -> None:
                 operator.name_zones()
             if not (directory / "bench.ledger").exists():
                 operator.crowd.load()
-                operator.await_even_shares()
             passed = [operator.under_load(getattr(operator, step.replace("-", "_")), seconds.get(step, arguments.zone_seconds + 20))
                       for step in arguments.steps]
     sys.exit(not all(passed))
