@@ -45,7 +45,7 @@ pub(crate) struct State {
     stated: Option<String>,
     incarnation: Option<u64>,
     dialled: Option<Instant>,
-    wanted: Instant,
+    wanted: Option<Instant>,
     probing: bool,
     revoked: bool,
 }
@@ -67,7 +67,7 @@ impl State {
     }
 
     fn is_of_interest(&self) -> bool {
-        self.wanted.elapsed() < INTEREST
+        self.wanted.is_some_and(|wanted| wanted.elapsed() < INTEREST)
     }
 
     fn dialled_within(&self, span: Duration) -> bool {
@@ -89,6 +89,13 @@ impl Net {
         if state.address != address {
             (state.address, state.dialled) = (address, None);
         }
+    }
+
+    /// Takes word that a peer is away. It is no longer dialled for the sake of those who asked about it before. In an outage that
+    /// is its whole cell, who would all shake hands with it in the second of its return.
+    pub fn note_absence(&self, peer: PeerId) {
+        let Some(link) = self.0.links.read().get(&peer).cloned() else { return };
+        link.state.lock().wanted = None;
     }
 
     /// Takes word that a peer is back after a stop. Unless it is connected or being dialled, it is then like one never tried. Only
@@ -177,7 +184,7 @@ impl Link {
             stated: None,
             incarnation: None,
             dialled: None,
-            wanted: Instant::now(),
+            wanted: Some(Instant::now()),
             probing: false,
             revoked: false,
         };
@@ -215,7 +222,7 @@ impl Link {
 
     /// Notes an interest in the peer, and dials it if that is due.
     pub(crate) fn want(self: &Arc<Self>, net: &Net, state: &mut State) {
-        state.wanted = Instant::now();
+        state.wanted = Some(Instant::now());
         if !state.is_down || !state.dialled_within(REDIAL_ON_DEMAND) {
             self.dial(net, state);
         }

@@ -37,8 +37,10 @@ pub(crate) fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
 fn tell_of(peer: &PeerInfo, before: &View, net: &Net) {
     let is_away = |peer: &PeerInfo| !peer.up || peer.stopping;
     net.learn(peer.id, &peer.address);
-    if !is_away(peer) && before.peer(peer.id).is_some_and(is_away) {
-        net.note_return(peer.id);
+    match (before.peer(peer.id).is_some_and(is_away), is_away(peer)) {
+        (true, false) => net.note_return(peer.id),
+        (_, true) => net.note_absence(peer.id),
+        (false, false) => {}
     }
 }
 
