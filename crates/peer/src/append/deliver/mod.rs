@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use self::draw::Draw;
 pub(super) use self::draw::Draws;
+use self::outage::Neighbours;
 pub(super) use self::post::Post;
 #[cfg(test)]
 pub(super) use self::post::{Deliver, Mail};
@@ -55,6 +56,8 @@ const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
 const LONGEST: Duration = Duration::from_secs(25);
+/// A peer that was heard of within this of a delivery's start is not pinged for its zone's sake.
+const LATELY: Duration = Duration::from_millis(500);
 const MOST_ATTEMPTS: usize = 8;
 /// A postman refuses the first at once if it knows that a member is held up.
 const MOST_BY_POST: usize = 2;
@@ -102,6 +105,8 @@ pub(super) struct Delivery<'a> {
     failed: Vec<PeerId>,
     /// Those that a postman has given up on.
     held_up: Vec<PeerId>,
+    /// Those that it has pinged, to learn whether their zones are out.
+    scouted: BTreeSet<PeerId>,
     /// Until an attempt has gone directly.
     may_post: bool,
     met_full_disk: bool,
@@ -137,6 +142,7 @@ impl<'a> Delivery<'a> {
             held: Vec::new(),
             failed: Vec::new(),
             held_up: Vec::new(),
+            scouted: BTreeSet::new(),
             may_post: peer.0.writer.draws.count(rows, &peer.0.config.settings),
             met_full_disk: false,
             started: now,
@@ -232,19 +238,21 @@ impl<'a> Delivery<'a> {
             return;
         }
         let view = self.peer.0.catalog.view();
-        overdue.extend(outage::suspects(view.peers_of(view.cell()), &self.troubled(&view)));
         let parts = &self.peer.0;
         let (draw, is_new) = parts.writer.draws.get(&view, &parts.config.settings, &parts.host);
         let Draw { loads, lot, .. } = &*draw;
+        let untried = Vec::from_iter(view.writable(&[], &self.held).filter(|group| self.is_untried(group)));
+        let preferred = loads.choose(*lot, untried.iter().copied());
+        let Neighbours { doubted, presumed_out } = self.neighbours_of_trouble(&view, preferred);
+        overdue.extend(&presumed_out);
         let is_well =
             |group: &&Group| !group.members.iter().any(|it| overdue.contains(it) || self.is_out(&view, *it));
-        let untried = Vec::from_iter(view.writable(&[], &self.held).filter(|group| self.is_untried(group)));
         // As a rule the first choice is well, and nobody else's health need be looked at.
-        let first_choice = loads.choose(*lot, untried.iter().copied()).filter(is_well);
+        let first_choice = preferred.filter(is_well);
         let Some(group) =
             first_choice.or_else(|| loads.choose(*lot, untried.iter().copied().filter(is_well)))
         else {
-            return self.go_round(&view, &draw, &overdue);
+            return self.go_round(&view, &draw, &overdue, !presumed_out.is_empty());
         };
         if is_new && self.attempts.is_empty() {
             let is_passed_by = |home: &&Group| !untried.iter().any(|it| it.home() == home.id && is_well(it));
@@ -256,15 +264,34 @@ impl<'a> Delivery<'a> {
                 tokio::spawn(async move { peer.propose_all(vec![detour]).await });
             }
         }
-        self.start(group, view.snapshot());
+        if !self.scout(group, &doubted) {
+            self.start(group, view.snapshot());
+        }
     }
 
-    /// The members that have let this delivery down, and of which the catalog knows no ill.
-    fn troubled(&self, view: &View) -> BTreeSet<PeerId> {
+    /// Only trouble counts of which the catalog has not heard.
+    fn neighbours_of_trouble(&self, view: &View, preferred: Option<&Group>) -> Neighbours {
         let awaited = self.attempts.iter().filter(|attempt| !attempt.over).flat_map(Attempt::awaited);
-        let silent = awaited.filter(|&member| self.is_silent(member));
-        let told = self.failed.iter().chain(&self.held_up).copied();
-        silent.chain(told).filter(|&member| view.is_eligible(member)).collect()
+        let others = preferred.into_iter().flat_map(|group| &group.members).chain(&self.scouted).copied();
+        let silent = awaited.chain(others).filter(|&peer| view.is_eligible(peer) && self.is_silent(peer));
+        let told = self.failed.iter().chain(&self.held_up).copied().filter(|&peer| view.is_eligible(peer));
+        let cell = view.peers_of(view.cell()).map(|peer| (peer.id, peer.zone.as_ref()));
+        Neighbours::of(&silent.chain(told).collect(), cell)
+    }
+
+    /// Pings the group's `doubted` members, unless they have been heard of lately. Says whether to wait for that.
+    fn scout(&mut self, group: &Group, doubted: &[PeerId]) -> bool {
+        let (net, began) = (&self.peer.0.net, self.started.into_std());
+        let is_unheard = |peer| net.estimate(peer).heard.is_none_or(|heard| heard + LATELY < began);
+        let unheard =
+            Vec::from_iter(group.members.into_iter().filter(|&it| doubted.contains(&it) && is_unheard(it)));
+        if unheard.is_empty() || self.started.elapsed() > WITHOUT_HOPE {
+            return false;
+        }
+        unheard.iter().for_each(|&peer| net.ping(peer, Duration::ZERO));
+        self.scouted.extend(unheard);
+        self.hopeful = Instant::now();
+        true
     }
 
     fn is_going_well(&mut self, overdue: &[PeerId]) -> bool {
@@ -281,8 +308,9 @@ impl<'a> Delivery<'a> {
         false
     }
 
-    /// No group is free of trouble. So it tries the least troubled all the same, since that may pass, and then a detour.
-    fn go_round(&mut self, view: &View, Draw { loads, lot, .. }: &Draw, overdue: &[PeerId]) {
+    /// No group is free of trouble. That may pass, unless it is a zone's outage. So it tries the least troubled all the same, and
+    /// then a detour.
+    fn go_round(&mut self, view: &View, Draw { loads, lot, .. }: &Draw, overdue: &[PeerId], is_outage: bool) {
         let first_tried = self.attempts.first().and_then(|first| view.group(first.group));
         let group = first_tried
             .or_else(|| loads.choose(*lot, view.writable(&[], &self.held)))
@@ -290,7 +318,7 @@ impl<'a> Delivery<'a> {
         let Some(home) = group.and_then(|group| view.group(group.home())) else { return };
         let detour = self.detour(view, home, overdue);
         let is_certain = !self.failed.is_empty() || !view.is_whole(home);
-        if !is_certain || detour.is_none() {
+        if !(is_certain || is_outage) || detour.is_none() {
             // The home comes last even so, since the catalog may think a member gone that is back.
             let whole = view.writable(&self.failed, &self.held).filter(|group| group.home() == home.id);
             let mut groups: Vec<_> =
