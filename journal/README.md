@@ -64,6 +64,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Even shares](even-shares.md)
 - [Zones: doing without a whole site](zones.md)
 - [Rollouts: batches, and stopping in order](rollouts.md)
+- [A thousand restarts, and a zone's loss](a-thousand-restarts.md)
 - [Finding the stuttering switch and the costly query](finding-trouble.md)
 - [Repair, and who decides it](repair.md)
 - [Peers that stay slow](slow-peers.md)
