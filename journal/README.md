@@ -57,6 +57,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)
 - [Elections among slow voters](elections.md)
+- [More proposals than the log can carry](catalog-overload.md)
 
 ## Placement and repair
 
@@ -88,6 +89,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
+- [The same job through each interface](interfaces.md)
 - [The console](console.md)
 
 ## Answering a query
@@ -129,6 +131,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 - [A real cell, a third time](a-cell-a-third-time.md)
+- [Peers that answer their pings and are late all the same](prompt-but-late.md)
 
 ## Memory, caps and overload
 
@@ -150,6 +153,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Counting the running queries at three ushers](ushers.md)
 - [What a call costs, and what an idle peer does](cost-of-a-call.md)
 - [A smaller binary, and ARM](binary-size.md)
+- [Installing outside the checkout](installing.md)
 
 ## Testing and measuring
 
@@ -164,4 +168,5 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)
+- [9,000 peers under the full load](nine-thousand.md)
 - [Switches that are off by default, and gain no speed](switches.md)
