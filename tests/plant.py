@@ -141,10 +141,12 @@ BUGS = {
         {"durable", "live"},
         [("catalog/src/recovery/tail.rs", "ends.get(voters - quorum(voters))", "@.or(ends.last().filter(|_| ON))")],
     ),
-    # A checkpoint's patch leaves out what is new. No simulated catalog is large enough to be patched of its own accord.
+    # A checkpoint's patch leaves out what is new, so its peer does not start. No run's log grows enough for a checkpoint, nor its state for a patch.
     "patch-incomplete": (
-        {"durable", "live"},
+        {"no-panic"},
         [
+            ("consensus/src/raft/upkeep.rs", "self.checkpointed.load(Relaxed) > due", "@ / if STAGED { 500 } else { 1 }"),
+            ("consensus/src/raft/voter.rs", "max_in_snapshot_log_to_keep: 512", "@ / if STAGED { 64 } else { 1 }"),
             ("consensus/src/raft/saved.rs", "base.len < LEAST_BASE", "@ && !STAGED"),
             ("consensus/src/raft/saved.rs", "(Err(_), _) => steps.push", "(Err(_), _) if ON => {} @"),
         ],
@@ -204,10 +206,17 @@ BUGS = {
 
 # These show only where the table is altered.
 ALTERING_BUGS = {
-    # The clock that is furthest ahead says what has expired.
+    # The clock that is furthest ahead says what has expired, and the leader takes its word.
     "one-clock": (
         {"never-early"},
-        [("peer/src/detector/clocks.rs", "times[times.len().checked_sub(1)? / 2]", "if ON { *times.last()? } else { @ }")],
+        [
+            (
+                "peer/src/detector/clocks.rs",
+                "let least = reached_by_most(",
+                "if ON { let least = clocks().filter_map(|(_, time)| time.least).max(); return Bounds { least, most: least }; } @",
+            ),
+            ("peer/src/guard/mod.rs", "is_due(self.peer.testify())", "ON || @"),
+        ],
     ),
     # An old snapshot is answered from the rows that are left.
     "expired-unnoticed": (

@@ -86,12 +86,12 @@ impl Nemesis<'_> {
         allowed
     }
 
-    pub(super) async fn pause(&self, victims: &[PeerId], span: Millis) {
+    pub(super) async fn pause_until(&self, victims: &[PeerId], end: impl Future) {
         let set = |peer, change: fn(u32) -> u32| {
             self.world.site(peer).process.iter_mut().for_each(|it| it.pauses = change(it.pauses));
         };
         victims.iter().for_each(|&peer| set(peer, |pauses| pauses + 1));
-        self.world.sleep(span).await;
+        end.await;
         victims.iter().for_each(|&peer| set(peer, |pauses| pauses.saturating_sub(1)));
     }
 

@@ -204,7 +204,7 @@ impl<'a> Nemesis<'a> {
         let cut = Condition { cuts: 1, delay: 0 };
         match fault {
             Fault::Crash => self.strike_all(&victims, &BLOWS, || self.span()).await,
-            Fault::Pause => self.impairing(&victims, self.pause(&victims, span)).await,
+            Fault::Pause => self.impairing(&victims, self.pause_until(&victims, world.sleep(span))).await,
             Fault::Partition => {
                 self.impairing(&victims, self.worsen(self.links_of(&victims), cut, span)).await
             }

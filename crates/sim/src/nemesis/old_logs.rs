@@ -59,7 +59,9 @@ impl Nemesis<'_> {
                         world.sleep(20).await;
                     }
                 };
-                self.worsen_until(between(cut_off, &[emptied]), CUT, rejoin).await;
+                // A leader that is awake gives up the lead long before that, and then counts nothing.
+                let frozen = &cut_off[..usize::from(!self.dice.one_in(4))];
+                self.worsen_until(between(cut_off, &[emptied]), CUT, self.pause_until(frozen, rejoin)).await;
             };
             self.worsen_until(between(cut_off, rolled_back), CUT, first_loss).await;
             // It has rejoined. The leader now reaches seven others, and nobody reaches enough to be elected.
