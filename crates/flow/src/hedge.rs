@@ -4,11 +4,12 @@
 //! holder would. There are two cases:
 //!
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
-//!   timed out, or its disk or its short work is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
+//!   timed out, its link, disk or short work is far slower than theirs, or it is refilling its disk. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
 //!   but only once: each change of mind throws away the work that is under way. Every such wait grows with the cell's lag.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
-//!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
+//!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload. Every
+//!   rule that did it sooner has lost: see journal/prompt-but-late.md.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -142,7 +143,7 @@ impl<P: Ord + Copy> Hedge<P> {
             };
             is_absent(estimate)
                 || estimate.lag > borne + estimate.allowance(usual)
-                || estimate.has_slow_machine(usual)
+                || estimate.is_unfit(usual)
         };
         let broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         self.note_broken(broken);
@@ -352,6 +353,15 @@ mod tests {
         let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 3, 9], &[9, 1, 2]]);
         let out = [1_000, 2_900, 3_100, 9_000].map(|after| round.judge(after, &open, |_| answered(10)));
         assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
+    }
+
+    #[test]
+    fn a_refilling_or_distant_peer_is_done_without_at_once_however_long_the_timeout() {
+        let refilling = Estimate { load: Load { is_refilling: true, ..Load::default() }, ..answered(10) };
+        for unfit in [refilling, Estimate { distance: ms(200), ..answered(200) }] {
+            assert_eq!(Round::of(14, 100).out(0, 14, 1, unfit), [0]);
+        }
+        assert_eq!(Round::of(14, 100).out(0, 14, 1, answered(200)), NONE);
     }
 
     #[test]
