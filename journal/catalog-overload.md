@@ -28,12 +28,36 @@ hedges and the 14 reports of each seal. Nothing would end that but clients that 
 
 ## Measurements
 
-Commits acknowledged a second over 30 s, one run each, on four cores of a very busy machine. *After* had windows about twice as large as today's.
+Commits acknowledged a second, over 30 s. Each is one run. *Before* had four cores of a very busy machine and *after* twelve quieter ones; the second table compares on equal cores.
 
 | each follower takes in | 3 MB/s | 1 MB/s | 0.3 MB/s |
 | --- | --- | --- | --- |
+| what that could carry, at 420 bytes for a commit and its reports | 7,100 | 2,400 | 710 |
 | before | 72, and none after 10 s | 12, and none after 5 s | 10, and none after 5 s |
-| after | 1,061 | 1,222 | 120 |
+| after | 1,300, and 5,060 in a second run | 2,020 | 330 |
+
+We believe that other work on the machine slowed the run of 1,300. At 0.3 MB/s a full window takes over a second, and most tries end in doubt.
+
+Each change by itself, at 1 MB/s on the twelve cores. Switches that were not kept left one out at a time.
+
+| | commits a second | ended in doubt |
+| --- | --- | --- |
+| with all | 2,020 | 300 |
+| without windows | 10 | 1,500 |
+| with turns strictly in order | 410, and under 100 after 10 s | 1,370 |
+| with copies written | 2,040 | 310 |
+| in one lane | 1,810 | 1,000 |
+| with the reports' ids | 1,750 | 320 |
+| without any | 12 | 1,490 |
+
+So the cure is the window *and* its order. **Our first guess, to keep copies out, gains nothing here:** with a window, a proposal that is given up has as a rule never been written. It is kept for entries that take longer than
+the 2 s, as after a pause of the voters, which was not measured. Without windows, a message of 4 MiB also outlasts its 3 s on such a link, and is sent for ever. A report took about 17 bytes more of the log with its id.
+
+**What it costs elsewhere.** Nothing that showed. With 64 cells and 3,600 small commits a second (`larchmont`), the median is 64 ms and the p99 100 ms, before and after, and the busiest voter takes 9 to 10% of a core.
+At 40,000 a second (`cells`) they are 87 and 148 ms. That benchmark's last step, of 60,000, names more producers than a table may have, and gives no figure.
+
+**Left.** The windows are fixed, so commits fall behind 3,600 a second if entries take over a second for long. Nothing slows appends when their seals fall behind. A follower that has fallen far behind on a link of under 1.4 MB/s
+is still sent messages of 4 MiB.
 
 ## A learner that was dismissed seven times
 
