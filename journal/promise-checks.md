@@ -376,7 +376,7 @@ Run by one who had not written the code, on six cores that builds used too.
 On seed 91001, the four scenarios that had been left failing passed: `frayed`, `forced:frayed`, `forced:storm-in-cells` and `forced:dead-disks`. So did `late-and-unmarked`, `listener-and-load` and `long-queries`.
 Both `one-by-one` passed on 91004. `unread-rot` now allows for a file that is deleted while it lists or damages them, and passed on 91002.
 
-The list gained promises 100 to 109, and its last column names today's scenarios. Four places where the documents promised less are gone, since their bugs are mended. The check grew from 175 parts to 198:
+The list gained promises 100 to 109, and its last column names today's scenarios. Four places where the documents promised less are gone, since their bugs are mended. The check grew from 175 parts to 200:
 
 | new | what had no scenario |
 | --- | --- |
@@ -386,6 +386,7 @@ The list gained promises 100 to 109, and its last column names today's scenarios
 | `full-trash` | what full disks purge, and what they spare |
 | `restarted-listeners` | templates, rates and running totals across restarts |
 | `rollout-among-moves` | a rollout that begins while stripes move |
+| `many-threads`, `machines-in-cells` | peers with more than one thread, and machines that span cells. Both first ran on later code, and passed on seed 91006 |
 | `five-cells`, and 15 repeats in two cells | more than two cells; and power cuts, rot, old voters, late appends, loads and the trash beyond one |
 
 On seeds 91002, 91003 and 91005, these and 17 older parts ran 44 times, not counting repeats of a seed, and passed 38 times. No answer was wrong, and no row was lost. No bug was planted to see the new ones fail.

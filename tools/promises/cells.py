@@ -1,6 +1,7 @@
 """`NAME-in-cells` repeats a scenario with two cells in the place of its one, so that queries go by relays and a producer's retries meet in no one cell."""
-import analysts  # noqa: F401  This and two more modules have scenarios that are repeated here.
+import analysts  # noqa: F401  This and three more modules have scenarios that are repeated here.
 import judge
+import outages  # noqa: F401
 import spread  # noqa: F401
 import tables
 import upkeep  # noqa: F401
@@ -16,6 +17,8 @@ REPEATED = """fenced-senders stored-answers replaced-lookups writes-across-recov
 for name in REPEATED:
     plain = SCENARIOS[name]
     SCENARIOS[f"{name}-in-cells"] = plain | {"peers": 40, "flags": plain["flags"] | {"--cell-size": 20}}
+# Each of the 18 machines then runs four peers.
+SCENARIOS["machines-in-cells"] = SCENARIOS["machines"] | {"peers": 72, "flags": SCENARIOS["machines"]["flags"] | {"--cell-size": 36}}
 
 
 @scenario(90, "--cell-size", 18)

@@ -11,7 +11,8 @@ TIMED = """zone-outages zones-after-an-upgrade rollout rollout-among-moves stopp
 FEWEST_OWN_CORES = 4
 # Names that begin so take longest, and start first.
 LONG = ("crowds", "floods", "late-changes", "late-across-recover", "late-appends", "one-by-one", "five-wiped", "dead-disks", "silent-voters",
-        "rotten-voters", "machines", "patched-checkpoints", "registered-fragments", "frayed", "splits", "strangers", "privacy", "bodies", "five-cells")
+        "rotten-voters", "machines", "patched-checkpoints", "registered-fragments", "frayed", "splits", "strangers", "privacy", "bodies", "five-cells",
+        "faults-within-scans", "many-threads")
 # In memory a sync takes no time, and files are read by another call. These are about disks, or are the plain cases of the others.
 ON_A_DISK = ("audit:", "harder:", "calm", "storm", "caps", "all-full", "filled-to-the-cap", "full-trash", "freed-room", "rot", "unread-rot",
              "read-errors", "write-errors", "dead-disks", "large-stripes", "registered-fragments", "patched-checkpoints", "upgrade")

@@ -3,6 +3,7 @@ import judge
 from forced import QUERIES, SETTINGS, metric
 from large import QUESTIONS, ROWS, Flows
 from nemesis import Nemesis
+from peers import Cluster, number
 from restoring import answer, scenario
 from scenarios import storm
 from workload import Client
@@ -34,18 +35,33 @@ def wide_cell(n: Nemesis) -> None:
     n.expect(judge.UNTESTED, "the cells", len(n.cells()), 1)
 
 
-@scenario(24, "--stripe-rows", 20 * ROWS, "--stripe-seconds", 20, "--grace-seconds", 20)
-def faults_within_scans(n: Nemesis) -> None:
-    """Peers fail or slow down in the middle of queries over two million rows, so that tasks are cut and stand-ins rebuild much."""
+def scan_among_faults(n: Nemesis, appends: int) -> None:
     def check(client: Client) -> None:
         flows.check(client.rng.choice(QUESTIONS[7:]), client.rng.getrandbits(32))
 
     flows = Flows(n)
-    for _ in range(34):
+    for _ in range(appends):
         flows.append()
     among_faults(n, check, check)
+
+
+@scenario(24, "--stripe-rows", 20 * ROWS, "--stripe-seconds", 20, "--grace-seconds", 20)
+def faults_within_scans(n: Nemesis) -> None:
+    """Peers fail or slow down in the middle of queries over two million rows, so that tasks are cut and stand-ins rebuild much."""
+    scan_among_faults(n, 34)
     n.log("note", relieved=(relieved := metric(n, 'peer_calls_total{request="rebuild.relieve"}').total()))
     n.expect(judge.UNTESTED, "whether a helper rebuilt for a stand-in", relieved > 0, True)
+
+
+def give_threads(cluster: Cluster) -> None:
+    for peer in cluster.peers:
+        cluster.configure(peer, threads=4 if number(peer) % 4 else 1)
+
+
+@scenario(20, "--stripe-rows", 4 * ROWS, "--stripe-seconds", 20, "--grace-seconds", 20, prepare=give_threads)
+def many_threads(n: Nemesis) -> None:
+    """Most peers have four threads, among which scans of three million rows are divided. Peers fail in the middle of them."""
+    scan_among_faults(n, 50)
 
 
 @scenario(36, "--cell-size", 18, clocks=True, keys={"ranges": True}, queries=NESTED * 5)
