@@ -57,6 +57,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)
 - [Elections among slow voters](elections.md)
+- [More proposals than the log can carry](catalog-overload.md)
 
 ## Placement and repair
 
@@ -64,6 +65,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Even shares](even-shares.md)
 - [Zones: doing without a whole site](zones.md)
 - [Rollouts: batches, and stopping in order](rollouts.md)
+- [A thousand restarts, and a zone's loss](a-thousand-restarts.md)
 - [Finding the stuttering switch and the costly query](finding-trouble.md)
 - [Repair, and who decides it](repair.md)
 - [Peers that stay slow](slow-peers.md)
@@ -129,6 +131,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
 - [A real cell again](a-cell-again.md)
 - [A real cell, a third time](a-cell-a-third-time.md)
+- [Peers that answer their pings and are late all the same](prompt-but-late.md)
 
 ## Memory, caps and overload
 

@@ -66,6 +66,8 @@ pub struct Load {
     pub disk: Duration,
     /// See [`Lag`](crate::Lag).
     pub lag: Duration,
+    /// It lacks many of its own fragments, and is busy repairing them.
+    pub is_refilling: bool,
 }
 
 impl Priority {

@@ -32,6 +32,10 @@ use crate::{Node, memory, partials};
 
 /// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
+/// A small step is cheap to rebuild, so it is given up once nothing at all has come from its peer for so long.
+const SILENCE_IN_A_SMALL_STEP: Duration = Duration::from_millis(80);
+/// The lead looks so many times during such a silence.
+const LOOKS: u32 = 2;
 
 impl Task {
     /// Whether it has been done already, for an earlier round or before a hedge.
@@ -390,22 +394,34 @@ impl<'a> Lead<'a> {
                 call.await?
             }
         };
-        let given_up = async |peer| loop {
-            tokio::time::sleep(net.stretched(GIVE_UP_AFTER)).await;
-            net.ping(peer, Duration::ZERO);
-            if net.unanswered(peer) >= GIVE_UP_AFTER
-                && net.health(peer) != Health::Up
-                && !portion.origin.options.no_hedges
-            {
-                break;
-            }
-        };
+        let given_up = |peer| self.until_out_of_reach(peer);
         let done = first_of(candidates, ask, given_up).await.map_err(|failure| match failure {
             Failure::Unable => plan::failure_of_all(self.node, candidates, families),
             failure => failure,
         })?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
+    }
+
+    async fn until_out_of_reach(&self, peer: PeerId) {
+        let (Portion { origin, size, .. }, net) = (&self.task.portion, &self.node.net);
+        if origin.options.no_hedges || peer == net.me() {
+            return std::future::pending().await;
+        }
+        let is_urgent = *size == Size::Small && !origin.options.background;
+        let least = if is_urgent { SILENCE_IN_A_SMALL_STEP } else { GIVE_UP_AFTER };
+        let mut borne = least;
+        loop {
+            tokio::time::sleep(borne / LOOKS).await;
+            // If this process was held up, the answer may lie unread.
+            tokio::task::yield_now().await;
+            borne = net.usual().sure_after(least);
+            let is_overdue = net.estimate(peer).silence >= borne || net.unanswered(peer) >= GIVE_UP_AFTER;
+            if is_overdue && net.health(peer) != Health::Up {
+                return;
+            }
+            net.ping(peer, borne / LOOKS / 2);
+        }
     }
 }
 
