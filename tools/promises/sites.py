@@ -125,8 +125,11 @@ def rollout(n: Nemesis) -> None:
     restart_in_batches(n)
 
 
-@scenario(42, "--grace-seconds", 900)
+@scenario(40, "--grace-seconds", 900)
 def rollout_among_moves(n: Nemesis) -> None:
-    """As `rollout`, in one cell that is large enough to gain groups, and from a moment at which stripes are moving to them."""
+    """As `rollout`, in one cell to which two newcomers have given a third group, and from a moment at which stripes are moving to it."""
+    n.rest(45, 46)  # Appends alone would even out a smaller lead.
+    n.add_peer()
+    n.add_peer()
     n.status(lambda status: status["stripes"]["moving"], judge.UNTESTED, "stripes to move", 120)
     restart_in_batches(n)
