@@ -190,6 +190,8 @@ def load_across_recover(n):
     feeds.create_tables(n)
     load = feeds.Load(n, rows=30_000)
     _, behind = n.quorum_and_rest()
+    for peer in n.everyone():  # On quick disks the load would end within a second. This slowness excuses nothing.
+        n.cluster.drag(peer, sync_ms=100)
     load.resume()
     n.run.require(judge.LOAD, "the load to begin", lambda: field(sql(n, "SELECT count(*) FROM loaded"), "body", "rows") != [[0]])
     n.save_disks(behind)
@@ -197,6 +199,8 @@ def load_across_recover(n):
     n.rest(1, 2)
     n.expect(judge.UNTESTED, "the load's status before the catalog is lost", load.process.poll(), None)
     lose_catalogs(n, behind, rolled_back=True)
+    for peer in n.everyone():
+        n.cluster.drag(peer)
     n.run.require(judge.LOAD, "the load to end", lambda: load.process.poll() is not None, 3 * PATIENCE)
     n.log("note", status=load.process.returncode)
     if load.process.returncode == 0:
