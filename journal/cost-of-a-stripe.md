@@ -67,4 +67,34 @@ A census by a digest of each volume would save the last pass. It was not built: 
   **Twice that one took about 4 s.** Loads were probably being evened out then, as they were in a like run, and tasks fail when their stripes move. The tool now waits for that to end.
 - A move of a folded stripe has every peer of the cell write its volume anew. Repair cost 14 ms of CPU for each fragment with 28 peers, and 86 with 140.
 
-None of these runs had 300,000 stripes.
+## 300,000 stripes
+
+One run of `tools/growth.py` with commit f204f762: 140 peers on 20 cores, 20 minutes, and 31 GB in memory. Every answer was checked. The first wait over all stripes, and the later ones:
+
+| | dashboard | filter | two families | the largest peer |
+| --- | --- | --- | --- | --- |
+| 30,000 | 74, 22 ms | 358, 180 ms | 305, 273 ms | 60 MiB |
+| 300,000 | 459, 75 to 82 ms | 2.2, 1.3 to 1.4 s | 2.2, 1.9 to 2.0 s | 200 MiB |
+
+That meets the targets of 1 and 5 s. **Its figures of CPU are void.** Idling read 38 times higher at 300,000, and the others are taken less idling, so they came out negative. Repair was not timed.
+
+### What grew when idle
+
+The tool took one sample of 10 s, soon after the last work. Longer series and a profile, at smaller sizes, showed two things:
+
+- **Every 90 s each peer read all its lists of spent pieces.** There is one for each stripe whose pieces are still in the log's head, so tiny stripes leave thousands. With 16,000 stripes that was 0.1 s for each peer, or four times the rest of a sample that met it.
+  They also explain why the run took 31 GB where we had reckoned 17. They are now read only after they or the segments have changed.
+- **Each voter read its log, and any checkpoint under 4 MiB, every second.** It now does so only when the file's version has changed.
+
+| CPU of all peers, ms a second | before | after both |
+| --- | --- | --- |
+| 28 peers, 2,000 and 20,000 stripes, from 103 to 193 s after the last work: the median of nine samples | 43, 60 | 37, 46 |
+| their mean | 46, 86: **1.88 times** | 40, 70: **1.75 times** |
+| 14 peers, 1,600 stripes for 3 minutes, and 16,000 from 153 to 463 s after the last work: the mean | not run | 38, 35: **0.93 times** |
+
+The medians show the second change by itself. The mean stayed high for one sample of 257, so we took the longer series. It has bursts about 40 and 130 s after the last work, and none like them later: obsolete lists are presumably found in one look and deleted in the next.
+That is the end of the appends' work, so the tool now waits 270 s before it samples. It has not been run since. These runs shared two busy cores, on which timing repair was useless.
+
+In the runs of 28 peers, before and after, a lone append cost 0.95 and 0.98 times as much, and the last day's queries 0.70 to 1.19 times. But **a stripe from append to rollup cost 1.45 and 1.81 times as much, and a status 2.5 times.** Earlier runs had about 1 for both. That was not traced.
+
+**The 38 times are not explained.** One look at the lists in the sample would give about 14 (computed, for a peer that idles at 0.07% of a core). Freeing full caches, or rebalancing that had just begun, may be the rest. The full size was not run again.

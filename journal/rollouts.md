@@ -77,3 +77,5 @@ The one run after that ran out of time. Its first batch had all ended with statu
 
 The overload began with the first batch, whose 84 peers took 12 s to stop. Once the load had ended, a batch stopped in under 2 s. The cause is not traced.
 The machine's other 20 cores ran `tools/growth.py`, which was a mistake. 19 GB were free in the middle of the rollout, but only 3 just after the zone's step. So that step may have lacked memory, and `zone-frozen` was stopped.
+
+It was [repeated and traced later](a-thousand-restarts.md).

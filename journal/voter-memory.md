@@ -93,3 +93,21 @@ One more suspect was left alone. A commit that is sent again after its producer 
 
 One short run with both changes took 3,602 commits a second for 15 s, and none failed. Four voters were back in 6.4 s. After the blackout there was a leader in about 13 s, and not all voters were ready when the run was stopped at about 20 s. **So the target of 10 s is still missed on two cores.**
 Each voter writes its whole base anew before it votes, which is the next thing to remove.
+
+## With a core for each voter
+
+The tool now keeps each voter to one core. One run each on 12 cores, with files in memory and 50 s of commits, none of which failed. Seconds until all vote, the most CPU-seconds of one, and the most MiB:
+
+| | the first start | four restart | a blackout |
+| --- | --- | --- | --- |
+| a5d66328 | 2.1, 0.9, 204 | 2.9, 1.4, 232 | **2.8**, 2.0, 243 |
+| a start patches the base that it finds | 6.1, 1.3, 203 | 3.7, 1.8, 236 | **2.5**, 1.5, 229 |
+
+**So the 19 s were the sharing of two cores, and our guess that the rewriting mattered was wrong here.** In the 6.1 s all voters ran Raft and had a leader within a second of each other. The rest was not traced.
+
+The patch (`Saved::inherited`) gains no time in memory. It stays for a switch's flash, on which 130 MiB would take 4 s at 30 MB/s (computed). It trusts nothing of the old base but its checked bytes, so it also serves a state that was fetched.
+It costs a read of the base. All its patches count towards the next base, which so comes earlier. The 44 GB a day were not measured again.
+
+`recall_overtaken` now skips the blocks of entries from before a commit was born. Neither run collapsed, with that or without, so it is still only a suspect.
+
+**Not built:** fetching only the end of the log. On links of 1 Gbit/s, twelve voters that fetch from one need 13 s (computed), so a blackout can still miss the target there. It would change what a returning voter trusts of its own disk.

@@ -37,7 +37,7 @@ GRACE_SECONDS = 10
 QUIET_SECONDS = 13
 YOUNG = 2000
 # For so long after its last work a peer frees caches and tidies up. The slowest of its frequent chores comes every 90 s.
-WINDING_DOWN_SECONDS, IDLE_SAMPLES, SAMPLE_SECONDS = 90, 9, 10
+WINDING_DOWN_SECONDS, IDLE_SAMPLES, SAMPLE_SECONDS = 270, 9, 10
 TABLE = ("CREATE TABLE {} (ts TIMESTAMP NOT NULL, app INT NOT NULL, dst INT NOT NULL, bytes BIGINT NOT NULL, port INT NOT NULL,"
          " FAMILY a (app, bytes), FAMILY b (dst), FAMILY c (ts, port))")
 ROLLUPS = ["count(*), sum(bytes) FROM t GROUP BY 1", "app, sum(bytes) FROM t GROUP BY 1, 2", "port, count(*) FROM t GROUP BY 1, 2"]
