@@ -49,8 +49,9 @@ fn cap_pace(stream: &TcpStream) {
     use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};
 
     if socket2::SockRef::from(stream).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        // About what one core can take in and use.
-        let bytes_a_second: u32 = 200_000_000;
+        // About what one core can take in and use. A byte from another machine costs it more.
+        let is_local = stream.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
+        let bytes_a_second: u32 = if is_local { 200_000_000 } else { 80_000_000 };
         let (value, len) = ((&raw const bytes_a_second).cast(), size_of_val(&bytes_a_second) as _);
         // SAFETY: the socket is open, and the kernel reads `len` bytes of a live value. If it fails, nothing is capped.
         unsafe { setsockopt(stream.as_raw_fd(), SOL_SOCKET, SO_MAX_PACING_RATE, value, len) };
