@@ -1,7 +1,8 @@
 # Peers that answer their pings and are late all the same
 
 **The problem.** [A real cell's](a-cell-a-third-time.md) rough p99 was 1.5 to 2.6 s, with over half of each core idle. Frozen peers cost little by then.
-**The decision.** A peer's answer to a ping also says how old its oldest job is, and whether it is refilling its disk, and the relay acts on both. Relays keep watching a straggler, and a lead gives up a silent partner sooner.
+**The decision.** Queries do without a peer that is refilling its disk or is always distant. Relays keep watching a straggler, and connections are paced more slowly.
+Hedging a peer for being behind with its work won on one machine, collapsed on 140, and was removed.
 
 ## How we knew
 
@@ -22,16 +23,16 @@ A relay's timeout there was 143 ms at the median and 531 at the 90th percentile,
 
 | change | |
 | --- | --- |
-| **Behind** (`flow::Hedge`) | Two thirds of the calls have ended. Half as long again has passed, and the time that a peer's work should take. An awaited peer says that its oldest job, its disk or its lag is twice what all but a few others said. It is then hedged, within the old budget |
+| **Behind** (6ddf5d30, removed by 1aac583e) | Two thirds of the calls have ended. Half as long again has passed, and the time that a peer's work should take. An awaited peer says that its oldest job, its disk or its lag is twice what all but a few others said. It is then hedged, within the old budget |
 | **Refilling** | A peer that lacks 32 of its own fragments is out from the start |
 | **Distant** | So is one whose last three pings all took over 80 ms, and three times the others'. A burst lengthens some pings, and a slow link all |
 | **Following** (`query::relay::doubts`) | In a single cell, every peer pings a straggler each 1.5 s until it is well: about 90 pings a second for each |
-| **Out of reach** | A lead also asks a stand-in once nothing has come from a partner for 80 ms in a small step, or 200 in a large one, and for four timeouts. It took 2 s |
+| **Out of reach** | A lead also asks a stand-in once nothing has come from a partner for 80 ms in a small step, and for four timeouts. It took 2 s. A large step had 200 ms in 6ddf5d30, and now has 1 s, since a lead has no budget |
 
 [Hedging busy peers lost twice before,](tail-of-a-cell.md) mostly by choosing the wrong ones. It went by the queue, which includes the wait for a permit, and that spreads to a slow peer's partners. It also left out the job that was running, and short jobs, which have eight threads and so never queue.
 We replayed the new sign on the logs before building it. It named p13 within 0.1 to 1.4 s in each of its slow queries, with up to 3.9 s still to go. It also named up to 18 peers when heavy queries overlapped, nearly all with under 0.2 s to go. Hence the wait after most calls have ended.
 
-## What each gains
+## On one machine
 
 14 peers with 60 million rows, one of them alone on a core. Waits in ms of three runs in a row, the first of them cold; a5d66328, and then the change. Every answer equalled the calm one. This was before the rule had its wait of half as long again.
 
@@ -49,3 +50,34 @@ The machine drifted by a quarter between runs, as the calm column shows. That fa
 - **Behind** gains when the peer is four times slower, once the stash is warm, and costs a cold rebuild: 60 to 290 MB. A peer that was 1.6 times slower was not hedged.
 - **Refilling** gains only for `top_networks`, whose lead holds the measure. A lead that holds the keys already failed at once for lack of them. Repair took 31 s either way.
 - **Distant, behind and out of reach together:** two cells of 70 on 8 cores, 3% of peers slow, 350 checked queries, one pair. The median and the p99 went from 59 and 458 to 47 and 270. They were not told apart.
+- **Out of reach** has no measured gain. In a trial with single links cut, neither version waited. A *lead* that reaches only its relay still holds a query for 7 to 8 s in both, until its connections are given up. One trial of 16 with the change took 21 s, against at most 10 without; we did not find why.
+
+## On a real cell
+
+Do these pay where a byte costs 20 ns and stand-ins are shared between groups, and does a slower pace end the stalls? One machine shows neither.
+140 machines, 1.14 billion rows, rough, 700 checked queries. One pair, with the same disks, queries and faults; 6ddf5d30's code ran first. Medians and p99s in ms:
+
+| | | dashboard | adhoc | heavy | the whole mix | over 1.5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| the whole run | a5d66328 | 88, 1,286 | 165, 2,700 | 510, 3,755 | 120, **1,983** | 13 |
+| | all five changes | 91, 1,751 | 160, 5,613 | 544, 9,983 | 117, **5,962** | 32 |
+| from second 25 on, chosen afterwards | a5d66328 | 84, 641 | 150, 1,057 | 510, 2,585 | 112, 1,733 | 6 |
+| | all five changes | 85, 489 | 146, 1,063 | 458, 1,723 | 107, 1,301 | 3 |
+
+**Behind fed an overload.** The run began with two stragglers, empty stashes and several heavy queries at once. Stand-ins fell behind, and said so truly. Each was hedged, which gave its neighbours more to rebuild, and they were hedged in turn.
+Rounds had up to seven peers hedged, tasks waited up to 6.5 s for permits, and it lasted 15 s. The budget is each round's own, and a dozen rounds each spent theirs.
+The replay could not show this, since a log does not react. Nor could one group on loopback with one query at a time.
+
+So this idea has now lost three times. **A slow machine therefore still sets the p99.** A fourth try would need a brake for the whole cell: no such hedge while any member says that it is rebuilding. That was not built.
+
+**Following** by itself, from the relays' logs. In seven spells of a slow link or disk there were 471 verdicts on the slow peer. After a spell's first 2 s, three rounds had to find it out anew. Six more did not pass it over. Before, 7 to 18 queries of each spell met it.
+
+**The pace,** by itself: calm `top_networks`, with the sockets' cap changed every 5 s. Answers were not checked.
+
+| MB a second | first rounds over a week | their median, ms | over 1 s | TCP timeouts on all machines |
+| --- | --- | --- | --- | --- |
+| 200 | 38 | 653 | 5 | 33 |
+| **80** | 25 | 601 | 1 | 3 |
+| 40 | 27 | 605 | 2 | 0 |
+
+This set had only one stall between a pair, at 200. So the gain in waits is again not shown, but timeouts fell on a third set, and at no cost that we could see. An earlier set had lost 60 ms at a cap of 60. Loopback keeps 200.
