@@ -56,6 +56,9 @@ the 2 s, as after a pause of the voters, which was not measured. Without windows
 **What it costs elsewhere.** Nothing that showed. With 64 cells and 3,600 small commits a second (`larchmont`), the median is 64 ms and the p99 100 ms, before and after, and the busiest voter takes 9 to 10% of a core.
 At 40,000 a second (`cells`) they are 87 and 148 ms. That benchmark's last step, of 60,000, names more producers than a table may have, and gives no figure.
 
+84 whole peers also loaded 8 million rows into stripes of 2,000, twice before and three times after, and gave no wrong answer. They took 0.35 to 0.80 million rows a second before and 0.34 to 1.01 after. The median query that followed took
+0.7 to 3.5 s before and 0.8 to 11.9 after, with refusals in the slowest run of each. The machine was busy, and runs differ too much to compare.
+
 **Left.** The windows are fixed, so commits fall behind 3,600 a second if entries take over a second for long. Nothing slows appends when their seals fall behind. A follower that has fallen far behind on a link of under 1.4 MB/s
 is still sent messages of 4 MiB.
 
