@@ -45,7 +45,7 @@ pub(crate) struct State {
     stated: Option<String>,
     incarnation: Option<u64>,
     dialled: Option<Instant>,
-    wanted: Instant,
+    wanted: Option<Instant>,
     probing: bool,
     revoked: bool,
 }
@@ -67,7 +67,7 @@ impl State {
     }
 
     fn is_of_interest(&self) -> bool {
-        self.wanted.elapsed() < INTEREST
+        self.wanted.is_some_and(|wanted| wanted.elapsed() < INTEREST)
     }
 
     fn dialled_within(&self, span: Duration) -> bool {
@@ -89,6 +89,29 @@ impl Net {
         if state.address != address {
             (state.address, state.dialled) = (address, None);
         }
+    }
+
+    /// Takes word that a peer is away. It is no longer dialled for the sake of those who asked about it before. In an outage that
+    /// is its whole cell, who would all shake hands with it in the second of its return.
+    pub fn note_absence(&self, peer: PeerId) {
+        let Some(link) = self.0.links.read().get(&peer).cloned() else { return };
+        link.state.lock().wanted = None;
+    }
+
+    /// Takes word that a peer is back after a stop. Unless it is connected or being dialled, it is then like one never tried. Only
+    /// those who take an interest in a peer dial it again, so to all others it would still be Down when they next need it.
+    pub fn note_return(&self, peer: PeerId) {
+        let Some(link) = self.0.links.read().get(&peer).cloned() else { return };
+        let mut state = link.state.lock();
+        if state.current.is_none() && state.open.is_empty() && !state.revoked {
+            (state.is_down, state.incarnation) = (false, None);
+        }
+    }
+
+    /// Tells apart the processes of a peer. It is that of the last connection, unless the peer has [returned](Self::note_return) since.
+    pub fn incarnation(&self, peer: PeerId) -> Option<u64> {
+        let link = self.0.links.read().get(&peer).cloned()?;
+        link.state.lock().incarnation
     }
 
     /// Where a peer says that it is, if it is connected now. What was [learned](Self::learn) may be out of date.
@@ -161,7 +184,7 @@ impl Link {
             stated: None,
             incarnation: None,
             dialled: None,
-            wanted: Instant::now(),
+            wanted: Some(Instant::now()),
             probing: false,
             revoked: false,
         };
@@ -199,7 +222,7 @@ impl Link {
 
     /// Notes an interest in the peer, and dials it if that is due.
     pub(crate) fn want(self: &Arc<Self>, net: &Net, state: &mut State) {
-        state.wanted = Instant::now();
+        state.wanted = Some(Instant::now());
         if !state.is_down || !state.dialled_within(REDIAL_ON_DEMAND) {
             self.dial(net, state);
         }
