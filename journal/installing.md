@@ -31,3 +31,28 @@ Debian 12 from `debootstrap --variant=minbase`, booted by `systemd-nspawn` with 
 | `systemctl reload` | **It failed,** since a minimal Debian has no `kill`. The package now depends on `procps`. `systemd-analyze verify` finds this only on such a machine |
 | SIGKILL; an empty disk; `invite` and `join` | The peer came back, or joined, and no stripe stayed degraded |
 | Remove, purge, and install again | The peer was stopped, the purge changed no byte of its files, and it came back |
+
+`lintian` has no error or warning. The README's table and a small `bench` worked there with the packaged binary.
+**The package was made only from `--release` builds.** The script's call of `cargo build --profile ship` was tried with a stand-in for cargo, since that build is long.
+
+## `cargo install`
+
+`cargo install --locked --git` of a5d66328 took 106 minutes of CPU on a very busy machine. In the same root, which has no checkout, its binary ran the README's table, `demo` and a small `bench`, with every answer right.
+The README's own command worked in a fresh clone, and so did its `demo`. To reuse the compiled dependencies, that build had `RUSTFLAGS=`, and ten of our crates were not optimised.
+
+With `--git`, cargo does not read `.cargo/config.toml`, so the scans silently lost AVX2. With `--path` it does: a toy crate showed both.
+This is `tools/row_cost.py` on 5 million rows, with 14 peers on two busy cores. The two binaries took turns on the same files, and each query was timed once in a turn.
+
+| | the peers' CPU for 28 scans, as a share of DuckDB's |
+| --- | --- |
+| with AVX2 | 0.82, 0.80, 0.84 |
+| without | 1.20, 1.10, 1.12 |
+
+So it costs about 40% more. The exact answers were the same. So few rows give fixed costs more weight, and the loss may be larger on more.
+
+| remedy | |
+| --- | --- |
+| The flag in `Cargo.toml` | Not in stable cargo |
+| Choosing the kernels at run time | One binary would also suit processors without AVX2. But most kernels are plain loops that the compiler vectorises, in several crates, and each would need a second copy and a call that is `unsafe`. Not built |
+| Refusing to build | It would shut those processors out |
+| **A warning from the build script, and the flag in the guide's command** | Chosen. The toy crate showed that `--git` prints such a warning |
