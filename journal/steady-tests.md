@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-Four of six whole runs had one or two failures among 3,444 tests. This entry traces each failure that was seen, and says what was repeated without one.
+Four of six whole runs had a failure among their 3,444 tests. This entry traces the last one and those that repetition found, and says what was repeated without one.
 [quick-ci.md](quick-ci.md) has earlier cases.
 
 ## A set-up that was a random walk
@@ -18,7 +18,7 @@ A successor that is a voter may now restart with its fragment. With that forced,
 
 ## Searches that met a loss too many
 
-Three tests of `crates/rebuild/tests/searches` failed, in 5 of 29 runs on four crowded cores. No value was wrong.
+Three tests of `crates/rebuild/tests/searches` failed, in 5 of 32 runs on four crowded cores. No value was wrong.
 
 | test | what it saw |
 | --- | --- |
@@ -28,7 +28,7 @@ Three tests of `crates/rebuild/tests/searches` failed, in 5 of 29 runs on four c
 
 Each is what a reader should do when a member leaves a ping unanswered for 20 ms: it passes that member over. The tests run 16 peers each, side by side in one process, so a sound member may wait so long for a core.
 They assumed that none would. Their peers are now told that the cell is crowded, as its detector would tell them, and so wait two seconds for a ping. All assertions are unchanged, and the frozen member must still be passed over.
-Run in turn with the old tests, the new ones passed 18 of 18 times and the old 17 of 19.
+Run in turn with the old tests, the new ones passed 20 of 20 times and the old 18 of 20.
 
 We first took the cheapest of four stand-ins for the count of bytes. That would have mended one test of the three, and only made it fail less often.
 
@@ -36,3 +36,25 @@ We first took the cheapest of four stand-ins for the count of bytes. That would 
 
 `test_records_on_one_disk.py` lists and reads running peers' files just after an append, while they rename the draft of a definition. A missing file would fail the run even under `@open_bug`.
 This was found by reading, and never seen. The peers are now frozen meanwhile.
+
+## What was repeated
+
+Jobs ran through the scheduler on four cores, packed at least twice as closely as in a whole run, on a machine that was compiling.
+
+| jobs | commit | times each | runs | failures |
+| --- | --- | --- | --- | --- |
+| of files that mention voters, leaders, drains, stops or `recover` | a5d66328 | 2 | 592 | the random walk, once |
+| of the newest files | a5d66328 | 10 | 620 | none |
+| of other files that kill or freeze peers | a5d66328 | 2 | 308 | `test_bench_shares.py`, once |
+| of all other files | a5d66328 | 3 | 549 | `test_analysts.py`, each time |
+| of open bugs | a5d66328 | 5 | 105 | none |
+| of faults, after changes to hedges and links | fa1ffe56 | 2 | 428 | `test_routing_tables.py`, each time |
+| most Rust binaries that use sockets or real time | a5d66328 | 12 to 60 | | the searches |
+
+The copy of the binary caused the failures that came each time. `test_analysts.py` needs it to be named `shardcount`. `test_routing_tables.py` needs it on a disk: from a tmpfs, 84 MiB of its pages counted as private.
+From a disk that test passed 10 of 10 times, with peaks of 171 to 216 MiB against its limit of 256.
+
+`test_bench_shares.py` offers queries at a fixed rate. Its peers got 0.3 cores, and refused 36 of 100 as overloaded, as they should. The test is unchanged, and can fail again on a machine that is as short of cores.
+
+Left out were the 25 black-box jobs that take over 40 s of CPU, the privacy tests, the models and the simulation. Two or three runs of a test do not show a failure that comes once in a hundred.
+Taken together they bound the rest only loosely: 2,600 jobs are under four whole runs.
