@@ -21,9 +21,15 @@ All runs are `tools/rollout.py`: 1,000 peers in 12 zones, 13,300 rows a second, 
 | | then | zone off for 14 s | 0 of 188 | 5.1, 8.2 | failed, at the zone's return |
 | | started again | the same, under a profiler | 0 of 188 | 7.9, 9.1 | failed, at its loss |
 | | then | the same | 0 of 188 | 3.0, 3.7 | passed, with the connections that the last step had made |
+| **with all five** (bdd00c46) | just loaded | zone off | 0 of 222 | 1.8, 2.9 | failed, for one whole stripe that moved during the step |
+| | then | zone frozen | 0 of 222 | 2.0, **8.5** | failed, for that append and 17 later copies of one stripe |
+| | then | rollout | 0 of 888 | 2.3, 2.1 | failed, for 13 later copies of one stripe |
+
+A zone is out for 20 s unless the row says otherwise. **So in the end no query failed or took over 2.3 s, but the tool passed none of the last three steps.**
+The 8.5 s are a miss of the target. That step's p99 was 1.1 s and the cores were half idle, so it is no herd but a few appends that wait for something frozen. It was not traced. The 15.7 s of a5d66328 may be the same.
 
 The calm load takes 6 of the 12 cores. So with half of them gone there is no slack, and the first three rows repeat the collapse. That the earlier run lacked cores or memory in the same way is inferred.
-A batch stops in 1.2 to 3.6 s. On the starved cores even killed peers took up to 7 s to end, so the earlier 12 s need not have been the handing over.
+A batch stops in 1.2 to 4.2 s. On the starved cores even killed peers took up to 7 s to end, so the earlier 12 s need not have been the handing over.
 
 ## What the writers did
 
@@ -40,7 +46,8 @@ A zone that was off was dialled 11,000 to 19,000 times a second. Those are measu
 | 5 | Choosing a detour asks about the whole cell, so everyone dialled each absent peer for 30 s, and shook hands with it as it returned | That interest ends when the catalog lists the peer as away |
 
 **No change was measured by itself.** 3 and 4 have no part in a rollout. There, 1 and 2 together took the new stripes from 199 in 131 s to 80 in 119 s, where a calm cluster gains about 0.5 a second. So nearly all detours have gone.
-The p99 of an acknowledgement went from 2.5 to 1.5 s. The second cluster had 15% fewer rows, and five homes to a cell for six.
+The p99 of an acknowledgement went from 2.5 to 1.5 s, and with 5 to 0.9 s. The later clusters had up to 15% fewer rows, and perhaps a home fewer to a cell.
+With a zone off it was 5.0 s after 1 to 3, and 1.7 s after all five. Single runs differ by as much.
 
 **What it costs.** Where zones are named, an append that passes a silent member by may wait one more look, of 25 to 65 ms, until the catalog has marked that member (argued). Two stragglers in one zone cause a detour where another home would have done.
 Without named zones, 3 and 4 do nothing.
@@ -62,5 +69,9 @@ One who had not written that change checked it, and noted that it lets pass the 
 | calm, a5d66328 | 49, and 40 with a new home to fill | 70, 471 |
 | after a rollout, a5d66328, with that home | 205 | 686 |
 | after a rollout, with 1 to 3 | 156 | 98, and 14 later |
+| after a rollout, with all five | 165 | 167 |
 
-So a rollout's are no more, for its time, than a calm cluster's. What a5d66328's other 65 copies were is not known.
+So a rollout's are no more, for its time, than a calm cluster's. In both later rollouts nothing was copied until the last batch was back.
+
+The 13 that failed the last one were written within a second, 40 s after its end. So they look like a whole stripe's move to a home of which one member still had an earlier copy, and the new count is still too crude.
+We did not change it again to pass. The 17, and a5d66328's 65, were not looked into. Nothing counts the copies of rows that were appended during a step.
