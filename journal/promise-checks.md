@@ -46,6 +46,8 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 580c9efb | 64101 | all, with the audit and 49 new scenarios | 151 of 159 | 185,383 | 95,803 | 2,070 |
 | 6c4098b0 | 64102 | 28 of the new scenarios, the three that were mended, and three others | 34 of 34 | 52,945 | 29,366 | 528 |
 | f0f2f89f | 64103 | four on given-up rows and expiry, after the fix of bug 780 | 3 of 4 | 4,500 | 1,913 | 37 |
+| c486bddb | 92000 | 14 scenarios, for what had changed since a5d66328 | 14 of 14 | 25,596 | 13,839 | 322 |
+| c486bddb | 92001 | all, with the audit | 197 of 200 | 303,916 | 164,768 | 3,312 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -415,6 +417,34 @@ By reading, by one who had written neither them nor the code.
 - **`test_repair_during_a_move.py` (c6c41c31) is as strict.** Its bodies are unchanged, and it now asserts on the disks the state that it needs. It no longer meets long chains of removals by chance.
 - **The rig of `rebuild/tests/searches` (34545323) is as strict.** Its peers wait 2 s for a ping, not 20 ms. The tests assert rows and bytes, not times, and a frozen member must still be passed over.
   `test_records_on_one_disk.py` reads the same files, of frozen peers.
+
+## On c486bddb
+
+The whole check ran once, on this one binary and seed 92001, by one who had not written the code. The later binary was built from the same commit, and the earlier was f03f0682.
+**197 of 200 parts passed.** All 303,916 answers of the workload could be judged, and none was wrong. No acknowledged row was lost. 45 of the scenarios have several cells.
+`late-and-unmarked`, `listener-and-load`, `long-queries` and both `one-by-one` passed, and so did the five that had lacked CPU. These failed:
+
+- **`stolen-peer`: 64.** What is left of [bug 53](bugs/53-revoked-peer-gets-in.md). A running peer that was cut off before the revocation answered the thief's survey, and four peers that had not heard told it who is revoked.
+- **`rollout-among-moves` could not be set up.** It waited 120 s for the load to unbalance its cell, and no stripe moved.
+- **`load-across-recover` could not be set up, and so also reported 70.** Its files were in memory, and the load ended rightly after 0.9 s, before the catalog was lost.
+  `recover` then kept 2,400 rows and put the other 27,600 in the trash. The resumed load left each row in the table once.
+
+Those two scenarios were wrong, and were changed afterwards. Their limits and verdicts are as they were. Two newcomers now give the first a third group, and so a cause for moves.
+In the second, syncs take 100 ms until the recovery. Each then passed its one run, on the same seed. Both still count as failed above.
+
+### How long it takes
+
+It took 20 minutes on 26 cores, with `--jobs 11 --memory DIR`, and 7.1 hours of CPU. A part took 64 s and 2.0 cores on average. No other number of jobs was tried at this size.
+
+| change | why | what was seen |
+| --- | --- | --- |
+| 149 parts keep their files in memory | tasks had waited for the disk 95% of the time | 2% at most in five samples, for under 1 GB of memory |
+| eleven parts run in turn on five cores of their own | they limit pauses, or wait for long scans | none ran out of time |
+| the longest parts start first | two take over four minutes | the last 19 parts ended within 95 s |
+| each part is a session of its own | the kernel then shares the cores by parts, not by threads | not measured |
+
+The changes were made together, so what each saves is not known. Memory has a cost: a sync takes no time there, so a kill is less likely to fall within one.
+51 parts therefore stay on the disk, `power` has file systems of its own, and some faults slow the syncs. The others ran on a disk only in earlier checks, or never if they are new.
 
 ## The other failures
 
