@@ -440,7 +440,7 @@ It took 20 minutes on 26 cores, with `--jobs 11 --memory DIR`, and 7.1 hours of 
 | --- | --- | --- |
 | 149 parts keep their files in memory | tasks had waited for the disk 95% of the time | 2% at most in five samples, for under 1 GB of memory |
 | eleven parts run in turn on five cores of their own | they limit pauses, or wait for long scans | none ran out of time |
-| the longest parts start first | two take over four minutes | the last 19 parts ended within 95 s |
+| the longest parts start first | they take two minutes, and up to six on a busy machine | the last 19 parts ended within 95 s |
 | each part is a session of its own | the kernel then shares the cores by parts, not by threads | not measured |
 
 The changes were made together, so what each saves is not known. Memory has a cost: a sync takes no time there, so a kill is less likely to fall within one.
