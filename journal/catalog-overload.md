@@ -84,3 +84,7 @@ The most sockets of any peer were 2,331 at the end of the bulk load and 2,381 at
 
 In the calm run's pause of 2 s, the voters' processor time rose by about half and the leader's tunnel nearly doubled, while their disks were no busier. That fits copies or a fallback to the whole panel, and the samples cannot tell which, or what began it.
 The slowest acknowledgement of the rough run, 25.4 s, is a delivery's limit of 25 s and one more try. Which member held it up is not known.
+
+## On real machines
+
+The same load on 8,982 peers [no longer stopped](nine-thousand.md#small-stripes-again), and reached 228,000 stripes. It had twice the cores.

@@ -1,6 +1,6 @@
 # On many machines
 
-All of this was measured before the [scheduling](scheduling.md) was rebuilt, and has not been repeated: **9,000 peers have not been run on the present code, and 1,000 machines never.**
+All of this was measured before the [scheduling](scheduling.md) was rebuilt. [nine-thousand.md](nine-thousand.md) has later runs of 9,000 peers.
 With a later version, 1,260 peers on 35 machines failed half of their queries. [results.md](results.md) has that, and a cell of 140 machines.
 
 **9,000 peers on 250 machines gave right answers, but missed the targets for waits by far.** They carried the benchmark's 120,000 rows a second if these came in a quarter as

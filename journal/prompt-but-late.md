@@ -70,6 +70,15 @@ The replay could not show this, since a log does not react. Nor could one group 
 
 So this idea has now lost three times. **A slow machine therefore still sets the p99.** A fourth try would need a brake for the whole cell: no such hedge while any member says that it is rebuilding. That was not built.
 
+We then ran the code without it (0cd67c2f) on the same disks and seed, and all three on a second seed. The order was all five, a5d66328, a5d66328, all five, and then the two without. The whole mix's p99:
+
+| | a5d66328 | all five changes | without *behind* |
+| --- | --- | --- | --- |
+| the first seed | 1,983 | 5,962 | 1,777 |
+| the second | 1,148 | 1,321 | 1,174 |
+
+So the collapse did not recur, but **the four changes that were kept show no gain in the mix's p99.** The seed matters more than the version. In the first seed a dashboard's p99 fell from 1,286 to 736, and in the second it stayed at 380.
+
 **Following** by itself, from the relays' logs. In seven spells of a slow link or disk there were 471 verdicts on the slow peer. After a spell's first 2 s, three rounds had to find it out anew. Six more did not pass it over. Before, 7 to 18 queries of each spell met it.
 
 **The pace,** by itself: calm `top_networks`, with the sockets' cap changed every 5 s. Answers were not checked.
