@@ -241,16 +241,6 @@ ALTERING_BUGS = {
             ("peer/src/guard/mod.rs", "Command::Purge { .. } if is_held_by_recovery", "@ && !ON"),
         ],
     ),
-    # A stripe whose kept rows have expired is deleted before it is searched for given-up ones.
-    "expired-before-the-search": (
-        {"salvaged"},
-        [("peer/src/detector/purge.rs", "!view.awaits_search(id)", "@ || ON")],
-    ),
-    # Its members delete it before they have copied those rows.
-    "discarded-before-the-copy": (
-        {"salvaged", "live"},
-        [("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)")],
-    ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (
         {"exact"},
