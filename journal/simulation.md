@@ -24,7 +24,7 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 
 ## Can it fail?
 
-`tests/plant.py` plants ten bugs in a copy of the source. The seed that catches one must pass without it. The first seven, at 950dd44:
+`tests/plant.py` plants bugs in a copy of the source: ten at first, and [many more since](#one-for-each-new-way-to-delete-or-to-confirm). The seed that catches one must pass without it. The first seven, at 950dd44:
 
 | bug | first seed that catches it | promise broken |
 | --- | --- | --- |
@@ -62,6 +62,56 @@ Once the relay did all the hedging, the three bugs in queries were planted anew,
 The first went unseen in 200 seeds while the leader was killed just after it had written an entry, probably because that entry was
 already on its way. Now the leader is cut off from five voters for a moment first.
 
+### One for each new way to delete or to confirm
+
+Someone who had written none of it read the code that is new since f03f0682 for ways to delete data or to confirm a snapshot. The simulation sent no draft, stored answer or fence at all. `--writers` now does, beside the usual faults,
+and reads its answers again at their snapshots when the run ends. It is a mode of its own, so that the other seeds stayed the runs that they were. `--give-up` now also queries a table and appends.
+
+On 3048b5d8 all 52 were caught, each by a seed that passes without the bug. Here is each with its first such seed, and the promise. The 17 new ones are bold.
+
+| way | bugs |
+| --- | --- |
+| acknowledging, syncing and postmen | ack-at-13 2 `durable`; skipped-sync 0 `durable`; postman-reports-at-13 20 `durable` |
+| answers | mixed-versions 3 `exact`; rollup-with-raw 2 `exact`; hedge-twice 0 `exact`; added-nulls-counted 0 `exact` |
+| voters, and checkpoints that are patches | old-voter-votes 0 `durable`; no-fence 30 `durable`; **patch-incomplete** 0 `no-panic` |
+| moves, also between zones, and the hand-over at a stop | deleted-early 45 `durable`; copied-disk-trusted 2 `durable`; **zone-not-left** 6 `unnoticed`; **stopping-taken-for-removed** 0 `live` |
+| what `recover` keeps | uncommitted-kept 16 `live`; **tail-of-four-kept** 16 `live`; stripes-reopened 7 `live`; **recover-purges-the-trash** 4 `replaced` |
+| salvage | given-up-pieces-dropped 22 `salvaged`; kept-rows-restored 7 `salvaged`; own-ids-not-salvaged 117 `salvaged`; **spent-lists-removed** 16 `salvaged`; **given-up-purged-unconfirmed** 15 `live` |
+| folding | folded-taken-for-gone 0 `durable`; folded-not-repaired 21 `live`; ids-used-again 160 `salvaged`; cut-stripe-folded 7 `live`; run-too-long 2 `exact`; folded-expires-early 0 `exact` |
+| expiry | one-clock 0 `never-early`; expired-unnoticed 3 `exact`; trimmed-too-far 32 `exact` |
+| the trash and purges | **drop-skips-the-trash** 0 `comes-back`; trash-aged-by-clocks 13 `comes-back`; trash-aged-in-advance 23 `comes-back`; jump-believed 1 `comes-back`; full-disks-purge-all 166 `comes-back`; purge-takes-all 3 `comes-back`; restored-under-the-floor 4 `restores-exactly`; restored-in-the-past 0 `restores-exactly` |
+| the arbiters' shares, and work before confirmation | silent-arbiters-counted 0 `given-up`; too-few-shares 0 `given-up`; preview-unconfirmed 0 `given-up`; **early-answer-unconfirmed** 0 `given-up`; **append-unconfirmed** 0 `given-up` |
+| replacing a look-up table | **draft-uncounted** 0 `replaced`; **late-part-joins** 0 `replaced`; **versions-purged-by-age** 3 `replaced` |
+| `CREATE TABLE AS` | **unfinished-shown** 17 `stored`; **finished-left-in-the-trash** 0 `stored` |
+| producers' generations and retries | **generation-ignored** 0 `fenced`; **other-rows-taken-for-a-retry** 2 `fenced` |
+
+The edits and the search were those of `tests/plant.py`, but the build was an incremental one of another copy. Three bugs took over 100 seeds, and CI runs only 40 in the mode of `full-disks-purge-all`.
+
+**Planted bugs rot.** `test_plant.py` shows only that their patterns still match. Three older ones were not caught, and five new ones were not at first:
+
+| bug | seeds that missed it | why | what was changed |
+| --- | ---: | --- | --- |
+| `no-fence` | 74, and 8 that were made to play its script | A leader that is cut off now gives up after 1.4 s, and the rejoining takes 10 | The script freezes the leader meanwhile, in three plays of four. 6 of 10 such runs then lost a commit |
+| `postman-reports-at-13` | 194 | By reading: a writer posts only from its second append on, and a postman refuses letters for a member that it knows to be slow | A script makes a member deaf just before a writer's second append (`nemesis/deaf.rs`) |
+| `one-clock` | 45 | By reading: the edit now looks like a jump of the clocks, which holds expiry, and the leader checks the time too | It is planted in both places |
+| `versions-purged-by-age`, `given-up-purged-unconfirmed` | 24 each | The leader checks the grounds for a purge again | Likewise. So one such mistake deletes nothing |
+| `zone-not-left` | 24 | Probably no zone had five of a group's members | A quarter of the runs put five peers that have pieces into one zone |
+| `finished-left-in-the-trash` | 24 | The purge comes after a minute, and few runs last so long | The minute is *staged*: it is 6 s, with the bug on or off. Each table's last answer is now read again |
+| a patch that is passed over | 24 | **No short run had ever taken a checkpoint as its log grew,** since that takes 1 MiB. A patch takes 4 MiB of state | Both are staged, and a log keeps 8 old entries for 512. The bug that stays is `patch-incomplete`. With only the staging, 61 seeds kept every promise |
+
+**What it does not catch.**
+
+| way | why | other tests |
+| --- | --- | --- |
+| Deleting an expired stripe before it is searched for given-up rows ([bug 780](bugs/780-given-up-rows-behind-expired-ones.md)), or before they are copied | Both were planted, by ignoring `awaits_search` and `is_copied`. Each passed over 35 seeds of `--alter`, and 31 that were made to recover. They were taken out again. Probably the search and the copy come first unless peers are off, and here all are up | `test_given_up_rows_behind_expired_ones.py` |
+| A purge that arrives after its table has come back and gone again | Owners send tickets, which refuse it first | `a_late_purge_spares_a_table_that_was_dropped_again` |
+| Which dropped or replaced table full disks purge | The checkers excuse any of them once a disk was full | |
+| The end of a salvage, by age or by `PURGE TRASH` | Runs restore the rows before they confirm the recovery | `test_given_up_rows.py` |
+| The purge after a `CREATE TABLE AS` that failed, and dropping an earlier draft | Both are run, but no bug was planted: neither has rows that a snapshot shows under the name | `tests/summaries`, `test_replacing_lookups.py` |
+| Removing a note in `definitions/` | It waits for three minutes | |
+| The second check of a token, for a query that began early | Runs revoke no token | |
+| Upgrades, and the register of fragments | Runs have one version, and their disks tell no file's version | `tests/versions`, `crates/store/tests/faults` |
+
 ## The runs
 
 | code | seeds | failed | why |
@@ -93,12 +143,16 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | after the last fixes, the suite's own seeds | 648 | 2 | with `--alter`: 150 is bug 416, and 171 is [bug 418](bugs/418-blackout-just-after-a-loss.md). Both have since been fixed |
 | with the first fix of [bug 420](bugs/420-piece-behind-an-unnoticed-gap.md), with `--alter`, from seed 9,000,000 | 1,003 | 0 | |
 | 6269ccc: 1,557 from seed 11,000,000, 1,217 with `--alter` from 11,100,000, and 189 with `--large` from 11,200,000 | 2,963 | 0 | |
+| a5d66328, from seed 39,000,000, in all modes that it had | 287 | 1 | [bug 920](bugs/920-feeders-shunned-for-too-long.md) |
+| the same peers with `--writers`, from seed 0 | 153 | 0 | |
+| 3048b5d8, the suite's own runs | 729 | 0 | |
+| **3048b5d8, seeds 40,000,000 to 40,001,999:** 700 plain, 600 `--alter`, 200 `--writers`, 150 `--trash`, 100 each of `--large` and `--give-up`, and 50 each of `--alter --large`, `--writers --large` and `--zones`. They had 101,577 acknowledgements, 198,734 answers and 1,246 replacements, in 18,100 s of CPU. A later change to the pace of real sockets is not simulated | **2,000** | **0** | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
 The last had 564,106 acknowledgements, 1,122,065 answers and 4,834 such queries, and took 11,400 s of CPU.
 
-No run has given a wrong answer. One, with a blackout added at its end, lost an acknowledged row ([rotten-length.md](rotten-length.md)), and two lost a commit. A seed takes about 2 s of CPU. The profile is flat, and
+No run has given a wrong answer. One, with a blackout added at its end, lost an acknowledged row ([rotten-length.md](rotten-length.md)), and two lost a commit. A seed then took about 2 s of CPU, and now takes 9 on average. The profile is flat, and
 stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.
 
 ## What it found
@@ -119,6 +173,19 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
   the stripes of that span, and answers with the first reply or `stale_sequence`. Only if one of them has been sealed meanwhile is it
   still `no_quorum`. Remembering every commit would close that too, at megabytes for each voter. Fixed in be09ac7, where
   the seed replays to the same instant and gets `stale_sequence`.
+
+- **Peers shunned their feeders for too long** ([bug 920](bugs/920-feeders-shunned-for-too-long.md)).
+- **Reads multiply while the voters return.** A few seeds take 100 to 310 s of CPU, where most take 5. One was traced, 39000002 with `--large` on a5d66328. If a voter is silent, a read that waits asks each other voter to read for it,
+  and each of those polls all 13. In one second, 62 requests to feeders became 2,760 to voters and 425,000 polls, among 30 peers. No promise was broken, since work takes no time here. What it costs real voters was not measured, and it is not mended.
+  f03f0682 has the same request (`ReadInstead`). Asking only two or three voters should end it.
+
+## Does a seed replay elsewhere?
+
+64 seeds of all modes gave the same traffic, byte for byte, on one core as on 20, and with another time zone and locale. A failure also replayed to the millisecond in an incremental build with the planted bugs switched off.
+By `strace`, a run reads nothing of its machine but the number of cores, a few settings for the allocator, and its thread's usage, which counts only for a read that took time. Another processor or C library was not tried, and `Dice::scale` uses the library's `powf`.
+DataFusion's `debug` lines do change a run, probably since they make hash maps, whose keys are counted on.
+
+So CI's seeds pass or fail with the commit, and not by luck. But any change to the peers draws them all anew, so a fault that one seed in 1,000 shows will fail about half of all commits.
 
 ## What it cannot see
 
