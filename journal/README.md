@@ -99,6 +99,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Skipping by summaries at a real holder's size, and a third look at the heavy queries](cost-of-a-row.md)
 - [Bringing the cost of a row nearer its floor](near-the-floor.md)
 - [Small zones by bitmaps, and a fourth look at the cost of a row](bits-and-ranks.md)
+- [One machine again, and a task for each core](one-machine.md)
 - [Grouping and measuring rows](grouping.md)
 - [SQL out of the data path](sql-out-of-the-data-path.md)
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
