@@ -37,6 +37,15 @@ We first took the cheapest of four stand-ins for the count of bytes. That would 
 `test_records_on_one_disk.py` lists and reads running peers' files just after an append, while they rename the draft of a definition. A missing file would fail the run even under `@open_bug`.
 This was found by reading, and never seen. The peers are now frozen meanwhile.
 
+## Lost hedges that passed for other days' values
+
+`test_a_query_of_one_day_moves_no_values_of_other_days` failed in a whole run: the answer reported 3.46 MB, and the peers had sent 6.28, where 6.24 were allowed.
+Our first guess was a rollup that was still being built, but the table has none. We then counted bytes and calls in 24 runs. In each, only 50 to 58 kB moved after the answer.
+In one, a hedge had a second stand-in rebuild the same day: 62 calls for lanes in place of 36, and 1.35 MB that the answer left out. The failed run's surplus is that of two such hedges.
+[The manual](../docs/http.md#asking) says that a short round does not report them, so the test's yardstick was wrong.
+
+The query now forbids hedges. Its faults, its limit and its 15 s of watching are unchanged. In 72 of 72 runs it moved 3.51 to 3.52 MB. [Bug 83](bugs/83-fetching-ahead.md), which added 7 to 8 MB, was not put back to try the test.
+
 ## What was repeated
 
 Jobs ran through the scheduler on four cores, packed at least twice as closely as in a whole run, on a machine that was compiling.
