@@ -16,6 +16,9 @@ impl Version {
     pub const FIRST_GATED: Version = Version(2);
 }
 
+/// The version after commit 5a180357. What that commit would not understand waits until the [`Gate`] has reached this.
+pub const V3: Version = Version(3);
+
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
