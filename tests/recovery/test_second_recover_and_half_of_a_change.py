@@ -1,0 +1,40 @@
+"""A second `recover` from a checkpoint of the end that the first gave up keeps no half of a replacement or of a stored answer."""
+import pytest
+
+from cluster import eventually
+from operator_tools import PATIENT, LostEnd, await_search, outcome, replace, run
+from recovery.lost_end import recover_without_logs, voters_now
+
+
+@pytest.mark.parametrize("checkpoint", [pytest.param(True, id="from-a-checkpoint"), pytest.param(False, id="control-from-a-log")])
+def test_it_keeps_what_the_first_recovery_kept(start_cluster, checkpoint):
+    cluster = start_cluster(peers=22, flags=PATIENT)
+    run(cluster, "CREATE LOOKUP TABLE routes (id INT, name VARCHAR)")
+    cluster.deliver("routes", "id,name\n1,kept\n")
+    answers = lambda: [outcome(cluster, sql) for sql in ("SELECT name FROM routes", "SELECT count(*) FROM summary")]
+    end = LostEnd(cluster)
+
+    def change():
+        replace(cluster, "routes", "id,name\n1,given up\n")
+        run(cluster, "CREATE TABLE summary AS SELECT 1 AS a, 2 AS b")
+
+    if checkpoint:
+        change()
+    # A voter dies, and another peer takes its place, beginning with a checkpoint. That peer is off during the first recovery.
+    cluster.kill(end.voters[-1])
+    [away] = eventually(lambda: set(voters_now(cluster)) - set(end.voters), "a new voter")
+    cluster.restart(end.voters[-1])
+    if not checkpoint:
+        change()
+    cluster.kill(away)
+    end.recover()
+    eventually(lambda: len(voters_now(cluster)) == 13 and cluster.status()["catalog"]["complete"], "new voters")
+    assert answers() == [[["kept"]], "unknown_table"]
+
+    voters = voters_now(cluster)
+    cluster.kill(*voters)
+    print(recover_without_logs(cluster, voters, [away, *voters]))
+    await_search(cluster)
+
+    print(cluster.status()["trash"])
+    assert answers() == [[["kept"]], "unknown_table"]
