@@ -1,6 +1,7 @@
 //! Whose word a client takes for a peer's identity.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -8,6 +9,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use serde::Deserialize;
 
@@ -47,7 +49,7 @@ pub(crate) fn tls_config(trust: Option<Trust>) -> ClientConfig {
     // The library would offer P-384 first, which costs milliseconds for each connection.
     let provider =
         Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519, kx_group::SECP256R1], ..provider });
-    let config = ClientConfig::builder_with_provider(provider.clone())
+    let config = ClientConfig::builder_with_details(provider.clone(), Arc::new(NotBefore1975))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions");
     let config = match trust {
@@ -59,6 +61,17 @@ pub(crate) fn tls_config(trust: Option<Trust>) -> ClientConfig {
         trust => config.with_root_certificates(trust.map_or_else(RootCertStore::empty, |trust| trust.roots)),
     };
     config.with_no_client_auth()
+}
+
+/// The machine's clock, unless that is unset. A cluster's own certificates are valid from the start of 1975, and any others
+/// are held to their dates.
+#[derive(Debug)]
+struct NotBefore1975;
+
+impl TimeProvider for NotBefore1975 {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::now().max(UnixTime::since_unix_epoch(Duration::from_secs(157_766_400))))
+    }
 }
 
 /// Takes the `exact` certificates as they are. All else is checked as usual, and so is the proof of the key.

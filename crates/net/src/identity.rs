@@ -6,6 +6,7 @@
 use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType,
@@ -15,8 +16,9 @@ use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -115,6 +117,17 @@ pub(crate) fn is_for(certificate: &CertificateDer<'_>, peer: PeerId) -> bool {
         .is_ok_and(|parsed| verify_server_name(&parsed, &name(peer)).is_ok())
 }
 
+/// Shows TLS the year 2000, in which every certificate of an [`Authority`] is valid. A switch with no battery starts in 1970,
+/// when none is.
+#[derive(Debug)]
+struct Timeless;
+
+impl TimeProvider for Timeless {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(946_684_800)))
+    }
+}
+
 pub(crate) struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
@@ -132,12 +145,12 @@ impl Tls {
         let provider = ciphers();
         let versions = [&rustls::version::TLS13];
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Timeless))
             .with_protocol_versions(&versions)?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Timeless))
             .with_protocol_versions(&versions)?
             .with_client_cert_verifier(
                 WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?,
