@@ -1,6 +1,7 @@
 //! The catalog as the rest of a peer sees it.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use consensus::{Link, SeatConfig, VOTERS, marks};
 use futures::FutureExt;
 use host::Host;
 use layout::Snapshot;
+use layout::log::EntryId;
 use net::{Net, PeerId};
 use records::{Access, CellId, Command, Outcome, Proposal, Receipt, View};
 use tokio::sync::watch;
@@ -72,8 +74,7 @@ impl Catalog {
         let gate = Arc::new(GateFile::open(link.clone(), views.clone()).await?);
         let routes = Arc::new(Routes::new(config.clone(), link.clone(), seat.clone(), views.clone()));
         let arbiters = Arc::new(Arbiters::open(link.clone(), seat.clone(), routes.clone()).await?);
-        let reader =
-            Arc::new(Reader { link: link.clone(), routes: routes.clone(), arbiters: arbiters.clone() });
+        let reader = Arc::new(Reader::new(link.clone(), routes.clone(), arbiters.clone()));
         let feed = Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone()));
         let (outbox, proposals) = Outbox::new(link.clone(), seat.clone(), views.clone(), routes.clone());
         let courier = Arc::new(Courier {
@@ -184,8 +185,9 @@ impl Catalog {
         preview: impl FnOnce(Snapshot),
     ) -> Result<Snapshot, CatalogError> {
         // In one cell a statement's root calls the voters anyway, as members.
-        let way = if self.view().cells().len() == 1 { Way::Direct } else { Way::ThroughFeeders };
-        self.read_by(Witnesses::Quorum, way, preview).await
+        let way = if self.view().cells().len() == 1 { Way::Direct } else { Way::FeedersFirst };
+        let preview = |mark: EntryId| preview(Snapshot(mark.index));
+        self.read_by(Box::pin(self.0.reader.latest(Witnesses::Quorum, way, preview))).await
     }
 
     /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do for status.
@@ -201,19 +203,14 @@ impl Catalog {
     }
 
     async fn read(&self, among: Witnesses) -> Result<Snapshot, CatalogError> {
-        self.read_by(among, Way::ThroughFeeders, drop).await
+        self.read_by(Box::pin(self.0.reader.latest_shared(among))).await
     }
 
-    async fn read_by(
-        &self,
-        among: Witnesses,
-        way: Way,
-        preview: impl FnOnce(Snapshot),
-    ) -> Result<Snapshot, CatalogError> {
+    /// A read takes tens of KB. Without its box, every future that may come to read would have to keep those free.
+    async fn read_by(&self, read: Pin<Box<impl Future<Output = EntryId>>>) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.seat.caught_up().await;
-            // It takes tens of KB, which every future that may come to read would have to keep free.
-            Box::pin(self.0.reader.latest(among, way, |mark| preview(Snapshot(mark.index)))).await
+            read.await
         };
         let latest = self.0.link.within(READ_LIMIT, read).await?;
         self.0.views.check_against(latest)?;

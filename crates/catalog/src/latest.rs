@@ -2,6 +2,7 @@
 //!
 //! Voters cannot know whether `recover` has given them up, so the arbiters are asked at the same time (see `arbiters::confirm`).
 
+use std::array::from_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::arbiters::Arbiters;
-use crate::routes::Routes;
+use crate::routes::{Routes, SLOW_FEEDERS};
+use crate::shared_reads::SharedReads;
 
 /// How many voters and arbiters a read takes.
 #[derive(Clone, Copy)]
@@ -43,8 +45,10 @@ impl Witnesses {
 /// How a read reaches the voters.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Way {
-    /// If there are any. They are connected to the voters already.
+    /// If there are any. They are connected to the voters already. This is for what all peers may do at once.
     ThroughFeeders,
+    /// Directly too if that takes long, since the feeders may be slow. Only a client's statement may.
+    FeedersFirst,
     /// Through the feeders too if that takes long, since only this peer's links to the voters may be broken.
     Direct,
 }
@@ -81,22 +85,54 @@ const HEDGE: Duration = Duration::from_millis(15);
 /// Long enough for a ping or a dial to be overdue.
 const WATCH: Duration = Duration::from_millis(500);
 
+/// A feeder makes so many reads at once for its cell. Statements alone hardly ever wait for a turn.
+const AT_ONCE_FOR_OTHERS: usize = 4;
+
 /// Reads the latest snapshot.
 pub(crate) struct Reader {
-    pub link: Arc<Link>,
-    pub routes: Arc<Routes>,
-    pub arbiters: Arc<Arbiters>,
+    link: Arc<Link>,
+    routes: Arc<Routes>,
+    arbiters: Arc<Arbiters>,
+    /// By [`Witnesses`].
+    own: [SharedReads<EntryId>; 3],
+    /// For other peers, by [`Among`].
+    marks: [SharedReads<EntryId>; 2],
+    /// For other peers, by whether half of the arbiters will do.
+    confirmations: [SharedReads<Snapshot>; 2],
 }
 
 impl Reader {
+    pub fn new(link: Arc<Link>, routes: Arc<Routes>, arbiters: Arc<Arbiters>) -> Reader {
+        Reader {
+            link,
+            routes,
+            arbiters,
+            own: from_fn(|_| SharedReads::new(1)),
+            marks: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
+            confirmations: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
+        }
+    }
+
     pub fn start(self: &Arc<Self>) {
-        self.link
-            .serve(self, |reader, _, ReadFor(among)| async move { Some(reader.read_marks(among).await) });
-        self.link
-            .serve(self, |reader, _, ConfirmFor(by)| async move { Some(reader.arbiters.confirm(by).await) });
+        self.link.serve(self, |reader, _, ReadFor(among)| async move {
+            Some(reader.marks[among as usize].read(reader.read_marks(among)).await)
+        });
+        self.link.serve(self, |reader, _, ConfirmFor(by)| async move {
+            let shared = match by {
+                Quorum::Confirm => &reader.confirmations[0],
+                Quorum::Half => &reader.confirmations[1],
+                Quorum::Claim | Quorum::Change | Quorum::Reserve => return None,
+            };
+            Some(shared.read(reader.arbiters.confirm(by)).await)
+        });
         self.link.serve(self, |reader, _, ReadInstead(among)| async move {
             Some(marks::settle(&reader.link, among, None).await)
         });
+    }
+
+    /// [`Reader::latest`] for all but statements. However many chores ask, the peer makes one read at a time.
+    pub async fn latest_shared(&self, witnesses: Witnesses) -> EntryId {
+        self.own[witnesses as usize].read(self.latest(witnesses, Way::ThroughFeeders, drop)).await
     }
 
     /// Takes for ever with too few voters or arbiters. `preview` gets what the voters say first, as soon as they have.
@@ -125,13 +161,20 @@ impl Reader {
         request: R,
         itself: impl Future<Output = R::Reply>,
     ) -> R::Reply {
-        let itself = async {
-            while way == Way::ThroughFeeders && !self.routes.go_betweens().is_empty() {
+        let without_feeders = async {
+            while !self.routes.go_betweens().is_empty() {
                 sleep(self.link.hedge_after(RETRY)).await;
                 // Nobody is known to be silent unless somebody watches.
                 let stalls =
                     self.routes.go_betweens().into_iter().map(|feeder| self.link.net.stalled(feeder));
                 _ = timeout(self.link.net.usual().sure_after(WATCH), join_all(stalls)).await;
+            }
+        };
+        let itself = async {
+            match way {
+                Way::ThroughFeeders => without_feeders.await,
+                Way::FeedersFirst => drop(self.link.net.within(SLOW_FEEDERS, without_feeders).await),
+                Way::Direct => {}
             }
             itself.await
         };

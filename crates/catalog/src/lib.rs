@@ -27,6 +27,7 @@ mod machine;
 mod propose;
 mod recovery;
 mod routes;
+mod shared_reads;
 mod steward;
 mod tokens;
 mod views;

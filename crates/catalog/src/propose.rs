@@ -1,6 +1,6 @@
 //! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by one of the
 //! voters, then by the leader. So the leader hears from twelve peers, however many there are. Without feeders it is
-//! asked directly, or through another voter if only the link to it is broken.
+//! asked directly. Whoever has only its link to the leader broken goes through another voter.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
 //! because the state machine knows a second delivery. It adds nothing to an overload, because each hop passes on only a
@@ -154,15 +154,31 @@ impl Request for WhoLeads {
     const NAME: &'static str = "catalog.who_leads";
 }
 
+/// Who gave a peer the proposals that it passes on. Each hop makes them of a later kind, or takes them from a feeder to a voter,
+/// so none goes round in a circle.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Own,
+    /// These go to the leader, or to a voter.
+    Follower,
+    /// That voter cannot reach the leader. These go only to the leader.
+    Voter,
+}
+
+impl Source {
+    const ALL: [Source; 3] = [Source::Own, Source::Follower, Source::Voter];
+}
+
 /// Carries proposals one step towards the leader.
 pub(crate) struct Outbox {
     link: Arc<Link>,
     seat: Arc<Seat>,
     views: Arc<Views>,
     routes: Arc<Routes>,
-    own: Queue,
-    /// Other peers' proposals. These go to a voter, and from a voter to the leader, so none goes round in a circle.
-    relayed: Queue,
+    /// By [`Source`].
+    queues: [Queue; 3],
+    /// The voters that have failed as the way round to the leader, the latest last. Their links to it may be broken too.
+    dead_ends: Mutex<Vec<PeerId>>,
     /// Proposals that wait for the next entry, if this peer leads. Each start of Raft has its own queue.
     inbox: Mutex<Option<Queue>>,
     pub guard: GuardPost,
@@ -176,15 +192,15 @@ impl Outbox {
         seat: Arc<Seat>,
         views: Arc<Views>,
         routes: Arc<Routes>,
-    ) -> (Arc<Outbox>, [Waiting; 2]) {
-        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::outgoing(), Queue::outgoing());
-        let (inbox, guard, named) = Default::default();
-        let outbox = Outbox { link, seat, views, routes, own, relayed, inbox, guard, named };
-        (Arc::new(outbox), [own_waiting, relayed_waiting])
+    ) -> (Arc<Outbox>, [Waiting; 3]) {
+        let [own, followers, voters] = Source::ALL.map(|_| Queue::outgoing());
+        let (queues, (dead_ends, inbox, guard, named)) = ([own.0, followers.0, voters.0], Default::default());
+        let outbox = Outbox { link, seat, views, routes, queues, dead_ends, inbox, guard, named };
+        (Arc::new(outbox), [own.1, followers.1, voters.1])
     }
 
     pub fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
-        self.own.send(proposal, None)
+        self.queues[Source::Own as usize].send(proposal, None)
     }
 
     /// Proposes a command that may be delivered any number of times, and returns the snapshot of one of them.
@@ -216,36 +232,39 @@ impl Outbox {
         self.guard.screen(voter, proposals, warrant, |passed| inbox.send_all(&self.link, passed)).await
     }
 
-    pub fn start(self: &Arc<Self>, [own, relayed]: [Waiting; 2]) {
+    pub fn start(self: &Arc<Self>, waiting: [Waiting; 3]) {
         self.link.serve(self, |outbox, _, WhoLeads| async move {
             let voter = outbox.seat.voter()?;
             voter.doubted.notify_one();
             voter.leader()
         });
-        self.link.serve(self, |outbox, _, Submit { proposals, relay }| async move {
+        self.link.serve(self, |outbox, from, Submit { proposals, relay }| async move {
+            let is_voter = outbox.link.roster().is_some_and(|roster| roster.voters.contains(&from));
+            let source = if is_voter && outbox.seat.is_member() { Source::Voter } else { Source::Follower };
             let receipts = match outbox.seat.voter().filter(|voter| voter.leads()) {
-                _ if relay => outbox.relayed.send_all(&outbox.link, proposals).await?,
+                _ if relay => outbox.queues[source as usize].send_all(&outbox.link, proposals).await?,
                 Some(voter) => outbox.write(&voter, proposals, None).await?,
                 None => Vec::new(),
             };
             Some((receipts, outbox.routes.leader()))
         });
-        for (lanes, is_own) in [(own, true), (relayed, false)] {
+        for (lanes, source) in waiting.into_iter().zip(Source::ALL) {
             for (lane, waiting) in Lane::ALL.into_iter().zip(lanes) {
-                self.link.spawn(self.clone().deliver_all(waiting, lane, is_own));
+                self.link.spawn(self.clone().deliver_all(waiting, lane, source));
             }
         }
     }
 
-    async fn deliver_all(self: Arc<Self>, waiting: mpsc::Receiver<Pending>, lane: Lane, is_own: bool) {
+    async fn deliver_all(self: Arc<Self>, waiting: mpsc::Receiver<Pending>, lane: Lane, source: Source) {
         let unanswered_since = Mutex::new(None::<Instant>);
         let deliver = async |batch| {
             unanswered_since.lock().get_or_insert_with(Instant::now);
-            self.deliver(batch, is_own).await;
+            self.deliver(batch, source).await;
             *unanswered_since.lock() = None;
         };
         let longer = || {
-            let is_feeder = !is_own && (!self.seat.is_member() || self.views.view().cells().len() <= 1);
+            let is_feeder =
+                source != Source::Own && (!self.seat.is_member() || self.views.view().cells().len() <= 1);
             let unanswered = unanswered_since.lock().map_or(Duration::ZERO, |it| it.elapsed());
             let slowed = unanswered.min(HOLD_LIMIT).saturating_sub(UNWATCHED) / SLOWING;
             match lane {
@@ -257,21 +276,21 @@ impl Outbox {
         self.link.net.clone().in_paced_batches(waiting, PROPOSALS, longer, Pending::weight, deliver).await;
     }
 
-    async fn deliver(&self, mut batch: Vec<Pending>, is_own: bool) {
+    async fn deliver(&self, mut batch: Vec<Pending>, source: Source) {
         let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
                 return;
             }
-            let relays = self.relays(is_own);
+            let relays = self.relays(source);
             let proposals = batch.iter().map(|pending| pending.proposal.clone()).collect();
             let receipts = match relays.iter().find(|relay| !failed.contains(*relay)) {
                 Some(&relay) => {
                     failed.push(relay);
-                    self.submit_through(relay, proposals, is_own).await
+                    self.submit_through(relay, proposals, source).await
                 }
-                None if relays.is_empty() => self.submit_to_leader(proposals, is_own).await,
+                None if relays.is_empty() => self.submit_to_leader(proposals, source).await,
                 None => {
                     failed.clear();
                     sleep(self.link.hedge_after(pause.next_pause())).await;
@@ -287,8 +306,8 @@ impl Outbox {
     }
 
     /// Who may pass a batch on, the best first. Nobody, if this peer should go to the leader itself.
-    fn relays(&self, is_own: bool) -> Vec<PeerId> {
-        let mut relays = if is_own { self.routes.go_betweens() } else { Vec::new() };
+    fn relays(&self, source: Source) -> Vec<PeerId> {
+        let mut relays = if source == Source::Own { self.routes.go_betweens() } else { Vec::new() };
         if relays.is_empty() && !self.seat.is_member() && self.views.view().cells().len() > 1 {
             relays = self.routes.own_voters();
             relays.sort_by_cached_key(|&voter| self.link.net.health(voter));
@@ -300,7 +319,7 @@ impl Outbox {
         &self,
         relay: PeerId,
         proposals: Vec<Proposal>,
-        is_own: bool,
+        source: Source,
     ) -> Option<Vec<Receipt>> {
         // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
@@ -315,7 +334,7 @@ impl Outbox {
                     () = net.answered(relay) => continue,
                 }
                 // When all look stalled, the one that has the batch is as good as any.
-                let best = self.relays(is_own).first().map(|&best| self.link.net.health(best));
+                let best = self.relays(source).first().map(|&best| self.link.net.health(best));
                 if best.is_none_or(|best| best < self.link.net.health(relay)) {
                     return;
                 }
@@ -331,7 +350,7 @@ impl Outbox {
         Some(receipts)
     }
 
-    async fn submit_to_leader(&self, proposals: Vec<Proposal>, is_own: bool) -> Option<Vec<Receipt>> {
+    async fn submit_to_leader(&self, proposals: Vec<Proposal>, source: Source) -> Option<Vec<Receipt>> {
         // A voter that has lost touch with the rest would name the same leader for ever.
         let known = *self.routes.leader.lock();
         let leader = match known {
@@ -343,14 +362,17 @@ impl Outbox {
         let way_round = || {
             let is_other =
                 |&voter: &PeerId| voter != self.link.me() && !self.link.net.health(voter).is_silent();
-            let is_needed = is_own && self.routes.has_long_been_silent(leader);
-            is_needed.then(|| self.link.voters_by_health().into_iter().find(is_other)).flatten()
+            let is_needed = source != Source::Voter && self.routes.has_long_been_silent(leader);
+            let last_failed = |voter: &PeerId| self.dead_ends.lock().iter().position(|it| it == voter);
+            let voters = is_needed.then(|| self.link.voters_by_health());
+            voters.into_iter().flatten().filter(is_other).min_by_key(last_failed)
         };
         if let Some(voter) = way_round() {
             let submit = self.link.call(voter, Submit { proposals, relay: true });
             let reply = self.link.within(HOLD_LIMIT, submit).await.ok().flatten();
             *self.routes.leader.lock() = reply.as_ref().and_then(|(_, leader)| *leader);
             if reply.is_none() {
+                self.note_dead_end(voter);
                 sleep(RETRY).await;
             }
             return reply.map(|(receipts, _)| receipts);
@@ -368,6 +390,12 @@ impl Outbox {
             named = self.successor_of(leader, || way_round().is_some()) => *self.routes.leader.lock() = Some(named),
         }
         None
+    }
+
+    fn note_dead_end(&self, voter: PeerId) {
+        let (voters, mut dead_ends) = (self.routes.own_voters(), self.dead_ends.lock());
+        dead_ends.retain(|other| *other != voter && voters.contains(other));
+        dead_ends.push(voter);
     }
 
     pub async fn who_leads(&self) -> PeerId {

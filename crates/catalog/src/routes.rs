@@ -25,6 +25,8 @@ use crate::views::Views;
 
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
+/// What a client waits for goes to the voters too, if the feeders have not answered within this.
+pub(crate) const SLOW_FEEDERS: Duration = Duration::from_secs(1);
 /// How often feeders are asked whether they are cut off, while one is or somebody waits in vain.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// The peers that start together may have about so many connections to the seeds and voters in all, or one each.

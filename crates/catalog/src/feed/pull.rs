@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout_at};
 
 use super::{FED_POLLS, Feed, LONG_POLL};
 use crate::machine::Voter;
+use crate::routes::SLOW_FEEDERS;
 use crate::views::Place;
 
 /// How long a query waits for one peer's changes before it asks another too.
@@ -99,7 +100,12 @@ impl Feed {
                 };
                 let pull = Pull { until, urgent: true, ..Pull::next(&view, cell) };
                 let hedge = self.link.hedge_after(if pull.since.0 == 0 { WHOLE_HEDGE } else { HEDGE });
-                self.views.absorb(cell, self.link.hedged(sources, hedge, pull).await, &self.link.net);
+                let update = tokio::select! {
+                    biased;
+                    update = self.link.hedged(sources, hedge, pull.clone()) => update,
+                    update = self.pull_past_slow_feeders(pull.clone()), if pull.since.0 > 0 => update,
+                };
+                self.views.absorb(cell, update, &self.link.net);
                 self.views.halt_if_forked().await;
                 tokio::task::yield_now().await;
             }
@@ -110,6 +116,17 @@ impl Feed {
             never = pull => never,
             never = self.routes.doubt_feeders() => never,
         }
+    }
+
+    /// Feeders that are slow, or that get no changes themselves, are not silent. A whole view never comes this way, since
+    /// all peers that start together want one.
+    async fn pull_past_slow_feeders(&self, pull: Pull) -> Update {
+        self.link.net.outlast(SLOW_FEEDERS).await;
+        let other_voters = || {
+            let (feeders, voters) = (self.routes.go_betweens(), self.routes.own_voters().into_iter());
+            self.link.by_health(voters.filter(|voter| !feeders.is_empty() && !feeders.contains(voter)))
+        };
+        self.link.hedged(other_voters, self.link.hedge_after(WHOLE_HEDGE), pull).await
     }
 
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
