@@ -60,7 +60,7 @@ pub enum Error {
     #[error("the cluster is too busy and nothing was stored; try again in a moment")]
     Overloaded,
     #[error(
-        "14 peers with working disks could not be reached and this attempt will never be visible; send it again"
+        "14 peers with working disks could not be reached, on as many machines if there are so many, and this attempt will never be visible; send it again"
     )]
     TooFewPeers,
     #[error(

@@ -190,12 +190,13 @@ impl Peer {
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let crowded: BTreeSet<_> =
             view.groups().filter(|group| view.shares_domain(group)).map(|group| group.id).collect();
+        let fragile = BTreeSet::from_iter(view.groups().filter(|it| view.is_fragile(it)).map(|it| it.id));
         let untold: BTreeMap<_, _> = view.groups().map(|group| (group.id, holders.untold(group))).collect();
         let (mut stripes, mut sought) = (StripeCounts::default(), BTreeMap::new());
         // So many stripes like this one lack the slots `now`, and have been counted as lacking those `before`.
         let mut count_losses = |stripe: &Stripe, count: usize, before: SlotSet, now: SlotSet| {
             let passes = |most| usize::from(before.len() <= most && now.len() > most) * count;
-            stripes.degraded += passes(0);
+            stripes.degraded += if fragile.contains(&stripe.group) { 0 } else { passes(0) };
             stripes.unreadable += passes(PARITY);
             let is_sought = |slots: SlotSet, slot| slots.len() > PARITY && slots.contains(slot);
             for &(peer, _) in
@@ -215,6 +216,7 @@ impl Peer {
             let count = cohort.tally.stripes;
             stripes.total += count;
             stripes.stranded += usize::from(view.is_stranded(&cohort.sample(), &leaving)) * count;
+            stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
         (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());

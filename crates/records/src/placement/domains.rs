@@ -3,7 +3,7 @@
 //! Two slots in one domain make its loss count twice. What is unavoidable is judged by the catalog's record of who is
 //! eligible, never by whom a caller would rather do without: under load that may be half the cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use net::PeerId;
 
@@ -26,6 +26,13 @@ impl View {
     /// Whether two of its members are in one failure domain.
     pub fn shares_domain(&self, group: &Group) -> bool {
         self.sharing_pairs(&group.members) > 0
+    }
+
+    /// Whether the loss of four machines could lose its stripes, though the cell has machines enough to prevent that. Those that
+    /// are down count, and those that are being drained do not. Such a group takes no append, and its stripes are degraded.
+    pub fn is_fragile(&self, group: &Group) -> bool {
+        let staying = self.peers_of(self.cell).filter(|peer| !peer.draining);
+        self.shares_domain(group) && BTreeSet::from_iter(staying.map(|peer| &peer.domain)).len() >= WIDTH
     }
 
     pub(crate) fn excess(&self, members: &Members) -> Excess {

@@ -241,7 +241,8 @@ impl<'a> Delivery<'a> {
         let parts = &self.peer.0;
         let (draw, is_new) = parts.writer.draws.get(&view, &parts.config.settings, &parts.host);
         let Draw { loads, lot, .. } = &*draw;
-        let untried = Vec::from_iter(view.writable(&[], &self.held).filter(|group| self.is_untried(group)));
+        let untried =
+            Vec::from_iter(view.writable(&[], &self.held).filter(|group| self.may_try(&view, group)));
         let preferred = loads.choose(*lot, untried.iter().copied());
         let Neighbours { doubted, presumed_out } = self.neighbours_of_trouble(&view, preferred);
         overdue.extend(&presumed_out);
@@ -265,7 +266,7 @@ impl<'a> Delivery<'a> {
             }
         }
         if !self.scout(group, &doubted) {
-            self.start(group, view.snapshot());
+            self.start(group, &view);
         }
     }
 
@@ -321,11 +322,15 @@ impl<'a> Delivery<'a> {
         if !(is_certain || is_outage) || detour.is_none() {
             // The home comes last even so, since the catalog may think a member gone that is back.
             let whole = view.writable(&self.failed, &self.held).filter(|group| group.home() == home.id);
-            let mut groups: Vec<_> =
-                whole.chain([home]).filter(|it| it.fits(&self.failed, &self.held)).collect();
+            let mut groups: Vec<_> = whole
+                .chain([home])
+                .filter(|it| it.fits(&self.failed, &self.held) && !view.is_fragile(it))
+                .collect();
             groups.sort_by_key(|group| group.members.iter().filter(|&&peer| self.is_out(view, peer)).count());
-            if let Some(group) = groups.first().filter(|group| self.is_untried(group)).map(|&it| it.clone()) {
-                self.start(&group, view.snapshot());
+            if let Some(group) =
+                groups.first().filter(|group| self.may_try(view, group)).map(|&it| it.clone())
+            {
+                self.start(&group, view);
             }
         }
         let now = Instant::now();
@@ -348,8 +353,9 @@ impl<'a> Delivery<'a> {
         })
     }
 
-    fn is_untried(&self, group: &Group) -> bool {
-        self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id)
+    fn may_try(&self, view: &View, group: &Group) -> bool {
+        !view.is_fragile(group)
+            && self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id)
     }
 
     fn is_silent(&self, peer: PeerId) -> bool {
@@ -360,9 +366,10 @@ impl<'a> Delivery<'a> {
         !view.is_eligible(peer) || self.is_silent(peer) || self.failed.contains(&peer)
     }
 
-    fn start(&mut self, group: &Group, born: Snapshot) {
+    fn start(&mut self, group: &Group, view: &View) {
+        assert!(!view.is_fragile(group), "one machine would get two pieces");
         assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
-        let (parts, attempt) = (&*self.peer.0, self.attempts.len());
+        let (parts, attempt, born) = (&*self.peer.0, self.attempts.len(), view.snapshot());
         let append = self.tag.new_attempt(&parts.host);
         let pieces = self.pieces.clone().map(|piece| {
             let provenance = Some(self.provenance.clone());
