@@ -236,10 +236,7 @@ ALTERING_BUGS = {
     # Given-up rows age out of the trash before an administrator has confirmed the recovery.
     "given-up-purged-unconfirmed": (
         {"salvaged", "live"},
-        [
-            ("peer/src/detector/purge.rs", "hold == Some(Hold::Recover)", "@ && !ON"),
-            ("peer/src/guard/mod.rs", "Command::Purge { .. } if is_held_by_recovery", "@ && !ON"),
-        ],
+        [("peer/src/detector/purge.rs", "== Some(Hold::Recover)", "@ && !ON")],
     ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (

@@ -1,12 +1,13 @@
-"""Disks that are too full for appends purge dropped tables and rows whose time has passed, and nothing else."""
+"""Disks that are too full for appends purge the rows whose time has passed, and nothing else."""
 import os
 
 from trash_helpers import aged, count, create, in_trash, keep
 
 from cluster import Refused, eventually
+from installation import within
 
 
-def test_full_disks_spare_what_a_shorter_retention_has_expired(start_cluster):
+def test_full_disks_spare_a_dropped_table_and_what_a_shorter_retention_has_expired(start_cluster):
     cluster = start_cluster(flags=["--disk-mib", 72, "--trash-seconds", 86_400, "--expiry-seconds", 1])
     create(cluster, "slip", 30, 7, 1)
     keep(cluster, "slip", "3 minutes")
@@ -25,8 +26,11 @@ def test_full_disks_spare_what_a_shorter_retention_has_expired(start_cluster):
         except Refused as error:
             if error.code != "too_few_peers":
                 raise
-        return not in_trash(cluster, "passed") and not in_trash(cluster, "dropped")
+        return not in_trash(cluster, "passed")
 
     eventually(fill, "full disks to purge")
+    assert not within(25, lambda: not in_trash(cluster, "dropped"))
+    eventually(lambda: cluster.ask("UNDROP TABLE dropped"), "the table to come back")
+    assert count(cluster, "dropped") == 1
     keep(cluster, "slip", "3 months")
     assert count(cluster, "slip") == 3

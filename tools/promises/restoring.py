@@ -144,7 +144,7 @@ def slips(n: Nemesis) -> None:
 
 @scenario(20, "--trash-seconds", DAY, "--grace-seconds", 3600)
 def full_trash(n: Nemesis) -> None:
-    """Four full disks purge nothing. When all are full a dropped table goes, and the rows that a shorter retention has expired still come back."""
+    """Whether four disks are full or all, a dropped table and the rows that a shorter retention has expired still come back."""
     def has_dropped(status: Event) -> bool:
         return any(entry["table"] == "dropped" for entry in status["trash"])
 
@@ -165,14 +165,17 @@ def full_trash(n: Nemesis) -> None:
         restart_with_cap(n, n.everyone(), 60 << 10)
         n.mend()
         n.kill(n.voters()[:2])
-        n.status(lambda status: not has_dropped(status), TRASH, "full disks to purge the dropped table", 120)
-        n.rest(10, 11)
+        n.status(lambda status: len(status["peers"]["full"]) >= 18, judge.CAPS, "all peers to be listed as full", 120)
+        n.rest(30, 31)
+        n.expect(TRASH, "whether a dropped table outlasts full disks", has_dropped(n.status(bool, judge.STATUS, "the status")), True)
     finally:
         restart_with_cap(n, n.everyone(), None)
     n.mend(repaired=True)
     n.wipe(n.some(4))
     answer(n, TRASH, "ALTER TABLE ledger RESET (retention)")
     ledger.check_rows("after the disks were full")
+    undrop(n, TRASH, "UNDROP TABLE dropped", "dropped")
+    n.expect(TRASH, "the rows of the dropped table", answer(n, TRASH, "SELECT count(*), sum(b) FROM dropped")["rows"], [[12, 24]])
 
 
 def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, str]]) -> None:

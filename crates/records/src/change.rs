@@ -95,7 +95,13 @@ pub enum CellChange {
         in_a_volume: usize,
     },
     Salvaged(Arc<Stripe>, Option<Arc<crate::Tail>>),
+    /// As [`Self::SearchEnded`], but the tails go too. Only version 2 has it.
     SalvageEnded,
+    SearchEnded,
+    /// That of this copy.
+    TailDropped(StripeId),
+    /// These stripes stay. None of them is folded.
+    TableDroppedBut(TableId, Vec<StripeId>),
 }
 
 impl Change {
@@ -209,6 +215,10 @@ impl Holdings {
             CellChange::SalvageEnded => {
                 (self.floors_at_cut, self.lost_serials, self.salvaged, self.tails) = Default::default();
             }
+            CellChange::SearchEnded => {
+                (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
+            }
+            CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();
                 let (loose, folded): (Vec<_>, Vec<_>) = ids.iter().copied().partition(loose);
@@ -220,12 +230,15 @@ impl Holdings {
                 ids.iter().for_each(|&id| self.stripes.remove(id));
                 self.folded.add(table, &stripes, in_a_volume);
             }
-            CellChange::TableDropped(table) => {
-                let doomed = Vec::from_iter(self.stripes.of(table).map(|stripe| stripe.id));
-                doomed.into_iter().for_each(|id| self.stripes.remove(id));
-                self.folded.drop_table(table);
-            }
+            CellChange::TableDropped(table) => self.drop_table(table, &[]),
+            CellChange::TableDroppedBut(table, ref spared) => self.drop_table(table, spared),
         }
+    }
+
+    fn drop_table(&mut self, table: TableId, spared: &[StripeId]) {
+        let all = Vec::from_iter(self.stripes.of(table).map(|stripe| stripe.id));
+        all.into_iter().filter(|id| !spared.contains(id)).for_each(|id| self.stripes.remove(id));
+        self.folded.drop_table(table);
     }
 
     /// The loose stripes, once this one is among them.

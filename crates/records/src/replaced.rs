@@ -90,15 +90,11 @@ impl View {
         self.common.versions_of(table.id).find(had).map(|it| &it.table)
     }
 
-    /// Whether it is one of the latest versions of a table that is in use. Age alone does not purge those.
+    /// Whether it is one of the latest versions of a table that is in use or can be brought back. Age alone does not purge those.
     pub fn is_recent_version(&self, trashed: &Trashed) -> bool {
-        let heir = self.table_by_id(self.heir_of(trashed.table.id));
-        heir.is_some_and(|heir| {
-            self.common
-                .versions_of(heir.id)
-                .rev()
-                .take(KEPT_VERSIONS)
-                .any(|it| it.table.id == trashed.table.id)
-        })
+        let heir = self.heir_of(trashed.table.id);
+        let mut recent = self.common.versions_of(heir).rev().take(KEPT_VERSIONS);
+        (self.table_by_id(heir).is_some() || self.trashed(heir).is_some())
+            && recent.any(|it| it.table.id == trashed.table.id)
     }
 }

@@ -3,7 +3,7 @@
 //! The recovered catalog has never heard of those rows, but they are on the members' disks. While a [`Salvage`] is open, no
 //! member deletes anything that the lost entries may have named. One peer of each cell looks through the disks and proposes
 //! its [`Finds`]. They become ordinary closed stripes of a new table in the trash, and never of the table that they were
-//! appended to. A salvage lasts as long as anything else in the trash, so peers that were off may add to it.
+//! appended to. A salvage lasts until every peer has been searched, so those that were off may add to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,7 +16,7 @@ use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Sum
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Floor, Members, View};
+use crate::{CellId, Common, Floor, Members, View};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
@@ -127,6 +127,31 @@ impl Salvage {
     }
 }
 
+impl Remainder {
+    /// Of a cell that has not reported.
+    const UNKNOWN: Remainder =
+        Remainder { has_more: true, silent_peers: 0, undecodable_rows: 0, unreadable_rows: 0 };
+
+    /// Whether the counts cover all that the cell's peers have.
+    pub(crate) fn is_searched(&self) -> bool {
+        !self.has_more && self.silent_peers == 0
+    }
+
+    pub fn is_nothing(&self) -> bool {
+        *self == Remainder::default()
+    }
+}
+
+impl Common {
+    /// What the open salvage has left, in each cell that has peers.
+    pub fn remainders(&self) -> impl Iterator<Item = Remainder> {
+        let cells = self.cells.iter().filter(|(_, peers)| !peers.is_empty());
+        cells.filter_map(|(&cell, _)| {
+            Some(self.salvage.as_ref()?.remainder(cell).unwrap_or(Remainder::UNKNOWN))
+        })
+    }
+}
+
 impl View {
     pub fn salvage(&self) -> Option<&Salvage> {
         self.common.salvage.as_ref()
@@ -151,7 +176,7 @@ impl View {
     /// they are found only while the catalog lists it.
     pub fn awaits_search(&self, id: StripeId) -> bool {
         let left = self.salvage().and_then(|salvage| salvage.remainder(self.cell));
-        self.salvages_after(id).is_some() && left.is_none_or(|left| left.has_more || left.silent_peers > 0)
+        self.salvages_after(id).is_some() && left.is_none_or(|left| !left.is_nothing())
     }
 
     /// Whether members make a salvaged stripe from this one's files, which they must then keep even if it has been deleted.

@@ -25,6 +25,8 @@ pub enum Cause {
     Unfinished,
     /// It is a former version of a look-up table, which the snapshots that had it still read.
     Replaced,
+    /// It is gone for good, and nobody is told of it. Some of its stripes have yet to be searched for given-up rows.
+    Purged,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,11 +73,19 @@ pub enum Purged {
     /// The expired rows of a table that is in use.
     Expired(TableId),
     All,
-    /// What `recover` gave up, and has not been found or cannot be restored. This ends the [`crate::Salvage`].
+    /// What `recover` gave up, and cannot be restored. This ends the [`crate::Salvage`], if all peers have been searched.
     Unsalvaged,
 }
 
 impl Common {
+    pub(crate) fn trash(&self) -> impl Iterator<Item = &Trashed> {
+        self.trash.values().filter(|it| it.cause != Cause::Purged)
+    }
+
+    pub(crate) fn trashed(&self, id: TableId) -> Option<&Trashed> {
+        self.trash.get(&id).filter(|it| it.cause != Cause::Purged)
+    }
+
     /// Adds to the age of all that was in the trash at the snapshot `since`.
     pub(crate) fn age_trash(&mut self, since: Snapshot, passed: Duration) {
         self.salvage.iter_mut().filter(|it| it.since <= since).for_each(|salvage| salvage.age += passed);
@@ -92,16 +102,16 @@ impl Common {
 impl View {
     /// The tables in the trash, by id.
     pub fn trash(&self) -> impl Iterator<Item = &Trashed> {
-        self.common.trash.values()
+        self.common.trash()
     }
 
     pub fn trashed(&self, id: TableId) -> Option<&Trashed> {
-        self.common.trash.get(&id)
+        self.common.trashed(id)
     }
 
-    /// A table that may have stripes: one in use, or one in the trash.
+    /// A table that may have stripes: one in use, one in the trash, or what is left of a [purged](Cause::Purged) one.
     pub fn stored_table(&self, id: TableId) -> Option<&Arc<Table>> {
-        self.table_by_id(id).or_else(|| Some(&self.trashed(id)?.table))
+        self.table_by_id(id).or_else(|| Some(&self.common.trash.get(&id)?.table))
     }
 
     pub fn has_trash(&self) -> bool {

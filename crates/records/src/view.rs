@@ -77,7 +77,7 @@ pub struct Holdings {
     /// See [`View::has_salvaged`].
     #[serde(default)]
     pub salvaged: OrdSet<StripeId>,
-    /// By their copies, while the salvage is open.
+    /// By their copies.
     #[serde(default)]
     pub tails: OrdMap<StripeId, Arc<crate::Tail>>,
 }

@@ -82,7 +82,6 @@ pub struct History {
     pub writers: crate::writers::Record,
     /// When a zone was out, or peers were restarted in batches, and nothing else was wrong.
     pub planned_for: Vec<Range<Millis>>,
-    pub full_disks: Vec<Range<Millis>>,
     /// When all clocks were wrong together.
     pub wrong_clocks: Vec<Range<Millis>>,
 }

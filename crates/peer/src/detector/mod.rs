@@ -204,7 +204,7 @@ impl Peer {
                     purge::lacks_room(&view, |peer| answers.get(&peer).is_some_and(|it| it.is_full));
                 commands.extend(reading.tick(&view, purger.least_age(lacks_room)).map(Command::Tick));
                 commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
-                commands.extend(purger.plan(&view, lacks_room, Instant::now()));
+                commands.extend(purger.plan(&view, lacks_room));
                 proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));
             }
             sleep_until(next).await;

@@ -11,20 +11,18 @@ use std::collections::BTreeSet;
 use std::future::ready;
 use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{
-    AccessChange, Cause, CellId, Command, Guard, Hold, Purged, Role, State, View, Warrant, due_horizon,
-};
+use catalog::{AccessChange, CellId, Command, Guard, Role, State, Warrant, due_horizon};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{PARITY, TableId};
+use layout::PARITY;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use store::StoreError;
 use tokio::time::Instant;
 
-use crate::detector::purge::{Purger, lacks_room};
+use crate::detector::purge::Purger;
 use crate::{Peer, scram};
 
 /// Other peers' commits may be waiting in the same batch.
@@ -39,6 +37,7 @@ struct Testify;
 struct Testimony {
     /// In microseconds.
     time: i64,
+    /// Only a leader of version 2 reads it.
     is_full: bool,
 }
 
@@ -114,7 +113,6 @@ impl Guard for Leader {
 impl Leader {
     async fn find_grounds(&self, state: &State, command: &mut Command) -> bool {
         let view = state.view(CellId::default());
-        let is_held_by_recovery = view.clock().hold() == Some(Hold::Recover);
         match *command {
             Command::Tick(ref mut tick) => {
                 // An earlier one will be refused, and so uses up nothing.
@@ -134,34 +132,10 @@ impl Leader {
             Command::DeleteExpired { table, floor, seen: Some(_), .. } => view
                 .retention(table)
                 .is_some_and(|retention| floor <= self.purger.due_floor(&view, retention, true)),
-            Command::Purge { .. } if is_held_by_recovery => false,
-            Command::Purge { what: Purged::Unsalvaged, .. } => {
-                view.salvage().is_some_and(|salvage| self.purger.is_of_age(salvage.age))
-            }
-            Command::Purge { what: Purged::Table(table), .. } => match view.trashed(table) {
-                Some(trashed) if self.purger.is_of_age(trashed.age) && !view.is_recent_version(trashed) => {
-                    true
-                }
-                Some(trashed) => trashed.cause != Cause::GivenUp && self.is_in_the_way(state, table).await,
-                None => false,
-            },
+            Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.
             Command::Access(AccessChange::RevokePeer(_)) => view.is_recovering(),
             _ => false,
         }
-    }
-
-    /// Whether the fullest of the cells that have rows of the table lacks room. The catalog's list of full disks is hearsay.
-    async fn is_in_the_way(&self, state: &State, table: TableId) -> bool {
-        let with_room =
-            |view: &View| view.peers_of(view.cell()).filter(|it| !it.is_full() && !it.draining).count();
-        let views = state.common.cells.keys().map(|&cell| state.view(cell));
-        let Some(view) = views.filter(|view| view.has_stripes(table)).min_by_key(with_room) else {
-            return false;
-        };
-        let peers = view.peers_of(view.cell()).map(|peer| peer.id).collect();
-        self.peer
-            .is_borne_out(peers, |it| it.is_full, |full| lacks_room(&view, |peer| full.contains(&peer)))
-            .await
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Invitation, Outcome, Refusal, Tick, UpgradeStep};
+use catalog::{Invitation, Outcome, Purged, Refusal, Tick, UpgradeStep};
 use format::Version;
 
 use super::*;

@@ -16,7 +16,7 @@ mod survey;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Command, Outcome, Remainder, View, seniority};
+use catalog::{CellId, Command, Outcome, View, seniority};
 use host::{Priority, vital};
 use layout::Snapshot;
 use net::PeerId;
@@ -33,7 +33,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// After another cell has been silent for this long, its pieces may be lost, so this cell takes its own of the same batches.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// How far the rows that `recover` gave up have been brought into the trash. See [`Remainder`].
+/// How far the rows that `recover` gave up have been brought into the trash. See [`catalog::Remainder`].
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct SalvageStatus {
     pub cells_searching: u64,
@@ -44,10 +44,8 @@ pub struct SalvageStatus {
 
 impl SalvageStatus {
     pub(crate) fn of(view: &View) -> Option<SalvageStatus> {
-        let (salvage, mut status) = (view.salvage()?, SalvageStatus::default());
-        for cell in view.cells().filter(|&cell| view.peers_of(cell).next().is_some()) {
-            let left =
-                salvage.remainder(cell).unwrap_or(Remainder { has_more: true, ..Remainder::default() });
+        let mut status = view.salvage().map(|_| SalvageStatus::default())?;
+        for left in view.common().remainders() {
             status.cells_searching += u64::from(left.has_more);
             status.silent_peers += left.silent_peers;
             status.undecodable_rows += left.undecodable_rows;
@@ -75,11 +73,11 @@ fn searcher(view: &View, cell: CellId) -> Option<PeerId> {
     view.peers_of(cell).filter(|peer| peer.up).map(|peer| peer.id).min_by_key(|&peer| seniority(peer))
 }
 
-/// The recovery and the peers that are up, if it is this peer's turn to search.
-fn duty(view: &View, me: PeerId) -> Option<(Snapshot, Vec<PeerId>)> {
+/// The recovery, and the cell's peers with whether each is up, if it is this peer's turn to search.
+fn duty(view: &View, me: PeerId) -> Option<(Snapshot, Vec<(PeerId, bool)>)> {
     let since = view.salvage()?.since;
-    let up = Vec::from_iter(view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id));
-    (searcher(view, view.cell()) == Some(me)).then_some((since, up))
+    let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up)));
+    (searcher(view, view.cell()) == Some(me)).then_some((since, peers))
 }
 
 impl Peer {

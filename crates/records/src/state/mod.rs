@@ -7,6 +7,7 @@ mod appends;
 mod arrivals;
 mod cells;
 mod clock;
+mod free;
 mod gate;
 mod groups;
 mod last_appends;

@@ -1,6 +1,5 @@
 //! Moving a table's horizon and its floor, and forgetting the stripes under that.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +7,8 @@ use std::time::Duration;
 use layout::{Snapshot, StripeId, TableId};
 
 use super::{Decision, State};
-use crate::change::{CellChange, CommonChange};
-use crate::{CellId, Floor, Outcome, Refusal, Retention};
+use crate::change::CommonChange;
+use crate::{Floor, Outcome, Refusal, Retention};
 
 impl State {
     pub(super) fn retention(&self, table: TableId) -> Result<Retention, Refusal> {
@@ -130,23 +129,6 @@ impl State {
         retention.raise_floor(floor);
         let floor = retention.floor;
         self.put_retention(table, retention)?;
-
-        let (mut groups, mut doomed) = (BTreeSet::new(), BTreeSet::new());
-        for id in stripes {
-            // An open stripe may have been given newer rows since the proposer looked.
-            let Some(stripe) = self.stripe(id).ok().filter(|it| it.table == table && it.lies_before(floor))
-            else {
-                continue;
-            };
-            groups.extend(stripe.moving_to.into_iter().chain([stripe.group]));
-            self.newest_deleted = stripe.last.max(self.newest_deleted);
-            self.close_stripe(id)?;
-            doomed.insert(id);
-        }
-        for ids in Vec::from_iter(doomed).chunk_by(|&a, &b| CellId::of_stripe(a) == CellId::of_stripe(b)) {
-            self.change_cell(CellId::of_stripe(ids[0]), CellChange::Deleted(table, ids.to_vec()));
-        }
-        groups.into_iter().for_each(|group| self.drop_if_spent(group));
-        Ok(Outcome::Done)
+        self.free_stripes(table, floor, stripes)
     }
 }

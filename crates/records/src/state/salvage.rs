@@ -4,6 +4,7 @@
 //! answer ever changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use layout::{AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeName, Summary, Table, TableId};
 
@@ -36,6 +37,7 @@ impl State {
             for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
                 let table = self.trash_rows(&salvage, definition, summary.rows);
                 salvage.tables.insert(table, definition.id);
+                self.note_find(table, &summary);
                 let stripe = Stripe {
                     id: name.id,
                     table,
@@ -60,13 +62,20 @@ impl State {
         }
         salvage.cells.insert(cell, (self.snapshot, remainder));
         self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
+        self.free_remnants();
         Ok(Outcome::Done)
     }
 
-    /// From now on members delete whatever has not been salvaged.
-    pub(super) fn end_salvage(&mut self) {
-        self.change_common(CommonChange::Salvage(None));
-        self.holdings.clone().keys().for_each(|&cell| self.change_cell(cell, CellChange::SalvageEnded));
+    /// Rows that are found late get a whole period in the trash too, and a later retention must know their times.
+    fn note_find(&mut self, table: TableId, summary: &Summary) {
+        if !self.spares_needed_rows() {
+            return;
+        }
+        self.note_arrival(table, summary.time.map(|(first, last)| first..last.saturating_add(1)).as_slice());
+        let trashed = &self.common.trash[&table];
+        if !trashed.age.is_zero() {
+            self.put_in_trash(Trashed { age: Duration::ZERO, ..trashed.clone() });
+        }
     }
 
     fn fits(&self, view: &View, find: &Find) -> bool {

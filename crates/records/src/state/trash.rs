@@ -8,7 +8,7 @@ use std::sync::Arc;
 use layout::{Snapshot, Table, TableId};
 
 use super::{Decision, State};
-use crate::change::{CellChange, CommonChange};
+use crate::change::CommonChange;
 use crate::{Cause, Outcome, Purged, Refusal, Trashed};
 
 impl State {
@@ -33,7 +33,7 @@ impl State {
             self.put_in_trash(trashed);
             self.close_stripes_of(id)?;
         } else {
-            self.forget_rows(id);
+            self.free_table(&trashed);
         }
         self.drop_draft_and_versions(id, to_trash);
         Ok(Outcome::Done)
@@ -46,7 +46,7 @@ impl State {
     /// The table counts as made now, so no earlier snapshot gets another answer.
     pub(super) fn undrop(&mut self, id: TableId, name: String, asked: Snapshot) -> Decision {
         let Trashed { table, at, retention, lookup, rollups, .. } =
-            self.common.trash.get(&id).ok_or(Refusal::UnknownTable)?.clone();
+            self.common.trashed(id).ok_or(Refusal::UnknownTable)?.clone();
         if asked < at {
             return Err(Refusal::Overtaken);
         }
@@ -83,11 +83,11 @@ impl State {
         self.check_no_recovery_since(seen).map_err(|_| Refusal::Overtaken)?;
         match what {
             Purged::Table(id) => {
-                if seen < self.common.trash.get(&id).ok_or(Refusal::UnknownTable)?.at {
+                let trashed = self.common.trashed(id).ok_or(Refusal::UnknownTable)?.clone();
+                if seen < trashed.at {
                     return Err(Refusal::Overtaken);
                 }
-                self.change_common(CommonChange::LeftTrash(id));
-                self.forget_rows(id);
+                self.free_table(&trashed);
             }
             // Each cell's detector then deletes the stripes under the floor.
             Purged::Expired(id) => {
@@ -95,8 +95,12 @@ impl State {
                 retention.raise_floor(retention.least_horizon_since(seen));
                 self.put_retention(id, retention)?;
             }
-            Purged::Unsalvaged if self.common.salvage.is_some() => self.end_salvage(),
-            Purged::Unsalvaged => {}
+            Purged::Unsalvaged => {
+                let is_searched = self.common.remainders().all(|left| left.is_searched());
+                if self.common.salvage.is_some() && (is_searched || !self.spares_needed_rows()) {
+                    self.free_unsalvaged();
+                }
+            }
             Purged::All => {
                 for part in self.parts_of_trash(seen) {
                     self.purge(part, seen)?;
@@ -108,7 +112,7 @@ impl State {
 
     /// What [`Purged::All`] stands for.
     pub(super) fn parts_of_trash(&self, seen: Snapshot) -> Vec<Purged> {
-        let tables = self.common.trash.values().filter(|trashed| trashed.at <= seen);
+        let tables = self.common.trash().filter(|trashed| trashed.at <= seen);
         let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
         let expired = self.common.retentions.keys().copied().map(Purged::Expired);
         Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged]))
@@ -117,15 +121,5 @@ impl State {
     /// What was decided before a recovery may rest on entries that are lost.
     pub(super) fn check_no_recovery_since(&self, seen: Snapshot) -> Result<(), Refusal> {
         self.common.lost.last().is_none_or(|lost| lost.end <= seen).then_some(()).ok_or(Refusal::Outdated)
-    }
-
-    fn forget_rows(&mut self, table: TableId) {
-        self.producers.drop_table(table);
-        self.arrivals.remove(&table);
-        self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
-        for (cell, holdings) in self.holdings.clone() {
-            self.change_cell(cell, CellChange::TableDropped(table));
-            holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
-        }
     }
 }

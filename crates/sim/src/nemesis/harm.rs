@@ -104,7 +104,6 @@ impl Nemesis<'_> {
 
     pub(super) async fn fill_disks(&self, victims: &[PeerId], span: Millis) {
         let disks: Vec<_> = victims.iter().map(|&peer| self.world.site(peer).disk.clone()).collect();
-        self.world.history.borrow_mut().full_disks.push(self.world.now()..self.world.now() + span);
         disks.iter().for_each(|disk| disk.set_full(true));
         self.world.sleep(span).await;
         disks.iter().for_each(|disk| disk.set_full(false));

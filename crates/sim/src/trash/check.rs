@@ -7,7 +7,7 @@ use crate::history::History;
 use crate::table::row_time;
 use crate::world::{IDLE_STEP, Millis};
 
-/// For so long a peer may go on saying that its disk is full, or the catalog may not have heard that the clocks went back.
+/// For so long the catalog may not have heard that the clocks went back.
 const LAG: Millis = 15_000;
 
 /// With the slips that were over by then.
@@ -21,17 +21,11 @@ fn refute(history: &History, is_wrong: impl Fn(&Life, &[Slip], &Sight) -> bool) 
 }
 
 /// Once a slip is taken back, no row is missing that was neither purged nor left in the trash for its whole period.
-/// Clocks excuse nothing, and full disks only the loss of a dropped table.
+/// Neither clocks nor full disks excuse anything.
 pub fn comes_back(history: &History) -> Option<String> {
     refute(history, |life, over, sight| {
         let may_have_cost = |slip: &&Slip| {
-            let was_full = history
-                .full_disks
-                .iter()
-                .any(|full| full.start <= slip.time.end && slip.time.start <= full.end + LAG);
-            slip.purged.is_some()
-                || slip.time.end - slip.time.start + IDLE_STEP >= life.period
-                || slip.kind == Kind::Drop && was_full
+            slip.purged.is_some() || slip.time.end - slip.time.start + IDLE_STEP >= life.period
         };
         let last_costly = |kind| over.iter().filter(may_have_cost).rfind(|slip| slip.kind == kind);
         let is_calm =

@@ -105,7 +105,7 @@ impl World {
     }
 }
 
-/// Each snapshot has, whole and for good, the one version that was put in place last. Only full disks may purge one.
+/// Each snapshot has, whole and for good, the one version that was put in place last.
 /// A copy of a request that was refused may have had its way, at a snapshot that nobody was told.
 pub fn replaced(history: &History) -> Option<String> {
     let (record, versions) = (&history.writers, &history.writers.versions);
@@ -120,11 +120,7 @@ pub fn replaced(history: &History) -> Option<String> {
                 && (reading.named.is_some() || !is_stale)
                 && answers.all(|(at, others)| at != snapshot || others == lines)
         }
-        Err(error) => {
-            reading.named.is_some()
-                && error.code() == "unknown_table"
-                && history.full_disks.iter().any(|full| full.start <= reading.time.end)
-        }
+        Err(_) => false,
     };
     record.readings_of(QUERY).find(|it| !is_right(it)).map(|wrong| format!("{wrong:?} with {versions:?}"))
 }

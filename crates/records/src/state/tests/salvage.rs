@@ -20,10 +20,41 @@ impl Script {
         Command::Salvage(Box::new(Finds {
             cell: CellId(0),
             seen: self.state.snapshot,
-            tables: vec![self.state.common.tables[&self.table].clone()],
+            tables: vec![self.followed.stored_table(self.table).unwrap().clone()],
             finds: vec![Find { table: 0, members: self.home().members, past: Vec::new(), rows }],
             remainder: Remainder::default(),
         }))
+    }
+
+    /// Under version 3, just after a recovery that has kept 40 of this stripe's 100 rows.
+    fn with_a_cut_stripe() -> (Script, Stripe) {
+        let mut script = Script::small(14);
+        script.state.common.gate.floor = format::V3;
+        script.append(script.home().id, 100, None);
+        script.append(script.home().id, 40, None);
+        let kept = script.state.clone();
+        script.append(script.home().id, 60, None);
+        let whole = Stripe::clone(&script.stripe());
+        script.state = kept;
+        script.recover();
+        (script, whole)
+    }
+
+    fn find_nothing(&mut self, remainder: Remainder) {
+        let (cell, seen) = (CellId(0), self.state.snapshot);
+        self.run(Command::Salvage(Box::new(Finds { cell, seen, tables: vec![], finds: vec![], remainder })));
+    }
+
+    fn find_tail(&mut self, whole: &Stripe) {
+        self.run(self.salvage(Found::Tail {
+            name: whole.name(),
+            summary: whole.summary,
+            entries: Vec::new(),
+        }));
+    }
+
+    fn purge_now(&mut self, what: Purged) {
+        assert_eq!(self.run(Command::Purge { what, seen: self.state.snapshot }), Outcome::Done);
     }
 
     fn rows_in_trash(&self) -> Vec<u64> {
@@ -109,24 +140,64 @@ fn a_cut_stripe_is_needed_until_all_have_been_searched_and_its_files_while_they_
     assert_eq!(needs(&script), (true, false));
 
     for (has_more, silent_peers, waits) in [(true, 0, true), (false, 5, true), (false, 0, false)] {
-        let remainder = Remainder { has_more, silent_peers, ..Remainder::default() };
-        let (cell, seen) = (CellId(0), script.state.snapshot);
-        script.run(Command::Salvage(Box::new(Finds {
-            cell,
-            seen,
-            tables: vec![],
-            finds: vec![],
-            remainder,
-        })));
+        script.find_nothing(Remainder { has_more, silent_peers, ..Remainder::default() });
         assert_eq!(needs(&script), (waits, false));
     }
 
-    script.run(script.salvage(Found::Tail {
-        name: whole.name(),
-        summary: whole.summary,
-        entries: Vec::new(),
-    }));
+    script.find_tail(&whole);
     assert_eq!(needs(&script), (false, true));
     script.run(Command::Purge { what: Purged::Unsalvaged, seen: script.state.snapshot });
     assert_eq!(needs(&script), (false, false));
+}
+
+#[test]
+fn no_purge_takes_a_stripe_that_has_yet_to_be_searched() {
+    for to_trash in [false, true] {
+        let (mut script, whole) = Script::with_a_cut_stripe();
+        let table = script.table;
+        script.find_nothing(Remainder { silent_peers: 5, ..Remainder::default() });
+        script.run(Command::DropTable { table, cascade: false, to_trash });
+        script.purge_now(Purged::All);
+        assert!(script.followed.all_stripes().map(|stripe| stripe.id).eq([whole.id]));
+        assert!(script.followed.awaits_search(whole.id) && script.followed.trash().next().is_none());
+        let undrop = Command::Undrop { table, name: "t".into() };
+        assert_eq!(script.run(undrop), Outcome::Refused(Refusal::UnknownTable));
+
+        script.find_tail(&whole);
+        assert_eq!(script.rows_in_trash(), [100]);
+        assert!(script.followed.stored_table(table).is_none() && script.followed.stripe(whole.id).is_none());
+    }
+}
+
+#[test]
+fn a_tail_lasts_as_long_as_its_copy() {
+    let (mut script, whole) = Script::with_a_cut_stripe();
+    script.find_tail(&whole);
+    let table = script.stripe().table;
+    script.run(Command::Undrop { table, name: "lost".into() });
+    script.purge_now(Purged::All);
+    assert!(script.followed.salvage().is_none() && script.followed.is_copied(whole.id));
+    script.run(Command::DropTable { table, cascade: false, to_trash: false });
+    assert!(!script.followed.is_copied(whole.id));
+}
+
+#[test]
+fn rows_that_are_found_late_get_a_whole_period_in_the_trash() {
+    let (mut script, whole) = Script::with_a_cut_stripe();
+    script.run(script.salvage(appends(&[1])));
+    let passed = std::time::Duration::from_hours(23);
+    for _ in 0..2 {
+        let after = script.followed.clock().ticked;
+        script.run(Command::Tick(crate::Tick {
+            after,
+            cell: CellId(0),
+            passed,
+            time: None,
+            jump: 0,
+            most_lead: 0,
+        }));
+    }
+    assert!(script.followed.trash().map(|it| it.age).eq([passed]));
+    script.find_tail(&whole);
+    assert!(script.followed.trash().all(|it| it.age.is_zero()));
 }
