@@ -62,11 +62,12 @@ function showOutcome({ busy = false, answer, error }) {
   byId("answer").replaceChildren(...(answer ? [factsOf(answer), bodyOf(answer), pictureOf(answer.stats)].filter(Boolean) : []));
 }
 
-function factsOf({ snapshot, rows, stats, retained_from = {} }) {
+function factsOf({ snapshot, rows, stats, stored, retained_from = {} }) {
   const routes = stats.routes.map((route) => html("span", { class: `route ${route}` }, route));
   return html("dl", { class: "facts" },
     fact("Snapshot", String(snapshot)),
-    fact("Answer", counted(rows.length, "row")),
+    stored ? fact("Stored", counted(stored.rows, "row")) : fact("Answer", counted(rows.length, "row")),
+    ...(stored?.expired ? [fact("Already expired", counted(stored.expired, "row"))] : []),
     ...Object.entries(retained_from).map(([table, time]) => fact(`Rows of ${table} are retained from`, time)),
     fact("Time", `${stats.elapsed_ms.toFixed(1)} ms`),
     fact("Routes", routes.length ? routes : "none"),

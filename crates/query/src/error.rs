@@ -99,9 +99,21 @@ pub(crate) enum Failure {
     Missing(Vec<StripeId>),
     /// Ask another peer: this one is out of reach, behind, or could not reach others.
     Unable,
+    /// Ask a few other peers, and then give up: the query's groups alone do not fit this one's disk. Since version 3.
+    NoDisk { free: u64 },
 }
 
 impl Failure {
+    /// Makes a want of disk the query's own fault.
+    pub(crate) fn for_good(self) -> Failure {
+        let Self::NoDisk { free } = self else { return self };
+        Self::Data(aggregate::Error::OverLimit(format!(
+            "the query's groups need more than half of a peer's free disk, which is {} MiB; \
+             ask for fewer groups, or make room",
+            free >> 20
+        )))
+    }
+
     /// Whether neither waiting nor asking in another way can help.
     pub(crate) fn ends_the_query(&self) -> bool {
         matches!(self, Self::Data(_) | Self::Dropped | Self::Busy)

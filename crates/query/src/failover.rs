@@ -23,15 +23,23 @@ where
 }
 
 /// One peer without memory is a straggler. Two are an overload, which asking more would feed.
+/// As many peers may lack disk as may be dead.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Shortages(bool);
+pub(crate) struct Shortages {
+    memory: bool,
+    disks: usize,
+}
 
 impl Shortages {
     pub fn judge(&mut self, failure: Failure) -> Failure {
         match failure {
-            Failure::NoMemory if std::mem::replace(&mut self.0, true) => Failure::Busy,
+            Failure::NoMemory if std::mem::replace(&mut self.memory, true) => Failure::Busy,
             Failure::NoMemory => Failure::Unable,
-            other => other,
+            Failure::NoDisk { .. } if self.disks < layout::PARITY => {
+                self.disks += 1;
+                Failure::Unable
+            }
+            other => other.for_good(),
         }
     }
 }

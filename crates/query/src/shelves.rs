@@ -1,7 +1,8 @@
 //! Where a lead keeps the tasks that it has [dealt](aggregate::Deal), until all their ranges have been asked for.
 //!
 //! Losing one costs only time (invariant 7). But a task that was computed again for each range would cost the square of its
-//! size, so unlike a cache the shelves make way for nothing. What does not fit a small allowance goes to [disk](crate::spill).
+//! size, so unlike a cache the shelves keep their memory. What does not fit a small allowance goes to [disk](crate::spill).
+//! There an idle shelf makes way for other queries, and any shelf makes way for appends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,15 +10,16 @@ use std::time::Duration;
 
 use aggregate::{Ask, Deal, Job, Reply};
 use bytes::Bytes;
+use host::Host;
 use layout::Digest;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::error::Failure;
 use crate::protocol::{Done, Effort, Origin};
-use crate::spill::{Spill, Spilled};
+use crate::spill::{Spill, Spilled, Spills};
 
 /// For the blocks of all queries together.
 const MEMORY_BYTES: usize = 16 << 20;
@@ -25,10 +27,16 @@ const MEMORY_BYTES: usize = 16 << 20;
 /// is done with a round must wait for the slowest.
 const LEAST_STAY: Duration = Duration::from_secs(20);
 const MOST_STAY: Duration = Duration::from_secs(600);
+/// Nobody tells a lead that a query has ended. On a crowded disk it is taken to have after this, and as long again as it has run.
+const IDLE: Duration = Duration::from_secs(1);
+/// Between looks at the disk's room.
+const LOOK: Duration = Duration::from_millis(250);
 
+#[derive(Clone)]
 pub(crate) struct Shelves {
     queries: Arc<Mutex<BTreeMap<u64, Shelf>>>,
     memory: Arc<Semaphore>,
+    spills: Spills,
 }
 
 /// One query's tasks.
@@ -53,7 +61,11 @@ enum Blocks {
 
 impl Default for Shelves {
     fn default() -> Self {
-        Self { queries: Arc::default(), memory: Arc::new(Semaphore::new(MEMORY_BYTES)) }
+        Self {
+            queries: Arc::default(),
+            memory: Arc::new(Semaphore::new(MEMORY_BYTES)),
+            spills: Spills::default(),
+        }
     }
 }
 
@@ -100,37 +112,41 @@ impl Shelves {
         let blocks = match bytes.and_then(|bytes| self.memory.clone().try_acquire_many_owned(bytes).ok()) {
             Some(room) => Blocks::InMemory { bytes: blocks.into_boxed_slice().into(), _room: room },
             None => {
-                let spill = self.with_shelf(origin, |shelf| shelf.spill.clone());
-                let spill = spill.get_or_try_init(|| Spill::new(&node.host)).await?;
-                Blocks::OnDisk(spill.write(&node.host, blocks).await?)
+                let spill = self.with_shelf(&node.host, origin, |shelf| shelf.spill.clone());
+                let spill = spill.get_or_try_init(|| Spill::new(&node.host, self.spills.clone())).await?;
+                let is_known = node.catalog.view().gate().active >= format::V3;
+                let written = spill.write(&node.host, blocks).await;
+                Blocks::OnDisk(
+                    written.map_err(|failure| if is_known { failure } else { failure.for_good() })?,
+                )
             }
         };
         let task = Arc::new(Shelved { deal, blocks, effort });
-        self.with_shelf(origin, |shelf| shelf.tasks.insert(name, task.clone()));
+        self.with_shelf(&node.host, origin, |shelf| shelf.tasks.insert(name, task.clone()));
         Ok(task)
     }
 
-    fn with_shelf<T>(&self, origin: &Origin, work: impl FnOnce(&mut Shelf) -> T) -> T {
+    fn with_shelf<T>(&self, host: &Host, origin: &Origin, work: impl FnOnce(&mut Shelf) -> T) -> T {
         let (query, now, mut queries) = (origin.claim.query, Instant::now(), self.queries.lock());
         let shelf = queries.entry(query).or_insert_with(|| {
-            tokio::spawn(clear_when_unused(self.queries.clone(), query));
+            tokio::spawn(clear_in_time(self.clone(), host.clone(), query));
             Shelf { began: now, until: now, tasks: BTreeMap::new(), spill: Arc::default() }
         });
         work(shelf.renew(origin))
     }
 }
 
-async fn clear_when_unused(queries: Arc<Mutex<BTreeMap<u64, Shelf>>>, query: u64) {
-    let end_of_stay = || {
+async fn clear_in_time(Shelves { queries, spills, .. }: Shelves, host: Host, query: u64) {
+    loop {
+        sleep(LOOK).await;
+        let is_crowded = queries.lock()[&query].spill.initialized() && spills.are_crowded(&host).await;
+        let is_in_the_way = is_crowded && spills.are_in_the_way(&host).await;
+        let cut = if is_crowded { LEAST_STAY - IDLE } else { Duration::ZERO };
         let mut queries = queries.lock();
-        let until = Some(queries.get(&query)?.until).filter(|&until| until > Instant::now());
-        if until.is_none() {
+        if is_in_the_way || queries[&query].until <= Instant::now() + cut {
             queries.remove(&query);
+            return;
         }
-        until
-    };
-    while let Some(until) = end_of_stay() {
-        sleep_until(until).await;
     }
 }
 

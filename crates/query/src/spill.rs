@@ -29,6 +29,28 @@ pub(crate) struct Spill {
     file: Option<Arc<dyn File>>,
     cipher: LessSafeKey,
     len: AtomicU64,
+    all: Spills,
+}
+
+/// The length of all a peer's files.
+#[derive(Clone, Default)]
+pub(crate) struct Spills(Arc<AtomicU64>);
+
+impl Spills {
+    /// Whether the files have taken over half of what they may.
+    pub async fn are_crowded(&self, host: &Host) -> bool {
+        self.leave_less_than(host, |len| 3 * len).await
+    }
+
+    /// Whether other writes have taken most of the room that the files had left.
+    pub async fn are_in_the_way(&self, host: &Host) -> bool {
+        self.leave_less_than(host, |len| len / 2).await
+    }
+
+    async fn leave_less_than(&self, host: &Host, least: fn(u64) -> u64) -> bool {
+        let (disk, len) = (host.disk().clone(), self.0.load(Relaxed));
+        len > 0 && host.blocking(move || store::spare_bytes(&*disk)).await < least(len)
+    }
 }
 
 /// Where one run of bytes is.
@@ -50,7 +72,7 @@ fn sealed_len(len: usize) -> usize {
 }
 
 impl Spill {
-    pub async fn new(host: &Host) -> Result<Arc<Self>, Failure> {
+    pub async fn new(host: &Host, all: Spills) -> Result<Arc<Self>, Failure> {
         let (disk, name) = (host.disk().clone(), format!("{DIR}/{:x}", host.random()));
         let create = move || {
             let file = disk.create(&name)?;
@@ -60,25 +82,28 @@ impl Spill {
         };
         let file = Some(host.blocking(create).await.map_err(unable)?);
         let key = UnboundKey::new(&AES_256_GCM, &host.random_key()).expect("it has 256 bits");
-        Ok(Arc::new(Self { host: host.clone(), file, cipher: LessSafeKey::new(key), len: 0.into() }))
+        Ok(Arc::new(Self { host: host.clone(), file, cipher: LessSafeKey::new(key), len: 0.into(), all }))
     }
 
     fn file(&self) -> &dyn File {
         self.file.as_deref().expect("it has not been dropped")
     }
 
-    /// The file takes at most half of the room that appends would have without it.
+    /// All the files together take at most half of the room that appends would have without them.
     pub async fn write(self: &Arc<Self>, host: &Host, bytes: Vec<u8>) -> Result<Spilled, Failure> {
         let (spill, disk, len) = (self.clone(), host.disk().clone(), sealed_len(bytes.len()) as u64);
         let write = move || {
-            let (start, spare) = (spill.len.fetch_add(len, Relaxed), store::spare_bytes(&*disk));
-            if start + 2 * len > spare {
-                return Err(Failure::Data(aggregate::Error::OverLimit(format!(
-                    "the query's groups need more than half of a peer's free disk, which is {} MiB; \
-                     ask for fewer groups, or make room",
-                    (start + spare) >> 20
-                ))));
+            let spare = store::spare_bytes(&*disk);
+            let grow = |all| (all + 2 * len <= spare).then_some(all + len);
+            if let Err(all) = spill.all.0.fetch_update(Relaxed, Relaxed, grow) {
+                let fits_alone = 2 * (spill.len.load(Relaxed) + len) <= all + spare;
+                return Err(if fits_alone {
+                    Failure::NoMemory
+                } else {
+                    Failure::NoDisk { free: all + spare }
+                });
             }
+            let start = spill.len.fetch_add(len, Relaxed);
             spill.seal(&bytes, start).map_err(unable)?;
             Ok(Spilled { spill, start, len: bytes.len() })
         };
@@ -105,8 +130,11 @@ impl Spill {
 /// Closing it frees its blocks, which may wait for the disk.
 impl Drop for Spill {
     fn drop(&mut self) {
-        let file = self.file.take();
-        drop(self.host.blocking(move || drop(file)));
+        let (file, len, all) = (self.file.take(), *self.len.get_mut(), self.all.clone());
+        drop(self.host.blocking(move || {
+            drop(file);
+            all.0.fetch_sub(len, Relaxed);
+        }));
     }
 }
 
@@ -153,7 +181,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let host = Host::real(dir.path());
         let plain: Vec<u8> = (0..150_001u32).flat_map(u32::to_le_bytes).collect();
-        let spill = Spill::new(&host).await.unwrap();
+        let spill = Spill::new(&host, Spills::default()).await.unwrap();
         let first = spill.write(&host, plain.clone()).await.unwrap();
         let second = spill.write(&host, plain.clone()).await.unwrap();
         for wanted in [0..0, 0..1, 4095..4097, 4096..8192, 5..500_000, 600_000..600_004, 0..600_004] {

@@ -7,6 +7,8 @@
 //! A longer period takes the horizon back, from a new snapshot on. The floor never goes back, and the horizon never goes
 //! under it. Stripes and rollups lose only what is under the floor, so all the rows of the times that come back are there.
 //!
+//! A row that arrives behind the horizon goes straight to the trash, and holds the floor back until it has had its time there.
+//!
 //! Rows with no time never expire. No clock is read here: the proposer has decided, and the log holds what it decided.
 
 use std::ops::Range;
@@ -55,7 +57,7 @@ pub struct Expired {
     pub at: Snapshot,
     /// At least this much time has passed since.
     pub age: Duration,
-    /// Whether they expired through a shorter period or a jump of the clocks, and not because time passed.
+    /// Whether they expired through a shorter period, a jump of the clocks or a late arrival, and not because time passed.
     pub is_sudden: bool,
 }
 
@@ -143,6 +145,16 @@ impl Retention {
         from.min(self.horizon())..self.horizon()
     }
 
+    /// The times in which no row may be added, if those before `purged` are gone or about to go.
+    pub fn refused_times(&self, purged: i64) -> Range<i64> {
+        i64::MIN..if self.closed_times().is_empty() { purged } else { self.horizon() }
+    }
+
+    /// The end of the times that have been in the trash for a whole `period`. Only rows that came late hold the floor under it.
+    pub fn overdue_until(&self, period: Duration) -> i64 {
+        self.trash.iter().rfind(|rows| rows.age >= period).map_or(self.floor, |rows| rows.until)
+    }
+
     /// `floor` must not be past the horizon.
     pub(crate) fn raise_floor(&mut self, floor: i64) {
         self.floor = self.floor.max(floor);
@@ -173,15 +185,41 @@ impl Retention {
             self.shortened.take().is_some_and(|shortened| first <= shortened) || time < usual
         });
         self.trash.push(Expired { until: self.horizon(), at: now, age: Duration::ZERO, is_sudden });
-        if self.trash.len() > MOST_IN_TRASH {
-            // Never the oldest, so that it comes of age whatever follows it.
-            let wait = |&place: &usize| self.trash[place - 1].age.saturating_sub(self.trash[place + 1].age);
-            let place = (1..self.trash.len() - 1).min_by_key(wait).expect("there are many");
-            let joined = self.trash.remove(place);
-            self.trash[place].is_sudden |= joined.is_sudden;
-        }
+        self.join_if_too_many();
         let excess = self.horizons.len().saturating_sub(MOST_HORIZONS);
         self.forgotten = self.horizons.drain(..excess).map(|(_, time)| time).chain(self.forgotten).max();
+    }
+
+    /// For an append whose `earliest` row is between the floor and the horizon. The record of that time keeps its age, so
+    /// that it still [closes](Self::overdue_until) when it is due. A new one, of one microsecond, goes in front of it.
+    pub(crate) fn keep_late_rows(&mut self, earliest: i64, last_tick: Snapshot, now: Snapshot) {
+        let place = self.trash.partition_point(|rows| rows.until <= earliest);
+        // What has come since the last tick is exactly as old as these rows will be.
+        if self.trash.iter().take(place + 1).any(|rows| rows.at > last_tick && rows.is_sudden) {
+            return;
+        }
+        let start = |place: usize| place.checked_sub(1).map_or(self.floor, |before| self.trash[before].until);
+        let is_thin = |&place: &usize| self.trash.get(place).is_some_and(|it| it.until == start(place) + 1);
+        let earlier = (place.saturating_sub(1)..=place).find(is_thin);
+        let replaced = earlier.map_or(place..place, |place| place..place + 1);
+        let late =
+            Expired { until: start(replaced.start) + 1, at: now, age: Duration::ZERO, is_sudden: true };
+        self.trash.splice(replaced, [late]);
+        self.join_if_too_many();
+    }
+
+    fn join_if_too_many(&mut self) {
+        if self.trash.len() > MOST_IN_TRASH {
+            // Never the oldest, so that it comes of age whatever follows it.
+            let wait = |&place: &usize| {
+                let [before, own, next] = [place - 1, place, place + 1].map(|place| self.trash[place].age);
+                before.abs_diff(own) + own.abs_diff(next)
+            };
+            let place = (1..self.trash.len() - 1).min_by_key(wait).expect("there are many");
+            let (joined, next) = (self.trash.remove(place), &mut self.trash[place]);
+            (next.at, next.age) = (next.at.max(joined.at), next.age.min(joined.age));
+            next.is_sudden |= joined.is_sudden;
+        }
     }
 
     /// Takes the horizon back to where the period has it at `time`, or to the floor.
@@ -288,6 +326,28 @@ pub struct Floor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The horizon takes a step at each tick, and a sender keeps to the earliest time that is taken.
+    #[test]
+    fn late_rows_get_their_whole_period_and_hold_the_floor_back_by_about_as_much() {
+        for period in [24, 500] {
+            let (mut retention, mut sent) = (Retention::default(), Vec::new());
+            let whole = Duration::from_secs(period);
+            for tick in 1..10 * period {
+                let [ticked, now] = [2 * tick, 2 * tick + 1].map(Snapshot);
+                retention.horizons.push((now, 10 * tick as i64));
+                retention.put_in_trash(None, now);
+                sent.push(retention.overdue_until(whole).max(0) + 5);
+                retention.keep_late_rows(sent[sent.len() - 1], ticked, now);
+
+                let due = retention.trash.iter().take_while(|rows| rows.age >= whole).last();
+                retention.raise_floor(due.map_or(i64::MIN, |rows| rows.until));
+                assert!(sent.iter().rev().take(period as usize).all(|&time| time >= retention.floor));
+                assert!(tick < 3 * period || retention.floor > 10 * (tick - 3 * period) as i64, "{tick}");
+                retention.trash.iter_mut().for_each(|rows| rows.age += Duration::from_secs(1));
+            }
+        }
+    }
 
     #[test]
     fn rows_are_kept_for_their_period_and_at_most_a_24th_longer() {

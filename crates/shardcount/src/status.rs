@@ -165,6 +165,11 @@ fn describe(status: &Value) {
             "expiry    held, since the clocks have jumped by {} seconds or all peers were off: check the clocks, and run RESUME EXPIRY",
             status["clock_lead_seconds"]
         ),
+        Some(_) if status["clock_lead_seconds"].as_i64().is_some_and(|lead| lead.abs() > 60) => println!(
+            "expiry    held since the recovery, and the clocks have jumped by {} seconds or all peers were off: \
+             check the clocks, the retentions and the trash, and run RESUME EXPIRY",
+            status["clock_lead_seconds"]
+        ),
         Some(_) => println!(
             "expiry    held since the recovery: check the retentions and the trash, and run RESUME EXPIRY"
         ),

@@ -240,10 +240,10 @@ fn expired_ranges(history: &History) -> Option<String> {
     })
 }
 
-/// Whether an append was refused for a row that one retention may have let expire, and that another one keeps.
+/// Whether an append was refused for a row that a retention may have let expire, and whose time may have been purged.
 fn is_behind_an_old_horizon(history: &History, append: &Exchange<Send, peer::Ack>) -> bool {
-    let periods = || history.retentions.iter().filter(|(when, _)| *when <= append.time.end).map(|it| it.1);
-    let Some(shortest) = periods().min().filter(|&it| Some(it) < periods().max()) else { return false };
+    let periods = history.retentions.iter().filter(|(when, _)| *when <= append.time.end).map(|it| it.1);
+    let Some(shortest) = periods.min() else { return false };
     let horizon = row_time(append.time.end + IDLE_STEP) - shortest;
     matches!(append.error(), Some(Error::BadRows(_)))
         && history.batches[append.request.batch].rows.iter().any(|row| row.ts < horizon)

@@ -11,6 +11,8 @@ use crate::{Error, Peer};
 
 /// Rows may be dated an hour and this part of their retention ahead, and still share a stripe with the others.
 const USUAL_LEAD_PARTS: u32 = 4;
+/// No group has this id, so a commit that names it adds no rows.
+pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
 
 /// What a producer is told. `None` if another attempt may succeed.
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
@@ -106,7 +108,7 @@ impl Peer {
         let summary = Summary { rows, ..Summary::default() };
         Commit {
             table,
-            group: GroupId(u64::MAX),
+            group: NOWHERE,
             append,
             born,
             summary,

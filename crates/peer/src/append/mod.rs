@@ -40,7 +40,7 @@ pub struct Ack {
     /// The first snapshot that contains the append.
     pub snapshot: Snapshot,
     pub rows: u64,
-    /// How many of the rows were already past the table's retention, so that this snapshot does not show them.
+    /// How many of the rows were already past the table's retention. They are in the trash, or about to go there.
     pub expired: u64,
 }
 
@@ -209,16 +209,18 @@ impl Peer {
             let horizon = view.retention(table.id).map_or(i64::MIN, Retention::horizon);
             let is_behind = summary.time.is_some_and(|(first, _)| first < horizon);
             let expired = if is_behind { times.count_before(horizon) } else { 0 };
+            // This peer may be behind, or this may be a retry, so the catalog is asked all the same.
+            let is_closed = is_behind && times.check(self.closed_times(table)).is_err();
             let commit = Commit {
                 table: table.id,
-                group,
+                group: if is_closed { commit::NOWHERE } else { group },
                 append,
                 born,
                 summary,
                 lookup_bytes,
                 outlasts: self.outlasts(table, &summary),
                 times: runs.clone(),
-                no_rows_in: times.gap(&view),
+                no_rows_in: i64::MIN..summary.time.map_or(i64::MAX, |(first, _)| first),
                 producer: producer.clone(),
                 author: self.author_of(envelope.permit),
                 digest,
@@ -229,7 +231,7 @@ impl Peer {
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
             // Only after a refusal, since a retry of what has been committed gets its first reply.
-            times.check(&self.0.catalog.view())?;
+            times.check(self.closed_times(table))?;
         }
         let refusal = delivery.into_refusal();
         if producer.is_none() {

@@ -1,4 +1,4 @@
-//! Keeps rows out of the times that a purge has closed. See [`catalog::Retention::closed_times`].
+//! Keeps rows out of the times that are *closed*: a row there could not be kept for the trash's period.
 //!
 //! The catalog knows the retention as of the commit, and only the writer knows the rows. So the writer names a gap in
 //! its rows' times, and the catalog checks that the closed times lie within it.
@@ -7,10 +7,11 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::time::Duration;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::compute::filter_record_batch;
-use catalog::{Retention, View};
+use catalog::Retention;
 use layout::Table;
 
 use crate::{Error, Peer};
@@ -49,9 +50,15 @@ impl Peer {
             .await
     }
 
-    /// As far as this peer has heard. Mostly there are none.
+    /// As far as this peer has heard.
     pub fn closed_times(&self, table: &Table) -> Range<i64> {
-        self.0.catalog.view().retention(table.id).map(Retention::closed_times).unwrap_or_default()
+        let view = self.0.catalog.view();
+        let Some(retention) = view.retention(table.id) else { return 0..0 };
+        retention.refused_times(match view.gate().floor >= format::V3 {
+            true => retention.overdue_until(Duration::from_millis(self.0.config.settings.trash_ms)),
+            // The catalog would purge a late row with the others of its time.
+            false => retention.horizon(),
+        })
     }
 
     /// The rows that would not get their append refused for their times, as far as this peer has heard.
@@ -84,13 +91,7 @@ impl<'a> Times<'a> {
         times.filter(|&time| time < horizon).count() as u64
     }
 
-    /// The closed times as `view` has them, unless a row is among them.
-    pub fn gap(&self, view: &View) -> Range<i64> {
-        if self.check(view).is_ok() { self.closed(view) } else { 0..0 }
-    }
-
-    pub fn check(&self, view: &View) -> Result<(), Error> {
-        let closed = self.closed(view);
+    pub fn check(&self, closed: Range<i64>) -> Result<(), Error> {
         let Some((name, times)) = self.column.as_ref().filter(|_| !closed.is_empty()) else { return Ok(()) };
         let Some(row) = times.iter().position(|time| time.is_some_and(|time| closed.contains(&time))) else {
             return Ok(());
@@ -101,9 +102,5 @@ impl<'a> Times<'a> {
             row + 1,
             self.table.name
         )))
-    }
-
-    fn closed(&self, view: &View) -> Range<i64> {
-        view.retention(self.table.id).map(Retention::closed_times).unwrap_or_default()
     }
 }

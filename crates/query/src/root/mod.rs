@@ -276,19 +276,21 @@ impl Root {
 
     /// The round's one reply, or else the query's error.
     fn conclude(&self, job: &Job, round: Result<Gathered, Failure>) -> aggregate::Result<Reply> {
-        let Gathered { mut replies, report, lost, .. } = round.map_err(|failure| match failure {
-            Failure::Data(error) => error,
-            Failure::Dropped => self.abort(QueryError::Dropped(self.table_name(job))),
-            Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
-            // Another peer's want of memory would have become one of those below.
-            Failure::NoMemory => self.abort(QueryError::Aborted),
-            Failure::Busy
-            | Failure::Lengthy { .. }
-            | Failure::NotBegun
-            | Failure::Moved
-            | Failure::Missing(_)
-            | Failure::Unable => self.abort(QueryError::Overloaded),
-        })?;
+        let Gathered { mut replies, report, lost, .. } =
+            round.map_err(|failure| match failure.for_good() {
+                Failure::Data(error) => error,
+                Failure::Dropped => self.abort(QueryError::Dropped(self.table_name(job))),
+                Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
+                // Another peer's want of memory would have become one of those below.
+                Failure::NoMemory => self.abort(QueryError::Aborted),
+                Failure::Busy
+                | Failure::Lengthy { .. }
+                | Failure::NotBegun
+                | Failure::NoDisk { .. }
+                | Failure::Moved
+                | Failure::Missing(_)
+                | Failure::Unable => self.abort(QueryError::Overloaded),
+            })?;
         if !lost.is_empty() {
             return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));
         }

@@ -79,10 +79,14 @@ impl State {
         }
     }
 
-    /// By the horizon that the table has at `snapshot`.
+    /// By the horizon that the table has at `snapshot`, or by the one that is due, since a horizon moves only to pass rows.
     fn behind(&self, commit: &Commit, snapshot: Snapshot) -> Option<Behind> {
         let retention = self.common.retentions.get(&commit.table)?;
-        let horizon = retention.horizon_for(snapshot, None).unwrap_or(Some(retention.floor))?;
+        let horizon = retention.horizon_for(snapshot, None).unwrap_or(Some(retention.floor));
+        let clock = &self.common.clock;
+        let time = clock.sure_time().filter(|_| clock.hold().is_none() && self.spares_needed_rows());
+        let horizon = horizon
+            .max(retention.in_force().zip(time).map(|(period, time)| crate::due_horizon(period, time)))?;
         (commit.summary.time?.0 < horizon).then_some(Behind { horizon, rows: commit.request?.expired })
     }
 
@@ -135,6 +139,7 @@ impl State {
                 stripe
             });
             self.note_arrival(table, times);
+            self.keep_late_rows(table, &summary)?;
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{Snapshot, StripeId, TableId};
+use layout::{Snapshot, StripeId, Summary, TableId};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
@@ -53,9 +53,27 @@ impl State {
 
     /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
     pub(super) fn check_times(&self, table: TableId, checked: &Range<i64>) -> Result<(), Refusal> {
-        let closed = self.common.retentions.get(&table).map(Retention::closed_times).unwrap_or_default();
+        let Some(retention) = self.common.retentions.get(&table) else { return Ok(()) };
+        let closed = match self.spares_needed_rows() {
+            true => retention.refused_times(retention.floor),
+            false => retention.closed_times(),
+        };
         let is_checked = closed.is_empty() || checked.start <= closed.start && closed.end <= checked.end;
         is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
+    }
+
+    /// Gives an append's rows that are behind the horizon their time in the trash.
+    pub(super) fn keep_late_rows(&mut self, table: TableId, summary: &Summary) -> Decision {
+        match self.common.retentions.get(&table).zip(summary.time) {
+            Some((retention, (earliest, _)))
+                if earliest < retention.horizon() && self.spares_needed_rows() =>
+            {
+                let mut retention = retention.clone();
+                retention.keep_late_rows(earliest, self.common.clock.ticked, self.snapshot);
+                self.put_retention(table, retention)
+            }
+            _ => Ok(Outcome::Done),
+        }
     }
 
     pub(super) fn note_arrival(&mut self, table: TableId, times: &[Range<i64>]) {
