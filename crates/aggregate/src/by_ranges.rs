@@ -4,7 +4,7 @@ use expr::ValueType;
 use host::Priority;
 
 use crate::finish::{Page, join};
-use crate::rounds::{Groups, Ranged, Step};
+use crate::rounds::{Ranged, Step};
 use crate::run::compute;
 use crate::{Aggregate, Aggregation, Buckets, Finished, Function, Result, Scatter, Weights};
 
@@ -34,9 +34,7 @@ impl Aggregation {
         let finish = move || {
             let mut parts = Vec::new();
             reply.each_part(&job, (&by, range), |partial| {
-                let page = Page { scatter: None, job: &job, partial: &partial, groups: &Groups::ALL };
-                // It asks nobody, and so waits for nothing.
-                parts.push((partial.len(), futures::executor::block_on(page.columns(&recipes))?));
+                parts.push((partial.len(), Page::columns(&job, &partial, &recipes)?));
                 Ok(())
             })?;
             join(parts).map(|(rows, columns)| Finished { rows, columns, bounds })

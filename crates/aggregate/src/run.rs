@@ -1,12 +1,14 @@
 //! Answers an [`Aggregation`] at the root: chooses the rounds, and collects the finished groups.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
 use expr::{Expr, check_expressions};
 use futures::channel::oneshot;
 use host::Priority;
 
-use crate::finish::{Kept, Page, Recipe};
+use crate::finish::{Kept, Recipe, columns_at_root};
 use crate::kernel::group::ANSWER_BYTES;
 use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, at_least, leaders};
 use crate::{Aggregation, Ask, Bound, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
@@ -107,25 +109,12 @@ impl Aggregation {
         let ((job, recipes), all) = (self.plan()?, Groups::ALL);
         let mut pager = Pager::new(scatter, &job, &all, None);
         while let Some((partial, groups)) = pager.next().await? {
-            let (mut values, rows, keys) = (Vec::new(), partial.len(), job.keys.clone());
+            let rows = partial.len();
             if rows == 0 {
                 continue;
             }
-            for recipe in &recipes {
-                values.push(
-                    recipe
-                        .finish(Page {
-                            scatter: Some(scatter),
-                            job: &job,
-                            partial: &partial,
-                            groups: &groups,
-                        })
-                        .await?,
-                );
-            }
+            let columns = columns_at_root(scatter, &job, &recipes, (&Arc::new(partial), &groups)).await?;
             let work = move || {
-                let columns = [partial.keys.to_arrays(&keys)?, values].concat();
-                drop(partial);
                 add(&mut state, Finished { rows, bounds: vec![None; columns.len()], columns }).map(|()| state)
             };
             state = compute(scatter, Priority::Normal, work).await?;
@@ -183,10 +172,9 @@ impl Answer<'_> {
     }
 
     async fn add(&mut self, partial: Partial, groups: &Groups) -> Result<()> {
-        let partial = if partial.is_empty() { Partial::empty(self.job) } else { partial };
+        let partial = Arc::new(if partial.is_empty() { Partial::empty(self.job) } else { partial });
         partial.check(self.job)?;
-        let page = Page { scatter: Some(self.scatter), job: self.job, partial: &partial, groups };
-        let mut columns = page.columns(self.recipes).await?;
+        let mut columns = columns_at_root(self.scatter, self.job, self.recipes, (&partial, groups)).await?;
         for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(&partial)) {
             columns.push(errors?);
         }

@@ -3,8 +3,12 @@
 //! A silent peer's attempt is left running beside the new one, and the first to finish wins. Dropping it
 //! would starve every request whenever the whole machine is slow. If the silence ends within a moment it was only a
 //! crowded core, which a copy of the work would crowd more, and the new attempt is withdrawn.
+//!
+//! A statement may itself be what silences its peers. So after a silence it goes only to a peer that has just answered a
+//! ping, and if that one falls silent too, it counts as lost.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, select_all};
@@ -12,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::retry::Retries;
 use crate::transport::Request;
-use crate::{Client, Failure, SQL};
+use crate::{Client, Failure, PING, SQL};
 
 /// How many attempts of one request may run at once.
 const RACING_ATTEMPTS: usize = 3;
@@ -40,7 +44,9 @@ pub(crate) struct Race<'a> {
     next: Option<Instant>,
     /// Peers that are not asked again until all have been.
     tried: BTreeSet<usize>,
-    /// Peers whose connections broke while they had the request.
+    /// Set once the peer of the latest attempt has answered its ping.
+    was_awake: Arc<OnceLock<()>>,
+    /// Peers that went away while they had the request.
     lost: BTreeSet<usize>,
     /// What the cluster last said. It tells a person more than that some other peer is dead.
     refusal: Option<Failure>,
@@ -66,6 +72,7 @@ impl<'a> Race<'a> {
             newest: (client.home, began),
             next: None,
             tried: BTreeSet::new(),
+            was_awake: Arc::default(),
             lost: BTreeSet::new(),
             refusal: None,
             attempts: Attempts::default(),
@@ -88,7 +95,14 @@ impl<'a> Race<'a> {
                     self.attempt(peer);
                 }
                 Event::OldestWoke => self.running.truncate(1),
-                Event::AllSilent => self.next = Some(Instant::now() + self.retries.after_silence()),
+                Event::AllSilent => {
+                    if self.was_awake.get().is_some()
+                        && self.running.iter().any(|(peer, _)| *peer == self.newest.0)
+                    {
+                        self.lose(self.newest.0, &Failure::TimedOut(self.client.policy.silence))?;
+                    }
+                    self.next = Some(Instant::now() + self.retries.after_silence());
+                }
             }
         }
     }
@@ -121,7 +135,18 @@ impl<'a> Race<'a> {
         if self.running.len() == RACING_ATTEMPTS {
             self.running.pop_front();
         }
-        self.running.push_back((peer, Box::pin(self.client.transport.send(peer, self.request))));
+        let (transport, request) = (&self.client.transport, self.request);
+        let is_wary =
+            request.path == SQL && !self.running.is_empty() && self.client.policy.most_losses < usize::MAX;
+        self.was_awake = Arc::default();
+        let was_awake = self.was_awake.clone();
+        let attempt = async move {
+            if is_wary && transport.send(peer, &Request::get(PING)).await.is_ok() {
+                _ = was_awake.set(());
+            }
+            transport.send(peer, request).await
+        };
+        self.running.push_back((peer, Box::pin(attempt)));
         self.tried.insert(peer);
         (self.newest, self.next) = ((peer, Instant::now()), None);
         self.attempts.made += 1;
@@ -135,10 +160,7 @@ impl<'a> Race<'a> {
             self.refusal = Some(failure.clone());
         }
         if self.request.path == SQL && matches!(failure, Failure::Unreachable { connected: true, .. }) {
-            self.lost.insert(peer);
-            if self.lost.len() >= self.client.policy.most_losses {
-                return Err(Failure::Suspect { losses: self.lost.len(), last: failure.into() });
-            }
+            self.lose(peer, &failure)?;
         }
         if self.next.is_some() || (peer != self.newest.0 && !self.running.is_empty()) {
             return Ok(());
@@ -148,6 +170,14 @@ impl<'a> Race<'a> {
             // Nobody has answered yet, and a silent peer still may.
             None if self.refusal.is_none() && !self.running.is_empty() => {}
             None => return Err(self.refusal.take().unwrap_or(failure)),
+        }
+        Ok(())
+    }
+
+    fn lose(&mut self, peer: usize, how: &Failure) -> Result<(), Failure> {
+        self.lost.insert(peer);
+        if self.lost.len() >= self.client.policy.most_losses {
+            return Err(Failure::Suspect { losses: self.lost.len(), last: how.clone().into() });
         }
         Ok(())
     }

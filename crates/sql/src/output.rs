@@ -2,17 +2,23 @@
 
 use std::sync::Arc;
 
-use aggregate::Bound;
+use aggregate::{Bound, Scatter};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
-use expr::{Expr, Node, ValueType, show_addresses};
+use expr::{Expr, Node, ValueType, checkpoint, show_addresses};
+use host::Priority;
 use layout::ColumnId;
 
 use crate::SqlError;
+use crate::above::{compute, used_bytes};
 use crate::algebra::shown_name;
 use crate::typing::{HUGEINT, Kind, NUMERIC, TIMESTAMP, is_address};
+
+/// Fewer values are converted in about the time that handing them to another thread would take.
+const INLINE_CELLS: usize = 500;
+const PIECE_CELLS: usize = 16_384;
 
 /// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and
 /// Timestamp(Microsecond, None).
@@ -31,6 +37,12 @@ pub struct OutputColumn {
 }
 
 impl Output {
+    pub const MAX_BYTES: usize = 128 << 20;
+
+    pub fn too_large() -> SqlError {
+        SqlError::TooLarge(format!("the answer is over {} MiB; add a LIMIT", Self::MAX_BYTES >> 20))
+    }
+
     /// One column of text, a row for each line: the answer to `EXPLAIN`.
     pub fn text(name: &str, text: &str) -> Self {
         Self::texts(name, text.lines().collect())
@@ -53,7 +65,19 @@ impl Output {
         self.batches.iter().map(RecordBatch::num_rows).sum()
     }
 
-    pub(crate) fn new(columns: Vec<OutputColumn>, batches: &[RecordBatch]) -> Result<Self, SqlError> {
+    pub(crate) async fn new(
+        columns: Vec<OutputColumn>,
+        batches: Vec<RecordBatch>,
+        scatter: &dyn Scatter,
+    ) -> Result<Self, SqlError> {
+        match batches.iter().map(RecordBatch::num_rows).sum::<usize>() * columns.len() {
+            ..INLINE_CELLS => Self::convert(columns, batches),
+            _ => compute(scatter, Priority::Urgent, move || Self::convert(columns, batches)).await,
+        }
+    }
+
+    /// A value may grow a thousandfold here, so room is asked for a piece at a time.
+    fn convert(columns: Vec<OutputColumn>, batches: Vec<RecordBatch>) -> Result<Self, SqlError> {
         let Some(first) = batches.first() else { return Ok(Self { columns, batches: Vec::new() }) };
         let fields = (columns.iter().zip(first.columns())).map(|(column, array)| {
             Field::new(
@@ -64,7 +88,7 @@ impl Output {
         });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let strict = CastOptions { safe: false, ..CastOptions::default() };
-        let convert = |batch: &RecordBatch| {
+        let convert = |batch: &RecordBatch| -> Result<RecordBatch, SqlError> {
             let arrays =
                 (batch.columns().iter().zip(schema.fields())).map(|(array, field)| match array.data_type() {
                     &NUMERIC | DataType::Decimal128(..) if *field.data_type() == DataType::Float64 => {
@@ -76,7 +100,21 @@ impl Output {
                 });
             Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_, SqlError>>()?)?)
         };
-        Ok(Self { columns, batches: batches.iter().map(convert).collect::<Result<_, SqlError>>()? })
+        let (mut converted, mut bytes) = (Vec::new(), 0);
+        let rows = (PIECE_CELLS / columns.len().max(1)).max(1);
+        for batch in batches {
+            for first in (0..batch.num_rows()).step_by(rows) {
+                let piece = convert(&batch.slice(first, rows.min(batch.num_rows() - first)))?;
+                let added = used_bytes(&piece)?;
+                bytes += added;
+                if bytes > Self::MAX_BYTES {
+                    return Err(Self::too_large());
+                }
+                checkpoint(added)?;
+                converted.push(piece);
+            }
+        }
+        Ok(Self { columns, batches: converted })
     }
 }
 

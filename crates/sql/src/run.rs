@@ -113,8 +113,8 @@ impl Query {
 
     /// Dropping the future stops all of the query's work.
     pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
-        let (batches, bounds) = self.rows(scatter, ANSWER_ROWS).await?;
-        Output::new(output::columns(self.written.schema(), bounds), &batches)
+        let (batches, bounds) = self.rows(scatter.clone(), ANSWER_ROWS).await?;
+        Output::new(output::columns(self.written.schema(), bounds), batches, &*scatter).await
     }
 
     pub(crate) fn fields(&self) -> &Fields {

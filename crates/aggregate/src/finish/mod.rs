@@ -5,6 +5,7 @@ mod heaviest;
 mod kept;
 mod measures;
 mod numerics;
+mod page;
 
 use std::sync::Arc;
 
@@ -12,20 +13,21 @@ use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use expr::words::{double, flip};
 use expr::{Expr, ValueType};
-use futures::future::try_join_all;
 
 pub use self::kept::Kept;
 pub(crate) use self::kept::join;
 use self::measures::measures_of;
+pub(crate) use self::page::{Page, columns_at_root};
 use crate::kernel::group::Column;
-use crate::rounds::{Groups, Ranking, Search, refine};
+use crate::rounds::{Ranking, Search, refine};
 use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buckets};
 use crate::{
-    Aggregate, Bound, BoundKind, Error, Fraction, Function, Job, Measure, PairSums, Partial, Percentile,
-    Result, Scatter, Sort, Statistic,
+    Aggregate, Bound, BoundKind, Error, Fraction, Function, Measure, PairSums, Partial, Percentile, Result,
+    Sort, Statistic,
 };
 
 /// One aggregate, and where its measures are in the job.
+#[derive(Clone)]
 pub(crate) struct Recipe {
     function: Function,
     argument: ValueType,
@@ -33,28 +35,6 @@ pub(crate) struct Recipe {
     second: Option<Expr>,
     ty: ValueType,
     pub measures: Vec<usize>,
-}
-
-/// Some complete groups, and the means to ask more about them.
-#[derive(Clone, Copy)]
-pub(crate) struct Page<'a> {
-    /// `None` if `partial` has the states of all measures, also of those that are not light.
-    pub scatter: Option<&'a dyn Scatter>,
-    pub job: &'a Job,
-    pub partial: &'a Partial,
-    pub groups: &'a Groups,
-}
-
-impl Page<'_> {
-    /// The keys, and then the aggregates.
-    pub async fn columns(self, recipes: &[Recipe]) -> Result<Vec<ArrayRef>> {
-        let mut columns = self.partial.keys.to_arrays(&self.job.keys)?;
-        // Two at a time, since each may have pages of its own in flight.
-        for recipes in recipes.chunks(2) {
-            columns.extend(try_join_all(recipes.iter().map(|recipe| recipe.finish(self))).await?);
-        }
-        Ok(columns)
-    }
 }
 
 impl Recipe {
@@ -115,7 +95,23 @@ impl Recipe {
         })
     }
 
-    pub async fn finish(&self, page: Page<'_>) -> Result<ArrayRef> {
+    /// Whether it needs more rounds, where a page has only the light states.
+    fn asks_again(&self) -> bool {
+        use Function as F;
+        matches!(
+            self.function,
+            F::CountDistinct
+                | F::QuantileDisc(_)
+                | F::PercentileCont(_)
+                | F::Mode { .. }
+                | F::BitAnd
+                | F::BitOr
+                | F::StringAgg { .. }
+                | F::ApproxTopK(_)
+        )
+    }
+
+    async fn finish(&self, page: Page<'_>) -> Result<ArrayRef> {
         if page.partial.is_empty() {
             return Ok(arrow::array::new_empty_array(&self.ty.arrow()));
         }
