@@ -67,7 +67,7 @@ impl FromStr for Epoch {
 #[derive(Clone, Default)]
 pub struct Ignored {
     names: Arc<[String]>,
-    pub(super) all_unknown: bool,
+    pub(crate) all_unknown: bool,
 }
 
 impl Ignored {

@@ -178,7 +178,8 @@ impl Sender {
 
 impl Append {
     /// The table that this peer knows may have been altered, or dropped and made anew. A small append spares itself a
-    /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body.
+    /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body. So does
+    /// one that passes over unknown names, since it would not fail for a column that has been added.
     async fn deliver(
         self,
         front: &Front,
@@ -187,7 +188,10 @@ impl Append {
         sender: Sender,
     ) -> Result<Ack, Error> {
         let mut refusal = None;
-        if self.bytes.len() <= SMALL_BODY_BYTES && sender.check(front, &known, &known).is_ok() {
+        if self.bytes.len() <= SMALL_BODY_BYTES
+            && !self.ignored.all_unknown
+            && sender.check(front, &known, &known).is_ok()
+        {
             match self.clone().attempt(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::TooLarge(_) | Error::UnknownTable(_))) => {
                     refusal = Some(error)
