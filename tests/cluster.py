@@ -221,12 +221,17 @@ class Cluster:
         return json.loads(text) if parse and response.getheader("Content-Type") == "application/json" else text
 
     def ask(self, sql, snapshot=None, timeout_ms=PATIENCE * 1000 // 2, **options):
-        """A change that is taken for a late one is sent once more, as its error says."""
         keys = {"sql": sql, "timeout_ms": timeout_ms} | ({} if snapshot is None else {"snapshot": snapshot})
+        return self.ask_with(keys, **options)
+
+    def ask_with(self, keys, **options):
+        """A change that is taken for a late one, or must name a snapshot, is sent once more, as its error says."""
         try:
             return self.request("/v1/sql", json.dumps(keys), **options)
         except Refused as error:
-            if "may have been held up on its way" not in error.message:
+            if "as_of" in error.error:
+                keys = keys | {"sql": f"{keys['sql']} AS OF {error.error['as_of']}"}
+            elif "may have been held up on its way" not in error.message:
                 raise
         return self.request("/v1/sql", json.dumps(keys), **options)
 

@@ -9,7 +9,7 @@ from recovery.lost_end import PATIENT, LostEnd, await_search, given_up  # noqa: 
 
 def run(cluster, sql, **keys):
     """The reply to a statement, which is sent again after a transient error."""
-    return eventually(lambda: cluster.request("/v1/sql", json.dumps({"sql": sql} | keys)), sql)
+    return eventually(lambda: cluster.ask_with({"sql": sql} | keys), sql)
 
 
 def outcome(cluster, sql, **keys):

@@ -10,7 +10,7 @@ PATIENT = ["--grace-seconds", 3600]
 
 
 def ask(cluster: Cluster, sql: str, **keys: Any) -> Any:
-    return eventually(lambda: cluster.request("/v1/sql", json.dumps({"sql": sql} | keys)), "an answer")
+    return eventually(lambda: cluster.ask_with({"sql": sql} | keys), "an answer")
 
 
 def status(cluster: Cluster) -> Any:

@@ -65,7 +65,8 @@ impl Peer {
                 _ => {}
             }
             let now = catalog.view_at(snapshot, None).await?.table_by_id(table.id).cloned();
-            table = now.ok_or_else(|| Error::UnknownTable(table.name.clone()))?;
+            let Some(now) = now else { return Err(self.why_gone(&table).await) };
+            table = now;
         }
         match if_not_exists {
             // The catalog refuses it, and notes that the table was wanted: a drop that was given up must not follow.
@@ -98,7 +99,7 @@ impl Peer {
             return Err(Error::BadSql(format!("{name} has no time column, so its rows have no age")));
         }
         match self.change(asked, Command::SetRetention { table: table.id, period, restores: true }).await? {
-            (_, Outcome::Refused(_)) => Err(Error::UnknownTable(table.name.clone())),
+            (_, Outcome::Refused(_)) => Err(self.why_gone(table).await),
             (snapshot, _) => Ok(snapshot),
         }
     }

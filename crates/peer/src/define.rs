@@ -134,6 +134,8 @@ impl Peer {
             Refusal::TooMany => Error::TooLarge(format!(
                 "cannot create {name}: the views would be too long together; drop some"
             )),
+            // What it reads was replaced or dropped after it had been planned.
+            Refusal::UnknownTable => Error::Overtaken,
             _ => Error::BadSql(why),
         })
     }

@@ -81,9 +81,7 @@ pub enum Error {
     NoQuorum,
     #[error("the time ran out and a change may or may not have been made; send it again, or allow more time")]
     Timeout,
-    #[error(
-        "somebody killed this statement and a change may or may not have been made; ask before you send it again"
-    )]
+    #[error("somebody killed this statement, and it changed nothing; ask before you send it again")]
     Killed,
     #[error(
         "this statement came a second time, and its first copy may or may not have made the change; look before you send it again"
@@ -94,13 +92,17 @@ pub enum Error {
     )]
     Overtaken,
     #[error(
-        "this change was not made, since it would undo a recent one, or make it final, and may have been held up on its way; send it again if it is still wanted"
+        "this change was not made, since it would undo another, and may have been held up on its way; send it again if it is still wanted"
     )]
     MayBeLate,
     #[error(
         "nothing was stored, since a table of this name that was just dropped had this very append; send it again, or add table_id, if it is meant for the new table"
     )]
     MayBeForDroppedTable,
+    #[error(
+        "this cannot be undone, so it must name what it is meant for, and nothing was done; to mean what there is now, end the statement with AS OF {latest}"
+    )]
+    NeedsDate { latest: u64 },
 }
 
 impl Error {
@@ -120,7 +122,7 @@ impl Error {
 
     pub fn code(&self) -> &'static str {
         match self {
-            Self::BadRequest(_) => "bad_request",
+            Self::BadRequest(_) | Self::NeedsDate { .. } => "bad_request",
             Self::BadSql(_) | Self::Mistaken(..) => "bad_sql",
             Self::Unsupported(_) => "unsupported",
             Self::RawRows(_) => "raw_rows",

@@ -1,19 +1,19 @@
-//! Dating the requests that carry no ticket or table id, so that the catalog can refuse those that may be late.
+//! Requests that do not say when they were sent, and so may be late.
 //!
-//! A client sends a request only after it has read the reply to its last, so a later request on a connection is dated
-//! exactly. The first one may have waited in a proxy or a queue before the connection was opened. It counts as a minute old.
+//! What cannot be undone is refused unless it says so. The interface lets drops, retentions and appends come without a date,
+//! and the trash can undo those. So their age is guessed from their connection, and the catalog refuses once those that may
+//! be late. A connection's first request may have waited in a proxy or a queue, and counts as a minute old.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Purged, Undated, View};
+use catalog::{Command, Outcome, Undated, View};
 use layout::Snapshot;
 use parking_lot::Mutex;
 use sql::{Alteration, Statement, Store, Target, TrashOrder};
 use tokio::time::Instant;
 
 use crate::access::Asked;
-use crate::trash::table_to_purge;
 use crate::{Error, Peer};
 
 /// Longer than a statement's usual time limit. A longer one would have more live clients send a request twice.
@@ -61,6 +61,35 @@ impl Peer {
     }
 }
 
+/// Whether it deletes rows for good, or lets that begin.
+pub(crate) fn is_final(statement: &Statement) -> bool {
+    match statement {
+        Statement::DropTable { purge, .. } => *purge,
+        Statement::Trash(order) => !matches!(order, TrashOrder::Undrop { .. }),
+        _ => false,
+    }
+}
+
+/// What a statement's connection tells of its age.
+#[derive(Clone, Copy, Debug)]
+pub enum Sent {
+    /// After a reply that its sender got at this snapshot.
+    After(Snapshot),
+    /// It may have waited before its connection was opened. Holds [`Peer::heard_of_long_ago`] as of the opening.
+    First(Snapshot),
+}
+
+impl Sent {
+    /// The snapshot that the change counts as sent after.
+    pub(crate) fn date_of(self, change: &Undated) -> Snapshot {
+        match (self, change) {
+            // It hides rows without an error, so nobody may notice while the trash has them.
+            (Self::First(_), Undated::SetRetention { .. }) => Snapshot(0),
+            (Self::After(snapshot) | Self::First(snapshot), _) => snapshot,
+        }
+    }
+}
+
 /// `None` for a statement that could undo nothing.
 pub(crate) fn undated(statement: &Statement, view: &View) -> Option<Undated> {
     let addition = |relation: Option<&String>, rollup: Option<&String>, to| Undated::Addition {
@@ -86,12 +115,6 @@ pub(crate) fn undated(statement: &Statement, view: &View) -> Option<Undated> {
         }
         Statement::CreateRollup { name, job, .. } => addition(None, Some(name), vec![job.table]),
         Statement::AlterTable { name, .. } => addition(None, None, vec![view.table(name)?.id]),
-        Statement::Trash(TrashOrder::PurgeTable(table)) => Undated::Purge(table_to_purge(view, table).ok()?),
-        Statement::Trash(TrashOrder::PurgeExpired { table }) => {
-            Undated::Purge(Purged::Expired(view.table(table)?.id))
-        }
-        Statement::Trash(TrashOrder::PurgeAll) => Undated::Purge(Purged::All),
-        Statement::Trash(TrashOrder::ResumeExpiry) => Undated::ResumeExpiry,
         _ => return None,
     })
 }

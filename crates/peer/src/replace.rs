@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Command, Outcome, Refusal, View, draft_name};
+use catalog::{Cause, Command, Outcome, Refusal, View, draft_name};
 use layout::{Snapshot, Table, TableId};
 use sql::Mistake;
 
@@ -15,10 +15,23 @@ fn read_by_a_view(table: &Table) -> Error {
 
 /// When a draft took the place of the table with this name, if it has.
 fn replaced_at(view: &View, name: &str, draft: TableId) -> Option<Snapshot> {
-    (view.table(name)?.id == view.heir_of(draft)).then(|| view.defined_since(draft))
+    let (table, since) = (view.table(name)?.id, view.defined_since(draft));
+    // A table that was made under its name never was a draft, and has sent no version to the trash.
+    let mut versions =
+        view.trash().filter(|it| it.cause == Cause::Replaced && view.heir_of(it.table.id) == table);
+    (view.heir_of(draft) == table && versions.any(|version| version.at == since)).then_some(since)
 }
 
 impl Peer {
+    /// The error for a change whose table the catalog no longer has in use. If it was replaced, its name has never been unknown.
+    pub(crate) async fn why_gone(&self, table: &Table) -> Error {
+        match self.fresh_view().await {
+            Ok(view) if view.table(&table.name).is_some() => Error::Overtaken,
+            Ok(_) => Error::UnknownTable(table.name.clone()),
+            Err(error) => error,
+        }
+    }
+
     async fn lookup_table(&self, name: &str) -> Result<Arc<Table>, Error> {
         let table = Some(self.table(name).await?).filter(|table| table.schema.is_lookup());
         table.ok_or_else(|| {
@@ -52,15 +65,21 @@ impl Peer {
         let (snapshot, outcome) =
             self.change(asked, Command::Replace { table: table.id, draft, rows }).await?;
         let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
-        if let Some(earlier) = replaced_at(&*self.0.catalog.view_at(snapshot, None).await?, name, draft) {
+        if refusal == Refusal::UnknownTable
+            && let Some(earlier) = replaced_at(&*self.0.catalog.view_at(snapshot, None).await?, name, draft)
+        {
             return Ok(earlier);
         }
         let why = match refusal {
             Refusal::HasDependents => return Err(read_by_a_view(&table)),
+            _ if draft == table.id => format!("{} is its own id; give the id of its draft", draft.0),
             Refusal::OtherRows { rows: had } => {
                 format!("its draft has {had} rows, and not {}", rows.unwrap_or(0))
             }
-            Refusal::Outdated => "it or its draft has got another column; begin again".into(),
+            Refusal::Outdated => {
+                "it has got rows since its draft was begun, or one of the two another column; begin again"
+                    .into()
+            }
             _ => format!("it has no draft {}, perhaps since another was begun; begin again", draft.0),
         };
         Err(Error::BadRequest(format!("{name} was not replaced: {why}")))

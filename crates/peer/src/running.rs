@@ -1,12 +1,13 @@
 //! The statements that this peer is the root of, so that an operator can see them and stop one.
 //!
-//! Stopping one drops its future, just as a client that hangs up does. An administrator sees and stops all, and any other
+//! Stopping one drops its future, just as a client that hangs up does. A change cannot be stopped once it may have been
+//! proposed. An administrator sees and stops all, and any other
 //! token only its own, since a statement's text may name a subscriber.
 
 mod everywhere;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use host::QueryIds;
@@ -33,6 +34,24 @@ pub struct RunningQuery {
     pub sql: String,
 }
 
+/// Decides between stopping a statement and proposing its change. Whichever comes first rules out the other, so a statement
+/// that is called killed or cancelled has changed nothing.
+#[derive(Clone, Default)]
+pub struct Brake {
+    has_stopped: Arc<OnceLock<bool>>,
+}
+
+impl Brake {
+    /// Whether the statement is stopped. If not, it goes on to its outcome.
+    pub fn stop(&self) -> bool {
+        *self.has_stopped.get_or_init(|| true)
+    }
+
+    pub(crate) fn give_up(&self) -> Result<(), Error> {
+        if *self.has_stopped.get_or_init(|| false) { Err(Error::Killed) } else { Ok(()) }
+    }
+}
+
 /// By numbers that are random, so that an id from before a restart stops nothing else.
 #[derive(Default)]
 pub(crate) struct Running(Mutex<BTreeMap<u64, Entry>>);
@@ -42,6 +61,7 @@ struct Entry {
     text: Arc<str>,
     began: Instant,
     queries: QueryIds,
+    brake: Brake,
     /// Dropping it stops the statement.
     _alive: oneshot::Sender<()>,
 }
@@ -67,7 +87,8 @@ impl Running {
 
     fn kill(&self, Kill { number, only }: Kill) -> bool {
         let mut entries = self.0.lock();
-        entries.get(&number).is_some_and(|entry| entry.is_open_to(only)) && entries.remove(&number).is_some()
+        entries.get(&number).is_some_and(|entry| entry.is_open_to(only) && entry.brake.stop())
+            && entries.remove(&number).is_some()
     }
 }
 
@@ -89,17 +110,17 @@ impl Peer {
         &self,
         permit: Permit,
         text: Arc<str>,
+        brake: &Brake,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
         let (is_query, digest) = (script::is_query(&text), xxh3_64(text.as_bytes()));
         let queries = QueryIds::default();
         let work = queries.clone().scope(work);
-        self.0
-            .running
-            .0
-            .lock()
-            .insert(number, Entry { token: permit.token, text, began: Instant::now(), queries, _alive });
+        self.0.running.0.lock().insert(
+            number,
+            Entry { token: permit.token, text, began: Instant::now(), queries, brake: brake.clone(), _alive },
+        );
         let _listed = Listed(&self.0.running, number);
         let work = std::pin::pin!(work);
         let work =

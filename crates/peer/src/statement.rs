@@ -24,7 +24,7 @@ use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tab
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::{Arrival, Error, Peer, Permit, Role, late, names};
+use crate::{Arrival, Brake, Error, Peer, Permit, Role, Sent, late, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -35,6 +35,8 @@ const WAIT_FOR_QUORUM: Duration = Duration::from_millis(500);
 pub struct Options {
     /// Answer at exactly this snapshot, and not at the latest.
     pub snapshot: Option<Snapshot>,
+    /// Whether its session's queries are held at a snapshot.
+    pub is_pinned: bool,
     pub timeout: Duration,
     pub routing: query::Options,
     pub session: Arc<Session>,
@@ -42,20 +44,24 @@ pub struct Options {
     pub once: Option<Ticket>,
     /// If its request began to arrive before this call.
     pub arrival: Option<Arrival>,
-    /// If its request may have been held up on its way: a snapshot from before it was sent.
-    pub sent_after: Option<Snapshot>,
+    /// If its request may have been held up on its way.
+    pub sent: Option<Sent>,
+    /// Whoever drops the statement's future may call it cancelled only if this has stopped it.
+    pub brake: Brake,
 }
 
 impl Default for Options {
     fn default() -> Self {
         Self {
             snapshot: None,
+            is_pinned: false,
             timeout: Duration::from_secs(30),
             routing: query::Options::default(),
             session: Arc::default(),
             once: None,
             arrival: None,
-            sent_after: None,
+            sent: None,
+            brake: Brake::default(),
         }
     }
 }
@@ -141,8 +147,9 @@ impl Peer {
         options.routing.token = permit.tag();
         let (start, text) = (Instant::now(), Arc::<str>::from(text));
         let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options, start));
-        let answer =
-            self.killable(permit, text, answering.map(|done| done.unwrap_or(Err(Error::Timeout)))).await;
+        let answer = self
+            .killable(permit, text, &options.brake, answering.map(|done| done.unwrap_or(Err(Error::Timeout))))
+            .await;
         self.0.metrics.statements.record(&answer, start.elapsed());
         answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }
@@ -200,7 +207,8 @@ impl Peer {
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
-        let planned = text.clone();
+        let (planned, as_of) = script::split_as_of(&text);
+        let planned = if as_of.is_some() { planned.into() } else { text.clone() };
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
         let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
         let (tell, preview) = oneshot::channel();
@@ -224,18 +232,27 @@ impl Peer {
         }
         told.check_dates(&view, snapshot)?;
         let statement = statement?;
-        let undated = late::undated(&statement, &view).filter(|_| options.once.is_none());
-        let (asked, sent_after) = match (options.once, &undated) {
-            (Some(ticket), _) => (ticket.after.min(told_first), None),
+        let date = as_of.map(Snapshot).into_iter().chain(options.once.map(|ticket| ticket.after)).min();
+        let may_change = permit.require(Role::Admin).is_ok() && at.is_none();
+        // A snapshot that is still to come would name whatever there is by then.
+        if let Some(date) =
+            date.filter(|&date| date > latest && (as_of.is_some() || late::is_final(&statement)))
+        {
+            return Err(Error::UnknownSnapshot { asked: date.0, latest: latest.0 });
+        }
+        if may_change && date.is_none() && late::is_final(&statement) {
+            return Err(Error::NeedsDate { latest: latest.0 });
+        }
+        let undated = late::undated(&statement, &view).filter(|_| date.is_none());
+        let (asked, sent_after) = match (date, &undated) {
+            (Some(date), _) => (date.min(told_first), None),
             // An addition takes nothing away. It is doubted only after a pause, and only if a drop came meanwhile.
             (None, Some(Undated::Addition { .. })) => (told_first, Some(if_it_waited)),
-            (None, _) => (if_it_waited, options.sent_after),
+            (None, Some(change)) => (if_it_waited, options.sent.map(|sent| sent.date_of(change))),
+            (None, None) => (if_it_waited, None),
         };
         let asked = permit.asked_at(asked);
-        if let Some((change, sent_after)) = undated.zip(sent_after)
-            && permit.require(Role::Admin).is_ok()
-            && at.is_none()
-        {
+        if may_change && let Some((change, sent_after)) = undated.zip(sent_after) {
             self.vet(change, sent_after, asked).await?;
         }
         match statement {
@@ -262,6 +279,9 @@ impl Peer {
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }
+            Statement::Store(store) if options.is_pinned && store.reads_tables() => Err(Error::Unsupported(
+                "only the latest snapshot's answer can be stored; RESET shardcount.snapshot, or end the transaction".into(),
+            )),
             Statement::Store(store) => {
                 let request =
                     store::Request { permit, text: &text, options, start, asked, snapshot, view: &view };
@@ -323,7 +343,8 @@ impl Peer {
         Ok(Confirmed { told_first, if_it_waited, latest, view })
     }
 
-    /// Just before a change. After a pause that may come before the time limit is noticed, and `asked` may have been read since.
+    /// Just before a change, which cannot be stopped from here on. After a pause that may come before the time limit is
+    /// noticed, and `asked` may have been read since.
     async fn check_still_wanted(
         &self,
         options: &Options,
@@ -333,11 +354,10 @@ impl Peer {
         if start.elapsed() >= options.timeout {
             return Err(Error::Timeout);
         }
-        if self.is_first(options.once.filter(|_| spends_ticket)).await? {
-            Ok(())
-        } else {
-            Err(Error::SentBefore)
+        if !self.is_first(options.once.filter(|_| spends_ticket)).await? {
+            return Err(Error::SentBefore);
         }
+        options.brake.give_up()
     }
 
     /// Whether no other request has shown this ticket.

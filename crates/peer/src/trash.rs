@@ -30,7 +30,7 @@ fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
     })
 }
 
-pub(crate) fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Error> {
+fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Error> {
     // Sent again after a lost reply, it would otherwise purge the next of that name.
     if table.id.is_none() && named(view, &table.name).count() > 1 {
         return Err(Error::BadSql(format!(

@@ -113,6 +113,23 @@ pub fn is_query(statement: &str) -> bool {
         .any(|word| word.eq_ignore_ascii_case(first))
 }
 
+/// Takes the closing `AS OF snapshot` off a statement that may have one.
+pub fn split_as_of(statement: &str) -> (&str, Option<u64>) {
+    let is = |token: &str, word: &str| token.eq_ignore_ascii_case(word);
+    let mut tokens = Tokens { rest: statement }.filter(|&token| token != ";");
+    let first = tokens.next().unwrap_or_default();
+    if !["drop", "purge", "resume", "alter"].iter().any(|word| is(first, word)) {
+        return (statement, None);
+    }
+    let [start, of, number] = tokens.fold([""; 3], |[_, second, third], token| [second, third, token]);
+    match number.parse() {
+        Ok(snapshot) if is(start, "as") && is(of, "of") => {
+            (&statement[..start.as_ptr().addr() - statement.as_ptr().addr()], Some(snapshot))
+        }
+        _ => (statement, None),
+    }
+}
+
 /// The place, from 0, of each `$n` as it is written.
 pub fn parameters(statement: &str) -> impl Iterator<Item = usize> {
     let place = |token: &str| token.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1);

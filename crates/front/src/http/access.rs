@@ -56,6 +56,7 @@ async fn tokens(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Repl
 
 async fn create_token(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Wanted {
         name: String,
         role: Role,
@@ -66,6 +67,7 @@ async fn create_token(State(front): State<Arc<Front>>, Ordered(order): Ordered, 
 
 async fn revoke_token(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Named {
         name: String,
     }
@@ -79,6 +81,7 @@ async fn next_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> R
 
 async fn invite(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Offer {
         ticket: Fingerprint,
         sealed: String,
@@ -94,6 +97,7 @@ async fn invite(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: 
 /// Needs neither a token nor TLS: the reply is sealed under a key that never travels.
 pub async fn join(State(front): State<Arc<Front>>, body: Body) -> Reply {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Claim {
         ticket: String,
     }

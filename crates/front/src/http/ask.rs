@@ -14,19 +14,18 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
 use layout::Snapshot;
-use peer::{Answer, Arrival, Error, Options, Role};
+use peer::{Answer, Arrival, Error, Options, Role, Sent};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use sql::OutputColumn;
+use sql::{Output, OutputColumn};
 use tokio::time::{Instant, timeout_at};
 
 use super::error::Refusal;
-use super::{Bearer, Front, SentAfter, trace};
+use super::{Bearer, Front, LastChange, trace};
 use crate::cells::{Cell, Dialect, bound_in_json};
 use crate::connections::{Connection, Stage};
 use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
 
-const MAX_ANSWER_BYTES: usize = 128 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 /// Longer answers are written out off the I/O thread.
 const INLINE_CELLS: usize = 2000;
@@ -52,7 +51,7 @@ pub async fn ask(
     Bearer(permit): Bearer,
     Extension(connection): Extension<Connection>,
     Extension(arrival): Extension<Arrival>,
-    Extension(SentAfter(sent_after)): Extension<SentAfter>,
+    Extension(last_change): Extension<LastChange>,
     body: Body,
 ) -> Result<Response, Refusal> {
     permit.require(Role::Read)?;
@@ -61,10 +60,13 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let options = Options { arrival: Some(arrival), sent_after: Some(sent_after), ..question.options() };
+    let options = Options { arrival: Some(arrival), sent: Some(*last_change.0.lock()), ..question.options() };
     let deadline = Instant::now() + options.timeout;
     let refusal = |error| Refusal::of_statement(error, &question.sql);
     let answer = front.peer.sql(permit, &question.sql, options).await.map_err(refusal)?;
+    if answer.command.is_some() {
+        *last_change.0.lock() = Sent::After(answer.snapshot.max(front.peer.heard_of()));
+    }
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
@@ -126,9 +128,8 @@ fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<S
             }
         }
         out.push(']');
-        if bytes + out.len() > MAX_ANSWER_BYTES {
-            let advice = format!("the answer is over {} MiB; add a LIMIT", MAX_ANSWER_BYTES >> 20);
-            return Err(Error::TooLarge(advice));
+        if bytes + out.len() > Output::MAX_BYTES {
+            return Err(Output::too_large().into());
         }
         if out.len() >= CHUNK_BYTES {
             host::checkpoint(0).map_err(|_| Error::Timeout)?;

@@ -49,6 +49,9 @@ impl IntoResponse for Refusal {
         if let Error::StaleSequence { latest } = error {
             body["latest"] = latest.into();
         }
+        if let Error::NeedsDate { latest } = error {
+            body["as_of"] = latest.into();
+        }
         let mut response = (status(&error), Json(json!({"error": body}))).into_response();
         let headers = response.headers_mut();
         match error {
@@ -75,6 +78,7 @@ pub async fn contain_panic(request: Request, next: Next) -> Response {
 fn status(error: &Error) -> StatusCode {
     match error {
         Error::BadRequest(_)
+        | Error::NeedsDate { .. }
         | Error::BadSql(_)
         | Error::Mistaken(..)
         | Error::Unsupported(_)

@@ -48,6 +48,7 @@ pub async fn set_zones(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Zones {
         machines: BTreeMap<String, String>,
     }

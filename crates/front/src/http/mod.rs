@@ -25,6 +25,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, Uri};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
 use futures::TryFutureExt;
@@ -36,7 +37,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use layout::Snapshot;
 use parking_lot::Mutex;
-use peer::{Error, Order, Peer, Permit};
+use peer::{Error, Order, Peer, Permit, Sent};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -57,9 +58,13 @@ struct Front {
     intake: Intake,
 }
 
-/// A snapshot from before the request was sent, however long it was held up on its connection.
+/// A snapshot from before an append was sent, however long it was held up on its connection.
 #[derive(Clone, Copy)]
 struct SentAfter(Snapshot);
+
+/// Dates a connection's changes. Its queries do not, since a proxy's connections carry those of other clients all the time.
+#[derive(Clone)]
+struct LastChange(Arc<Mutex<Sent>>);
 
 /// Never returns.
 pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
@@ -70,9 +75,7 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/ready", get(ready))
         .route("/v1/join", post(access::join));
     let public = tokenless.clone().fallback(async || Refusal::bad_request(USE_TLS)).with_state(front.clone());
-    let private = tokenless
-        .merge(access::routes())
-        .route("/v1/tables/{table}/rows", post(append::append))
+    let private = access::routes()
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/producers/forget", post(producers::forget))
         .route("/v1/tables/{table}/producers/fence", post(producers::fence))
@@ -86,6 +89,9 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .route("/v1/catalog/recover", post(members::recover))
         .merge(upgrade::routes())
         .merge(watch::routes())
+        .route_layer(axum::middleware::from_fn(refuse_parameters))
+        .route("/v1/tables/{table}/rows", post(append::append))
+        .merge(tokenless)
         .merge(console::routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
@@ -106,6 +112,7 @@ async fn converse(
     public: Router,
 ) {
     let sent_after = Mutex::new(SentAfter(peer.heard_of_long_ago()));
+    let last_change = LastChange(Arc::new(Mutex::new(Sent::First(peer.heard_of_long_ago()))));
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
@@ -117,6 +124,7 @@ async fn converse(
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(peer.arrival());
         request.extensions_mut().insert(*sent_after.lock());
+        request.extensions_mut().insert(last_change.clone());
         router.call(request).map_ok(|mut reply| {
             *sent_after.lock() = SentAfter(peer.heard_of());
             connection.enter(Stage::Waiting);
@@ -174,6 +182,16 @@ fn token_in(headers: &HeaderMap) -> Result<&str, Error> {
         .and_then(|value| value.split_once(' '))
         .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()))
         .ok_or(Error::Unauthorized)
+}
+
+/// A key that is put into the URL would otherwise be passed over without a word.
+async fn refuse_parameters(request: axum::extract::Request, next: Next) -> Response {
+    let uri = request.uri();
+    if uri.query().is_none_or(str::is_empty) {
+        return next.run(request).await;
+    }
+    let advice = format!("{} takes no parameters in its URL; give any keys in its JSON body", uri.path());
+    Refusal::bad_request(advice).into_response()
 }
 
 async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {

@@ -33,6 +33,7 @@ pub mod state {
     pub const INVALID_CURSOR_NAME: &str = "34000";
     pub const INVALID_SAVEPOINT_SPECIFICATION: &str = "3B001";
     pub const INVALID_CATALOG_NAME: &str = "3D000";
+    pub const STATEMENT_COMPLETION_UNKNOWN: &str = "40003";
     pub const SYNTAX_ERROR: &str = "42601";
     pub const UNDEFINED_COLUMN: &str = "42703";
     pub const UNDEFINED_OBJECT: &str = "42704";
@@ -142,7 +143,11 @@ impl From<Error> for Failure {
 
 impl Failure {
     pub fn of_statement(error: Error, statement: &str) -> Self {
-        let mut complaint = Complaint::new(sqlstate(&error), error.message_for(statement));
+        // PostgreSQL's code for a timeout also says that the statement has had no effect.
+        let is_in_doubt =
+            matches!(error, Error::Timeout) && !statement.is_empty() && !script::is_query(statement);
+        let code = if is_in_doubt { state::STATEMENT_COMPLETION_UNKNOWN } else { sqlstate(&error) };
+        let mut complaint = Complaint::new(code, error.message_for(statement));
         if let Error::RangeUnavailable(ranges) = &error {
             complaint.detail = Some(ranges.iter().map(describe_range).collect::<Vec<_>>().join("\n"));
         }
@@ -156,6 +161,7 @@ impl Failure {
 fn sqlstate(error: &Error) -> &'static str {
     match error {
         Error::BadRequest(_)
+        | Error::NeedsDate { .. }
         | Error::BadRows(_)
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use layout::Snapshot;
-use peer::Permit;
+use peer::{Brake, Permit};
 use pgwire::api::ConnectionHandle;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
@@ -222,14 +222,23 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl Future<Output = std::result::Result<T, E>>,
     ) -> Result<T> {
-        let cancelled = self.canceller.start_query().await;
+        self.attend_with(Brake::default(), work).await
+    }
+
+    /// A request to cancel that comes too late for the `brake` does nothing, as in PostgreSQL.
+    pub async fn attend_with<T, E: Into<Failure>>(
+        &mut self,
+        brake: Brake,
+        work: impl Future<Output = std::result::Result<T, E>>,
+    ) -> Result<T> {
+        let cancelled = self.canceller.start_query().await.map(|_| brake.stop());
         self.wire.connection.enter(Stage::Working);
         let outcome = tokio::select! {
             outcome = AssertUnwindSafe(Box::pin(work)).catch_unwind() => match outcome {
                 Ok(outcome) => outcome.map_err(E::into),
-                Err(_) => refuse(state::INTERNAL_ERROR, "this met a bug; report it with the peer's log"),
+                Err(_) => refuse(state::INTERNAL_ERROR, "this met a bug, and a change may or may not have been made; report it with the peer's log"),
             },
-            _ = cancelled => refuse(state::QUERY_CANCELED, "the statement was cancelled"),
+            true = cancelled => refuse(state::QUERY_CANCELED, "the statement was cancelled"),
             () = self.overdue() => Err(io::Error::other("rows lie unread, and memory is short").into()),
             error = self.wire.hung_up() => Err(error.into()),
         };

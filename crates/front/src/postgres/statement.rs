@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use layout::Snapshot;
-use peer::{Answer, Options};
+use peer::{Answer, Options, Sent};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
@@ -206,8 +206,9 @@ impl Session<'_> {
         snapshot: Option<Snapshot>,
     ) -> Result<Answer> {
         let (port, permit, options) = (self.port, self.permit, self.options(parameters, snapshot));
+        let brake = options.brake.clone();
         let answer = port.peer.sql(permit, text, options).map_err(|error| Failure::of_statement(error, text));
-        self.attend(answer).await.map_err(|failure| failure.located(text, text))
+        self.attend_with(brake, answer).await.map_err(|failure| failure.located(text, text))
     }
 
     /// For rows that have waited here, and so need no statement that would check it.
@@ -224,7 +225,8 @@ impl Session<'_> {
             snapshot,
             timeout: self.state.settings.timeout(),
             session,
-            sent_after: Some(self.replied_at),
+            sent: Some(Sent::After(self.replied_at)),
+            is_pinned: self.state.snapshot().is_some(),
             ..Options::default()
         }
     }
@@ -235,6 +237,11 @@ impl Session<'_> {
             answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
         for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
             self.notify(notice, "NOTICE");
+        }
+        if let Some(ack) = answer.stored.filter(|ack| ack.expired > 0) {
+            let message =
+                format!("{} of these rows are past the table's retention, and have expired", ack.expired);
+            self.notify(Complaint::new(state::WARNING, message), "WARNING");
         }
         self.last_answer = Some((answer.snapshot, bounds_by_name(columns).to_string()));
     }

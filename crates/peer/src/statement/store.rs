@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Answer, Options, halt};
 use crate::access::Asked;
 use crate::define::{name_taken, too_many_columns};
-use crate::{Ack, Envelope, Error, Peer, Permit};
+use crate::{Ack, Envelope, Error, Peer, Permit, Sent};
 
 /// The request that brought the statement.
 pub(super) struct Request<'a> {
@@ -67,8 +67,11 @@ impl Peer {
     pub(super) async fn store(&self, store: Store, request: Request<'_>) -> Result<Answer, Error> {
         match store.target.clone() {
             Target::Old { table, producer } => {
-                let (ack, report) = self.insert(&store, table, producer, &request).await?;
-                Ok(Answer::stored("INSERT 0", ack, report))
+                match self.insert(&store, table.clone(), producer, &request).await {
+                    Ok((ack, report)) => Ok(Answer::stored("INSERT 0", ack, report)),
+                    Err(Error::UnknownTable(name)) if name == table.name => Err(self.why_gone(&table).await),
+                    Err(error) => Err(error),
+                }
             }
             Target::New { name, schema, plain, if_not_exists, retention } => {
                 let table = Table { id: TableId(0), name, schema, labels: Labels::default() };
@@ -102,9 +105,9 @@ impl Peer {
         if request.view.defined_since(table.id) > request.asked.at {
             return Err(Error::Overtaken);
         }
-        let (sequence, Options { once, sent_after, .. }) =
-            (producer.as_ref().map(|it| it.1), request.options);
-        let (body, sent_after) = (sequence.map(|_| request.digest()), sent_after.filter(|_| once.is_none()));
+        let (sequence, Options { once, sent, .. }) = (producer.as_ref().map(|it| it.1), request.options);
+        let body = sequence.map(|_| request.digest());
+        let sent_after = sent.filter(|_| once.is_none()).map(|(Sent::After(at) | Sent::First(at))| at);
         let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
         match self.recall(&table, &envelope).await {
             Ok(Some(first)) => return Ok((first, Report::default())),

@@ -7,7 +7,7 @@
 //! Each refusal costs a live client a retry, so a request is refused only where harm is at stake. Making, changing and
 //! dropping an empty table never is, and neither is dropping the first table of a name that nobody has changed.
 //!
-//! A purge undoes the safekeeping of what went into the trash, and `RESUME EXPIRY` undoes a hold.
+//! Only peers of version 2 ask about a purge or `RESUME EXPIRY`. Later ones refuse those unless they have a date.
 
 use layout::{Snapshot, SqlView, TableId};
 
@@ -53,7 +53,10 @@ impl State {
                 }
                 let parts = views.into_iter().chain([*id]).map(|it| touched(&Subject::Parts(it)));
                 let changes = parts.chain([asked_for_again(id, name), self.remade(*id, sent_after)]);
-                Some((Subject::Parts(*id), self.latest_before_rows(changes, &[*id])?))
+                // A replacement is a change and rows at once.
+                let replaced = common.versions_of(*id).map(|version| version.at).max();
+                let replaced = replaced.filter(|&at| at > sent_after && common.gate.floor >= format::V3);
+                Some((Subject::Parts(*id), self.latest_before_rows(changes, &[*id]).max(replaced)?))
             }
             Undated::SetRetention { table, period } => {
                 let now = common.retentions.get(table).and_then(|retention| retention.period);

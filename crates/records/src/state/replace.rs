@@ -1,7 +1,8 @@
 //! Beginning a look-up table's draft, and putting it in the table's place. See [`crate::replaced`].
 //!
 //! A table has one draft at a time, and a replacement names its draft by id. So one that is late, or comes twice, finds
-//! that draft gone and changes nothing.
+//! that draft gone and changes nothing. A draft cannot have the rows that its table took after it was begun, so those fail
+//! the replacement.
 
 use layout::{Schema, Table, TableId, Type};
 
@@ -29,15 +30,38 @@ impl State {
         self.create_table(draft_name(id), schema)
     }
 
+    /// Whether the look-up table has taken rows since `made` got its name.
+    fn has_grown_since_making(&self, table: TableId, made: TableId) -> bool {
+        self.common.lookups.get(&table).is_some_and(|it| it.last_append >= self.common.dates[&made].made)
+    }
+
+    fn check_rows(&self, table: TableId, expected: Option<u64>) -> Result<(), Refusal> {
+        let rows = self.rows_of_lookup(table);
+        if expected.is_some_and(|expected| expected != rows) {
+            Err(Refusal::OtherRows { rows })
+        } else {
+            Ok(())
+        }
+    }
+
     pub(super) fn replace(&mut self, table: TableId, draft: TableId, rows: Option<u64>) -> Decision {
+        let is_strict = self.common.gate.floor >= format::V3;
+        // A repetition names the table's own id, and so does a slip. Only a slip can have another count.
+        if is_strict
+            && table == draft
+            && self.common.tables.contains_key(&table)
+            && !self.has_grown_since_making(table, table)
+        {
+            self.check_rows(table, rows)?;
+        }
         let old = self.common.tables.get(&table).filter(|_| self.draft_of(table) == Some(draft));
         let old = old.ok_or(Refusal::UnknownTable)?.clone();
-        if columns_of(&old) != columns_of(&self.common.tables[&draft]) {
+        if columns_of(&old) != columns_of(&self.common.tables[&draft])
+            || is_strict && self.has_grown_since_making(table, draft)
+        {
             return Err(Refusal::Outdated);
         }
-        if rows.is_some_and(|rows| rows != self.rows_of_lookup(draft)) {
-            return Err(Refusal::OtherRows { rows: self.rows_of_lookup(draft) });
-        }
+        self.check_rows(draft, rows)?;
         self.drop_dependents(draft, false)?;
         self.freed_names.note(draft_name(table), self.snapshot);
         self.change_common(CommonChange::Replaced { table, draft, at: self.snapshot });

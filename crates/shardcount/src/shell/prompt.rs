@@ -16,6 +16,8 @@ const HISTORY_FILE: &str = ".shardcount_history";
 const HISTORY_ENTRIES: usize = 1000;
 /// Nobody should wait long for a prompt for the sake of completion.
 const NAMES_TIMEOUT: Duration = Duration::from_secs(3);
+const IN_DOUBT: &str =
+    "stopped waiting; the statement may have taken effect or may yet, so look before you send it again";
 const HELP: &str =
     "End a statement with a semicolon. Tab completes, Ctrl-R searches the history, and Ctrl-C stops.
 \\d lists the tables, \\d TABLE describes one, and \\q leaves.";
@@ -72,7 +74,7 @@ async fn execute_until_stopped(client: &Client, args: &Args, statements: &[Strin
         tokio::select! {
             biased;
             // Dropping the request closes its connection, which stops the query on every peer.
-            _ = tokio::signal::ctrl_c() => return eprintln!(" stopped"),
+            _ = tokio::signal::ctrl_c() => return eprintln!(" {}", if script::is_query(sql) { "stopped" } else { IN_DOUBT }),
             outcome = execute(client, args, sql) => outcome.unwrap_or_else(|error| eprintln!("{}", printable_lines(&error.to_string()))),
         }
     }

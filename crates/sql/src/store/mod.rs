@@ -63,6 +63,10 @@ impl Target {
 }
 
 impl Store {
+    pub fn reads_tables(&self) -> bool {
+        self.query.reads_tables()
+    }
+
     /// Refuses all that can be refused before any peer has worked on the query.
     pub(crate) fn new(into: Destination, query: Query, tables: &dyn Tables) -> Result<Self, SqlError> {
         refuse_approximate(&query, &query.known_bounds())?;

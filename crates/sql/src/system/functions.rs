@@ -321,6 +321,8 @@ impl Rewriter<'_> {
             },
             // asyncpg turns off what is off already.
             ("set_config", setting) => {
+                // The snapshot that is shown may only be the last answer's, and then setting it would pin it.
+                let setting = setting.filter(|name| !name.eq_ignore_ascii_case("shardcount.snapshot"));
                 let now = setting.and_then(|setting| self.session.settings.get(&setting.to_lowercase()));
                 let wanted = arguments.get(1).and_then(|value| constant(value));
                 match now.filter(|&now| Some(now) == wanted.as_ref()) {
