@@ -17,7 +17,7 @@ use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use nix::sys::resource::{Resource, setrlimit};
-use nix::sys::signal::Signal;
+use nix::sys::signal::{SigSet, Signal};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
@@ -39,6 +39,8 @@ const MAX_CPU_SECONDS: u64 = 30;
 /// For a child that has been stopped, or gets no processor.
 const LONGEST_WAIT: Duration = Duration::from_secs(4 * MAX_CPU_SECONDS);
 const MAX_COMPLAINT_BYTES: u64 = 300;
+/// systemd and a terminal send these to all of a peer's processes. The child works on, as its peer does.
+const STOP_SIGNALS: [Signal; 4] = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGQUIT];
 const BATCH_ROWS: usize = 8192;
 const OUT_OF_MEMORY: &str = "out of memory";
 /// The libraries have no one error for reaching the limit on memory: some abort, some panic and some return.
@@ -77,6 +79,9 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
     };
     timeout(LONGEST_WAIT, async { tokio::try_join!(read_rows, read_complaint) }).await??;
     let (status, complaint) = (child.wait().await?, String::from_utf8_lossy(&complaint));
+    if STOP_SIGNALS.iter().any(|&signal| status.signal() == Some(signal as i32)) {
+        return Err(io::Error::other("it was told to stop"));
+    }
     let out_of_time = status.signal() == Some(Signal::SIGKILL as i32);
     let reason = match status.code() {
         Some(0) => return Ok(Ok(stream.into())),
@@ -162,6 +167,7 @@ pub fn convert_stdin() -> ! {
 }
 
 fn confine() -> io::Result<()> {
+    SigSet::from_iter(STOP_SIGNALS).thread_block()?;
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
     setrlimit(Resource::RLIMIT_CPU, MAX_CPU_SECONDS, MAX_CPU_SECONDS)?;
     Ok(setrlimit(Resource::RLIMIT_DATA, MAX_MEMORY_BYTES, MAX_MEMORY_BYTES)?)
