@@ -45,9 +45,8 @@ impl ArrowFile {
         has_magic.then(|| Self::open(file, bar.clone())).transpose()
     }
 
-    pub fn by_a_copy(mut input: impl Read) -> Result<Self> {
-        let copy = tempfile::tempfile().and_then(|mut file| io::copy(&mut input, &mut file).map(|_| file));
-        Self::open(copy.context("cannot copy it to a temporary file")?, ProgressBar::hidden())
+    pub fn by_a_copy(input: impl Read) -> Result<Self> {
+        Self::open(super::cut::temporary_copy(input)?, ProgressBar::hidden())
     }
 
     fn open(file: File, bar: ProgressBar) -> Result<Self> {

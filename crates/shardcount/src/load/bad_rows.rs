@@ -60,8 +60,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
-        match (body::decode(chunk.format, &body, &rules.reading).map(|rows| rules.first_closed(&rows)), some)
-        {
+        match (chunk.decode(&body, &rules.reading).map(|(rows, _)| rules.first_closed(&rows)), some) {
             (Ok(None), _) => {
                 fitting.extend_from_slice(&body[header.len()..]);
                 good.extend_from_slice(&body[header.len()..]);

@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
-use front::body::csv::{self, Remark, Remarks};
+use front::body::csv::{Remark, Remarks, part};
 use front::body::{self, BodyError, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
@@ -18,6 +18,7 @@ use super::digest;
 
 /// A chunk whose rows all fit the table.
 pub struct Checked {
+    /// As it is sent. None of its values has two readings.
     pub chunk: Chunk,
     pub rows: u64,
     /// See [`digest::of_text`]. Closed times can change before a load is resumed, so they have no part in it.
@@ -68,13 +69,9 @@ pub fn schema(columns: &[TableColumn]) -> anyhow::Result<SchemaRef> {
 }
 
 /// With `set_aside`, a chunk of text loses its bad rows instead, and any chunk loses those with closed times.
-pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
+pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
     let title_lines = chunk.layout.as_ref().map_or(0, |layout| layout.title_lines);
-    let decoded = match chunk.format {
-        body::Format::Csv => csv::decode_with_remarks(&chunk.body, &rules.reading),
-        format => body::decode(format, &chunk.body, &rules.reading).map(|rows| (rows, Remarks::new())),
-    };
-    match decoded {
+    match chunk.decode(&chunk.body, &rules.reading) {
         Ok((rows, mut remarks)) => {
             remarks.values_mut().for_each(|line| *line += chunk.skipped);
             remarks.extend((title_lines > 0).then_some((Remark::Title, title_lines + 1)));
@@ -87,6 +84,9 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
             let (rows, digest) = (rows.num_rows() as u64, digest::of_chunk(&chunk)?);
+            if let Some(spelling) = chunk.spelling.filter(|_| remarks.contains_key(&Remark::TwoReadings)) {
+                chunk.body = part::spelt_out(&chunk.body, &rules.reading, spelling.settled)?.into();
+            }
             Ok(Checked {
                 chunk,
                 rows,

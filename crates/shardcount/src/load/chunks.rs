@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::Pin;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use arrow::datatypes::SchemaRef;
 use client::ClosedTimes;
 use front::body::csv::Remark;
@@ -18,7 +18,9 @@ use super::bad_rows::BadRowsFiles;
 use super::check::{Checked, Rules, check};
 use super::cut::{self, Chunk, Format};
 use super::digest;
+use super::infer::Watch;
 use super::progress::Progress;
+use super::spelling::{self, Spelling};
 use crate::shell::render::printable;
 
 /// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
@@ -29,6 +31,8 @@ pub struct Unchecked {
     chunks: Peekable<BoxStream<'static, anyhow::Result<Chunk>>>,
     /// Of files without rows, which were passed over in the search for the first row.
     headers: Vec<Chunk>,
+    /// If the table's types were guessed from the first chunk.
+    pub watch: Option<Watch>,
     bar: ProgressBar,
 }
 
@@ -67,7 +71,7 @@ impl Unchecked {
         });
         let failure = stream::once(async { reader.await? }).filter_map(async |end| end.err().map(Err));
         let chunks = stream::poll_fn(move |context| queued.poll_recv(context)).map(Ok).chain(failure);
-        Ok(Self { chunks: chunks.boxed().peekable(), headers: Vec::new(), bar })
+        Ok(Self { chunks: chunks.boxed().peekable(), headers: Vec::new(), watch: None, bar })
     }
 
     pub async fn first(&mut self) -> anyhow::Result<&Chunk> {
@@ -81,7 +85,20 @@ impl Unchecked {
 
     pub fn checked_against(self, rules: Rules, bad_rows: Option<BadRowsFiles>) -> Chunks {
         let (set_aside, first_rules) = (bad_rows.is_some(), rules.clone());
-        let checks = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
+        let (reading, mut watch, mut latest) = (rules.reading.clone(), self.watch, None);
+        let surveys = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
+            let reading = reading.clone();
+            let survey = move |chunk| Chunk { spelling: Spelling::of(&chunk, &reading), ..chunk };
+            let surveying = spawn_blocking(move || chunk.map(survey));
+            async { surveying.await? }
+        });
+        let settled = surveys.buffered(CHECKED_AHEAD).map(move |chunk: anyhow::Result<Chunk>| {
+            let mut chunk = chunk?;
+            spelling::carry_on(&mut latest, &mut chunk)?;
+            watch.iter_mut().try_for_each(|watch| watch.check(&chunk))?;
+            anyhow::Ok(chunk)
+        });
+        let checks = settled.map(move |chunk| {
             let rules = rules.clone();
             let checking = spawn_blocking(move || {
                 let chunk: Chunk = chunk?;
@@ -142,10 +159,17 @@ impl Chunks {
         };
         let (first, rest) = whole.0.split(last + 1)?;
         let rest = match rest {
-            Some(rest) => Some(self.check(rest).await?),
+            Some(rest) => {
+                spelling::check_growth(&first, &rest, &self.rules.reading)?;
+                Some(self.check(rest).await?)
+            }
             None => None,
         };
-        Ok(Some((self.check(first).await?, rest)))
+        let first = self.check(first).await?;
+        // The rest is sent under the note of the whole, which vouches for every row that fits there.
+        let unfit = [&first].into_iter().chain(&rest).flat_map(|part| &part.1.unfit);
+        ensure!(unfit.eq(&whole.1.unfit), "{} has other bad rows in parts than as a whole", first.0.start());
+        Ok(Some((first, rest)))
     }
 
     async fn check(&mut self, chunk: Chunk) -> anyhow::Result<Ahead> {

@@ -1,7 +1,8 @@
 //! Cuts a file into the bodies of appends. Values are not looked at here.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,13 +15,14 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
-use front::body::csv::Layout;
-use front::body::{self, Compression};
+use front::body::csv::{Layout, Remarks, part};
+use front::body::{self, BodyError, Compression, Reading};
 use indicatif::ProgressBar;
 
 use super::arrow_file::{self, ArrowFile};
 use super::arrow_stream::ArrowStream;
 use super::lines::{self, record};
+use super::spelling::Spelling;
 
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
 pub const FULL_BODY: usize = 16 << 20;
@@ -60,6 +62,8 @@ pub struct Chunk {
     pub file: String,
     /// Of a CSV file.
     pub layout: Option<Layout>,
+    /// Of a CSV file, once its table is known.
+    pub spelling: Option<Spelling>,
     /// The body begins with so many lines of the file's header.
     pub header_lines: usize,
     /// The file's lines, or its rows if it has no lines, that come before the body's first row and are not the header.
@@ -78,6 +82,14 @@ impl Chunk {
             body::Format::Csv => "text/csv",
             body::Format::Ndjson => "application/x-ndjson",
             body::Format::Arrow => "application/vnd.apache.arrow.stream",
+        }
+    }
+
+    /// Reads its own body, or one that has only some of its rows.
+    pub fn decode(&self, body: &Bytes, reading: &Reading) -> Result<(RecordBatch, Remarks), BodyError> {
+        match self.spelling {
+            Some(spelling) => part::decode(body, reading, spelling.settled),
+            None => body::decode(self.format, body, reading).map(|rows| (rows, Remarks::new())),
         }
     }
 
@@ -179,8 +191,8 @@ pub fn cut(
     {
         return batches(&name, file, most_rows, sink);
     }
-    let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
+    let input = if piped { File::from(io::stdin().as_fd().try_clone_to_owned()?) } else { File::open(path)? };
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(input, bar)?);
     match format {
         Format::Csv => return lines::csv(&name, input, table, most_rows, sink),
         Format::Ndjson => return lines::json(&name, input, most_rows, sink),
@@ -192,15 +204,32 @@ pub fn cut(
     batches(&name, ArrowStream::open(input)?, most_rows, sink)
 }
 
-/// Compression is known by the first bytes, so it is found in a pipe as well.
-fn decompressed(mut input: impl Read + 'static) -> Result<Box<dyn Read>> {
+/// Compression is known by the first bytes, so it is found in a pipe as well. Its checksum comes last, so the input is
+/// unpacked twice: damage must show before any row is sent.
+fn decompressed(mut input: File, bar: &ProgressBar) -> Result<Box<dyn Read>> {
     let mut start = Vec::new();
-    input.by_ref().take(FIRST_BYTES).read_to_end(&mut start)?;
-    let (compression, input) = (Compression::of(&start), Cursor::new(start).chain(input));
-    Ok(match compression {
-        Some(compression) => compression.reader(BufReader::with_capacity(BUFFER_BYTES, input), WINDOW_LOG)?,
-        None => Box::new(input),
-    })
+    (&input).take(FIRST_BYTES).read_to_end(&mut start)?;
+    let Some(compression) = Compression::of(&start) else {
+        return Ok(Box::new(bar.wrap_read(Cursor::new(start).chain(input))));
+    };
+    let first = if input.metadata()?.is_file() {
+        input.stream_position()? - start.len() as u64
+    } else {
+        input = temporary_copy(Cursor::new(start).chain(input))?;
+        0
+    };
+    input.seek(SeekFrom::Start(first))?;
+    let packed = BufReader::with_capacity(BUFFER_BYTES, &input);
+    io::copy(&mut compression.reader(packed, WINDOW_LOG)?, &mut io::sink())?;
+    let checked = input.stream_position()? - first;
+    input.seek(SeekFrom::Start(first))?;
+    let packed = BufReader::with_capacity(BUFFER_BYTES, bar.wrap_read(input.take(checked)));
+    Ok(compression.reader(packed, WINDOW_LOG)?)
+}
+
+pub fn temporary_copy(mut input: impl Read) -> Result<File> {
+    let copy = tempfile::tempfile().and_then(|mut file| io::copy(&mut input, &mut file).map(|_| file));
+    copy.context("cannot copy it to a temporary file")
 }
 
 fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: Sink) -> Result<()> {
@@ -211,7 +240,15 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
     let mut finish = |writer: StreamWriter<Vec<u8>>, rows: usize| {
         let (format, body, skipped) = (body::Format::Arrow, writer.into_inner()?.into(), rows_before);
         rows_before += rows;
-        sink(Chunk { format, body, file: name.into(), layout: None, header_lines: 0, skipped })
+        sink(Chunk {
+            format,
+            body,
+            file: name.into(),
+            layout: None,
+            spelling: None,
+            header_lines: 0,
+            skipped,
+        })
     };
     let (mut writer, mut rows, mut expanded) = (start()?, 0, 0);
     for batch in reader {

@@ -86,7 +86,7 @@ fn cut(
         // A header without rows is checked too, since it may be rows that were taken for one.
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             let (body, file, layout) = (body.into(), name.into(), csv.cloned());
-            sink(Chunk { format, body, file, layout, header_lines, skipped })?;
+            sink(Chunk { format, body, file, layout, spelling: None, header_lines, skipped })?;
         }
         if rows == 0 {
             return Ok(());

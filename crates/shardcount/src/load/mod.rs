@@ -15,6 +15,7 @@ mod lines;
 mod progress;
 mod replace;
 mod send;
+mod spelling;
 
 use std::path::PathBuf;
 
@@ -154,7 +155,12 @@ async fn open(
 ) -> anyhow::Result<(Sender, Chunks)> {
     let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     let ignored = args.ignore.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+    // A resumed load replaces that file.
+    let bad_rows = args.bad_rows.as_ref().and_then(|path| path.canonicalize().ok());
+    ensure!(bad_rows.as_ref().is_none_or(|path| path.is_file()), "give --bad-rows a plain file");
     let files = args.files.iter().map(|path| {
+        let is_replaced = bad_rows.is_some() && path.canonicalize().ok() == bad_rows;
+        ensure!(!is_replaced, "{} is an input; give --bad-rows another file", path.display());
         let format = args.format.or_else(|| Format::of(path));
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
@@ -198,6 +204,7 @@ async fn table(
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;
             let table = client.table(name).await?;
+            chunks.watch = Some(infer::Watch::over(&table.columns));
             if table.columns.iter().all(|column| column.ty != "TIMESTAMP") {
                 eprintln!(
                     "Note: no column holds times such as 2027-01-04 09:15:00, so the table has no time column."

@@ -106,7 +106,8 @@ impl Sender {
         let refusal = || {
             format!(
                 "nothing was added, since the input has changed within the {furthest} appends that load {load} has made; \
-                 give the same files and --batch-rows as then, edited only after those rows, and the same table"
+                 give the same files and --batch-rows as then, edited only after those rows, and the same table. \
+                 Rows that were added must not change how the earlier dates and numbers are read"
             )
         };
         let (closed_times, mut missing) = (self.table.closed_times(&self.client).await?, Vec::new());

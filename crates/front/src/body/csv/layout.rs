@@ -33,7 +33,13 @@ impl Layout {
 
     /// Whether these first lines of a file are enough to find its header.
     pub fn is_evident(text: &str, table: Option<&Schema>) -> bool {
-        find(text, table).is_some()
+        // A header of one name may yet turn out to be a title.
+        let is_sure = |(above, separator)| {
+            let mut reader = Reader::new(text);
+            (0..above).for_each(|_| reader.skip_line());
+            filled(&fields(&mut reader, separator)).count() > 1 || reader.rest.contains(char::is_alphanumeric)
+        };
+        find(text, table).is_some_and(is_sure)
     }
 
     /// Without a table, the header is the first line of several fields that has as many as the next line.
@@ -76,7 +82,7 @@ fn find(text: &str, table: Option<&Schema>) -> Option<Found> {
     let (mut reader, mut above) = (Reader::new(text), Vec::new());
     while above.len() < Layout::LINES_SEARCHED && !reader.rest.is_empty() {
         let separator = if table.is_some() { by_names(&reader, table) } else { by_width(&reader) };
-        if let Some(separator) = separator {
+        if let Some(separator) = separator.filter(|&it| !is_above_a_wider_header(&reader, it, table)) {
             let width = fields(&mut reader, separator).len();
             let is_title = |line: &mut Reader| is_title(&fields(line, separator), width);
             return above.iter_mut().all(is_title).then_some((above.len(), separator));
@@ -85,6 +91,20 @@ fn find(text: &str, table: Option<&Schema>) -> Option<Found> {
         reader.skip_line();
     }
     None
+}
+
+/// Whether this line has one value, and the next that has any names several columns.
+fn is_above_a_wider_header(line: &Reader, separator: u8, table: Option<&Schema>) -> bool {
+    let mut reader = line.clone();
+    if filled(&fields(&mut reader, separator)).count() > 1 {
+        return false;
+    }
+    let mut below = reader.rest.lines().take(Layout::LINES_SEARCHED);
+    let next = below.find(|line| line.contains(char::is_alphanumeric)).unwrap_or_default();
+    SEPARATORS.into_iter().any(|separator| {
+        let names = fields(&mut Reader::new(next), separator);
+        filled(&names).filter(|(_, name)| is_column(table, name)).count() > 1
+    })
 }
 
 /// The separator with which this line names only columns, or else the most.
@@ -106,7 +126,10 @@ fn by_width(line: &Reader) -> Option<u8> {
         let mut reader = line.clone();
         let names = fields(&mut reader, separator);
         while reader.end_line() {}
-        filled(&names).count() > 1 && fields(&mut reader, separator).len() == names.len()
+        let next = fields(&mut reader, separator);
+        // If only the rows end in a separator, the first of them must not be taken for the header.
+        filled(&names).count() > 1
+            && next.get(names.len()..).is_some_and(|more| filled(more).next().is_none())
     })
 }
 

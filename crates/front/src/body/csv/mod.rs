@@ -6,6 +6,7 @@
 
 mod fields;
 mod layout;
+pub mod part;
 mod records;
 mod saved;
 mod spelling;
@@ -19,28 +20,18 @@ pub use spelling::{Conventions, Kind, is_missing};
 
 use super::column::Value;
 use super::rows::Rows;
-use super::{BodyError, Flaw, Place, Reading, as_text, newlines};
+use super::{BodyError, Flaw, Place, Reading, newlines};
 
 const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
+const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     match plain(text, reading, room) {
-        Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, room)?.0),
+        Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, None, room)?.0),
         outcome => outcome,
     }
-}
-
-/// The rows that [`super::decode`] gives, and what a person should be told about them.
-pub fn decode_with_remarks(body: &[u8], reading: &Reading) -> Result<(RecordBatch, Remarks), BodyError> {
-    let text = as_text(body)?;
-    if !records::may_have_odd_lines(text)
-        && let Ok(rows) = plain(text, reading, usize::MAX)
-    {
-        return Ok((rows, Remarks::new()));
-    }
-    saved::decode(text, reading, usize::MAX)
 }
 
 fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
@@ -50,8 +41,12 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
         let name = (!reader.line_ended).then(|| reader.field(b',', false))?;
         Some(name.and_then(|name| name.ok_or(UNNAMED)).map_err(|flaw| blame_position(1, position, flaw)))
     });
-    let header = rows.header(names, Place::Line(1))?;
+    let mut written = Vec::new();
+    let header = rows.header(names.inspect(|name| written.extend(name.iter().cloned())), Place::Line(1))?;
     let last = header.given.len() - 1;
+    if last == 0 && Layout::of(text, Some(&reading.schema)).is_ok_and(|layout| layout.title_lines > 0) {
+        return Err(blame_position(1, 0, Flaw::NoHeader));
+    }
 
     while !reader.rest.is_empty() {
         // With one column a blank line is a NULL.
@@ -59,6 +54,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             continue;
         }
         let place = Place::Line(reader.line);
+        let mut is_header = last > 0;
         rows.admit(1)?;
         for (position, &column) in header.given.iter().enumerate() {
             let field = reader.field(b',', false).map_err(|flaw| rows.blame(place, column, flaw))?;
@@ -66,12 +62,21 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
                 return Err(rows.blame(place, column, if reader.line_ended { TOO_FEW } else { TOO_MANY }));
             }
             rows.push(place, column, field.as_deref().map_or(Value::Null, Value::Text))?;
+            is_header = is_header && repeats(field.as_deref(), &written[position]);
+        }
+        if is_header {
+            return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));
         }
         for &column in &header.absent {
             rows.push(place, column, Value::Null)?;
         }
     }
     Ok(rows.finish())
+}
+
+/// A file that was joined to another still begins with its byte order mark.
+fn repeats(field: Option<&str>, name: &str) -> bool {
+    field.is_some_and(|field| field.strip_prefix('\u{feff}').map_or(field, |it| it.trim_matches('"')) == name)
 }
 
 /// For a field that belongs to no column. `position` counts from 0.

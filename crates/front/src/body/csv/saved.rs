@@ -3,16 +3,16 @@
 //! A line is passed over only if it both looks like no row and could not be stored as one. Text is respelt only for a
 //! column that is not a `VARCHAR`.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::collections::BTreeMap;
 use std::fmt;
 
 use arrow::array::RecordBatch;
 
 use super::fields::filled;
-use super::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
+use super::{Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats};
 use crate::body::column::Value;
-use crate::body::rows::Rows;
+use crate::body::rows::{Header, Rows};
 use crate::body::{BodyError, Flaw, Place, Reading, newlines};
 
 /// What was made of a line that is not a plain row.
@@ -26,6 +26,7 @@ pub enum Remark {
     EmptySkipped,
     EmptyStored,
     Missing,
+    TwoReadings,
 }
 
 /// Each with the first line that it applies to.
@@ -42,30 +43,62 @@ impl fmt::Display for Remark {
             Self::EmptySkipped => "an empty row is skipped",
             Self::EmptyStored => "an empty row is stored as NULLs, since no column is NOT NULL",
             Self::Missing => "a word for a missing value, such as n/a, is stored as NULL",
+            Self::TwoReadings => "a date or number with two readings is read as the file's others are",
         })
     }
 }
 
-pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch, Remarks), BodyError> {
-    let layout = Layout::of(text, Some(&reading.schema))?;
-    let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
-    let header = rows.header(layout.names.iter().map(Ok), Place::Line(layout.title_lines + 1))?;
-    let columns: Vec<_> = header.given.iter().map(|&column| reading.schema.fields().get(column)).collect();
-    let kinds: Vec<_> =
-        columns.iter().map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
-    let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
+/// A body whose header has been matched with the table.
+pub struct Body<'a> {
+    text: &'a str,
+    layout: Layout,
+    header: Header,
+    /// For each name of the header.
+    pub kinds: Vec<Kind>,
+}
 
-    let (records, mut remarks) = (Records::new(text, &layout), Remarks::new());
-    let mut remark = |remark, line| _ = remarks.entry(remark).or_insert(line);
-    // It takes a pass over the body, which only a value with two readings needs.
-    let conventions = LazyCell::new(|| {
-        let mut conventions = Conventions::new(layout.separator);
-        for record in records.clone().filter(|record| record.shape == Shape::Row) {
-            filled(&record.fields).for_each(|(position, value)| conventions.learn(kinds[position], value));
+impl<'a> Body<'a> {
+    pub fn of(text: &'a str, reading: &Reading) -> Result<Self, BodyError> {
+        let layout = Layout::of(text, Some(&reading.schema))?;
+        let place = Place::Line(layout.title_lines + 1);
+        let header = Rows::new(reading, 0, 0).header(layout.names.iter().map(Ok), place)?;
+        let columns = header.given.iter().map(|&column| reading.schema.fields().get(column));
+        let kinds = columns.map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
+        Ok(Self { text, layout, header, kinds })
+    }
+
+    pub fn records(&self) -> Records<'_> {
+        Records::new(self.text, &self.layout)
+    }
+
+    pub fn conventions(&self) -> Conventions {
+        let mut conventions = Conventions::new(self.layout.separator);
+        for record in self.records().filter(|record| record.shape == Shape::Row) {
+            filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
         }
         conventions
-    });
-    for Record { line, fields, shape } in records.clone() {
+    }
+}
+
+/// Without the conventions of a `file`, the text is read by its own.
+pub fn decode(
+    text: &str,
+    reading: &Reading,
+    file: Option<Conventions>,
+    room: usize,
+) -> Result<(RecordBatch, Remarks), BodyError> {
+    let body = Body::of(text, reading)?;
+    let Body { layout, header, kinds, .. } = &body;
+    let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
+    let columns: Vec<_> = header.given.iter().map(|&column| reading.schema.fields().get(column)).collect();
+    let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
+
+    let mut remarks = Remarks::new();
+    let mut remark = |remark, line| _ = remarks.entry(remark).or_insert(line);
+    // It takes a pass over the body, which only a value with two readings needs.
+    let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
+    let first_unclear = Cell::new(None);
+    for Record { line, fields, shape } in body.records() {
         let place = Place::Line(line);
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
@@ -78,6 +111,11 @@ pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch
             Shape::Summary => Some(Remark::TotalsSkipped),
             Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),
             Shape::Header if !header_fits => Some(Remark::HeaderSkipped),
+            _ if fields.len() > 1
+                && fields.iter().zip(&layout.names).all(|(it, name)| repeats(it.as_deref(), name)) =>
+            {
+                return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));
+            }
             Shape::Empty
                 if (0..fields.len())
                     .any(|at| is_null(at) && columns[at].is_some_and(|it| !it.is_nullable())) =>
@@ -97,7 +135,7 @@ pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch
             _ => {}
         }
         rows.admit(1)?;
-        for ((field, &column), &kind) in fields.iter().zip(&header.given).zip(&kinds) {
+        for ((field, &column), &kind) in fields.iter().zip(&header.given).zip(kinds) {
             let respelt;
             let value = match field.as_deref() {
                 None => Value::Null,
@@ -108,7 +146,10 @@ pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch
                     Value::Null
                 }
                 Some(text) => {
-                    let outcome = kind.respell(text.trim(), || *conventions);
+                    let outcome = kind.respell(text.trim(), || {
+                        first_unclear.set(first_unclear.get().or(Some(line)));
+                        *conventions
+                    });
                     respelt = outcome.map_err(|flaw| rows.blame(place, column, flaw))?;
                     Value::Text(&respelt)
                 }
@@ -119,5 +160,6 @@ pub fn decode(text: &str, reading: &Reading, room: usize) -> Result<(RecordBatch
             rows.push(place, column, Value::Null)?;
         }
     }
+    remarks.extend(first_unclear.get().map(|line| (Remark::TwoReadings, line)));
     Ok((rows.finish(), remarks))
 }

@@ -1,7 +1,7 @@
 //! Numbers and dates whose spelling depends on the country.
 //!
-//! `9,5` and `13/01/2027` have one reading. `1,234` and `01/02/2027` have two, and are refused unless the body's other
-//! values all keep to one of them.
+//! `9,5` and `13/01/2027` have one reading. `1,234` and `01/02/2027` have two, and are refused unless the other values
+//! of the body, or of the file so far, all keep to one of them.
 
 use std::borrow::Cow;
 
@@ -52,6 +52,10 @@ impl Kind {
         self.readings(value).iter().flatten().any(|plain| plain != value)
     }
 
+    pub(super) fn has_two_readings(self, value: &str) -> bool {
+        matches!(self.readings(value), [Some(first), Some(second)] if first != second)
+    }
+
     /// The plain form of a value. One that has no reading stays as it is.
     pub fn respell(self, value: &str, conventions: impl Fn() -> Conventions) -> Result<Cow<'_, str>, Flaw> {
         Ok(match self.readings(value) {
@@ -74,17 +78,19 @@ impl Kind {
     }
 }
 
-/// Which of the two readings a body's values have needed.
+/// Which of the two readings some rows' values have needed.
 #[derive(Clone, Copy)]
 pub struct Conventions {
     separator: u8,
     numbers: [bool; 2],
     dates: [bool; 2],
+    /// Whether a number such as `1.234` is among the values.
+    has_unclear_point: bool,
 }
 
 impl Conventions {
     pub fn new(separator: u8) -> Self {
-        Self { separator, numbers: [false; 2], dates: [false; 2] }
+        Self { separator, numbers: [false; 2], dates: [false; 2], has_unclear_point: false }
     }
 
     pub fn learn(&mut self, kind: Kind, value: &str) {
@@ -92,8 +98,26 @@ impl Conventions {
         match kind.readings(value) {
             [Some(_), None] => needed[0] = true,
             [None, Some(_)] => needed[1] = true,
-            _ => {}
+            [Some(_), Some(_)] => self.has_unclear_point |= kind == Kind::Number && value.contains('.'),
+            [None, None] => {}
         }
+    }
+
+    /// Of these rows and of `later` ones together. `None` if that would give one of these rows another value.
+    pub fn followed_by(self, later: Self) -> Option<Self> {
+        let either = |one: [bool; 2], other: [bool; 2]| [one[0] || other[0], one[1] || other[1]];
+        let both = Self {
+            separator: self.separator,
+            numbers: either(self.numbers, later.numbers),
+            dates: either(self.dates, later.dates),
+            has_unclear_point: self.has_unclear_point || later.has_unclear_point,
+        };
+        let turns = (self.has_decimal_points(), both.has_decimal_points()) == (Ok(true), Ok(false));
+        (!(turns && self.has_unclear_point)).then_some(both)
+    }
+
+    pub(super) fn has_decimal_points(self) -> Result<bool, Flaw> {
+        self.prefers_first(Kind::Number, "1.234")
     }
 
     fn prefers_first(self, kind: Kind, value: &str) -> Result<bool, Flaw> {

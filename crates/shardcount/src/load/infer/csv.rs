@@ -1,13 +1,16 @@
 //! Guesses the columns of CSV, which it reads with the code that a peer uses.
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Result, bail, ensure};
+use front::body::Flaw;
 use front::body::csv::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
-use front::body::{Flaw, text};
 use itertools::Itertools;
 
 use super::Columns;
 use super::columns::Tally;
 use super::guess::Guess;
+use super::watch::Spellings;
 use crate::load::cut::Chunk;
 
 pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Columns> {
@@ -16,10 +19,11 @@ pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Column
     let records = Records::new(&text, layout).map(|it| Record { line: it.line + chunk.skipped, ..it });
     let records = records.collect_vec();
     let mut rows = records.iter().filter(|record| record.shape == Shape::Row).collect_vec();
-    let (guess_of, mut tallies) = (guesser(&rows, layout), Vec::new());
+    let (guesser, mut tallies) = (Guesser::new(&rows, layout), Vec::new());
+    let guess_of = |row: &Record, at| guesser.guess(value(row, at), at);
     tallies.resize_with(layout.names.len(), Tally::default);
     let count = |tallies: &mut [Tally], row: &Record| {
-        tallies.iter_mut().enumerate().for_each(|(at, tally)| tally.add(guess_of(value(row, at)), row.line));
+        tallies.iter_mut().enumerate().for_each(|(at, tally)| tally.add(guess_of(row, at), row.line));
     };
     rows.iter().for_each(|row| count(&mut tallies, row));
 
@@ -35,26 +39,28 @@ pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Column
     labelled.iter().for_each(|row| count(&mut tallies, row));
     rows.extend(labelled);
 
-    let name_fits = |(name, tally): (&String, &Tally)| {
+    let name_fits = |(at, (name, tally)): (usize, (&String, &Tally))| {
         let kind = Some(tally.majority().0.kind()).filter(|&kind| kind != Kind::Text)?;
-        Some(guess_of(name).ok().is_none_or(|guess| guess == Guess::Nothing || guess.kind() == kind))
+        Some(guesser.guess(name, at).ok().is_none_or(|guess| guess == Guess::Nothing || guess.kind() == kind))
     };
     ensure!(
-        layout.names.iter().zip(&tallies).filter_map(name_fits).min() != Some(true),
+        layout.names.iter().zip(&tallies).enumerate().filter_map(name_fits).min() != Some(true),
         "its first line looks like a row; add a header that names the columns, or create the table yourself"
     );
 
     let mut columns = Columns::new();
     for (at, (name, tally)) in layout.names.iter().zip(&tallies).enumerate() {
+        let mut spellings = Spellings::of_at_most(rows.len());
+        let mut merges = |row: &&Record| spellings.merges(value(row, at), guesser.of_file);
         let guess = match tally.choose(name, set_aside)? {
-            Guess::Double if would_merge(&rows, at) => Guess::Text,
+            Guess::Double if rows.iter().any(&mut merges) => Guess::Text,
             guess => guess,
         };
         columns.push((name.clone(), guess.name().into()));
     }
     // A spreadsheet's empty rows are skipped only by a table that cannot hold a row of NULLs.
     if records.iter().any(|record| record.shape == Shape::Empty) {
-        let is_full = |&at: &usize| rows.iter().all(|row| guess_of(value(row, at)) != Ok(Guess::Nothing));
+        let is_full = |&at: &usize| rows.iter().all(|row| guess_of(row, at) != Ok(Guess::Nothing));
         if let Some(at) = (0..columns.len()).sorted_by_key(|&at| is_text[at]).find(is_full) {
             columns[at].1 += " NOT NULL";
         }
@@ -62,34 +68,62 @@ pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Column
     Ok(columns)
 }
 
-fn value<'a>(row: &'a Record, position: usize) -> &'a str {
+pub fn value<'a>(row: &'a Record, position: usize) -> &'a str {
     row.fields[position].as_deref().unwrap_or_default().trim()
 }
 
-fn guesser(rows: &[&Record], layout: &Layout) -> impl Fn(&str) -> Result<Guess, Flaw> + use<> {
-    let (mut conventions, has_commas) = (Conventions::new(layout.separator), layout.separator == b',');
-    for value in rows.iter().flat_map(|row| row.fields.iter().flatten()) {
-        conventions.learn(Kind::Time, value.trim());
-        if !has_commas {
-            conventions.learn(Kind::Number, value.trim());
-        }
-    }
-    move |value| {
-        let number = Kind::Number.respell(value, || conventions)?;
-        match value {
-            _ if is_missing(value) => Ok(Guess::Nothing),
-            // It may as well be a telephone number, or a list such as "80,443".
-            _ if value.starts_with('+') => Ok(Guess::of_bare(value)),
-            _ if has_commas && number != value && value.contains([',', ' ']) => {
-                Err(Flaw::Expected("a number without commas or spaces; write it so"))
-            }
-            _ => Ok(Guess::of_bare(&Kind::Time.respell(&number, || conventions)?)),
-        }
-    }
+/// `192.168.178.100` also reads as a number with points between its thousands.
+pub fn is_address(value: &str) -> bool {
+    value.parse::<Ipv4Addr>().is_ok()
 }
 
-/// Whether any number of this column is spelt in two ways.
-fn would_merge(rows: &[&Record], position: usize) -> bool {
-    let spellings = rows.iter().map(|row| value(row, position)).unique();
-    !spellings.flat_map(text::double).map(|double| (double + 0.0).to_bits()).all_unique()
+struct Guesser {
+    has_commas: bool,
+    /// A column of text has no say in these.
+    of_file: Conventions,
+    of_columns: Vec<Conventions>,
+}
+
+impl Guesser {
+    fn new(rows: &[&Record], layout: &Layout) -> Self {
+        let (none, has_commas) = (Conventions::new(layout.separator), layout.separator == b',');
+        let unlearnt = Self { has_commas, of_file: none, of_columns: vec![none; layout.names.len()] };
+        let (mut of_file, mut of_columns) = (none, unlearnt.of_columns.clone());
+        for (at, of_column) in of_columns.iter_mut().enumerate() {
+            let values = || rows.iter().map(move |row| value(row, at));
+            let kinds = values().filter_map(|value| match unlearnt.guess(value, at) {
+                Ok(Guess::Nothing) => None,
+                Ok(guess) => Some(guess.kind()),
+                Err(Flaw::DayOrMonth) => Some(Kind::Time),
+                Err(_) => Some(Kind::Number),
+            });
+            let kinds = kinds.collect_vec();
+            let leads = |kind: &Kind| 2 * kinds.iter().filter(|&it| it == kind).count() > kinds.len();
+            let Some(kind) = [Kind::Time, Kind::Number].into_iter().find(leads) else { continue };
+            for value in values().filter(|value| kind == Kind::Time || !has_commas && !is_address(value)) {
+                of_file.learn(kind, value);
+                of_column.learn(kind, value);
+            }
+        }
+        Self { has_commas, of_file, of_columns }
+    }
+
+    fn guess(&self, value: &str, position: usize) -> Result<Guess, Flaw> {
+        let number = Kind::Number.respell(value, || self.of_file)?;
+        // Another column only seems to hold numbers: `10,20` may be a list. That must not multiply this one by 1,000.
+        if Kind::Number.respell(value, || self.of_columns[position]).is_ok_and(|alone| alone != number) {
+            return Err(Flaw::DecimalsOrThousands);
+        }
+        match value {
+            _ if is_missing(value) => Ok(Guess::Nothing),
+            _ if is_address(value) => Ok(Guess::Text),
+            // It may as well be a telephone number, a version, or a list such as "80,443".
+            _ if value.starts_with('+') => Ok(Guess::of_bare(value)),
+            _ if self.has_commas && number != value && value.contains([',', ' ']) => {
+                Err(Flaw::Expected("a number without commas or spaces; write it so"))
+            }
+            _ if self.has_commas && number != value && value.matches('.').count() > 1 => Ok(Guess::Text),
+            _ => Ok(Guess::of_bare(&Kind::Time.respell(&number, || self.of_file)?)),
+        }
+    }
 }

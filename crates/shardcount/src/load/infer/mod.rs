@@ -6,6 +6,7 @@
 mod columns;
 mod csv;
 mod guess;
+mod watch;
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ use front::body::{self, Flaw, text};
 use guess::Guess;
 use itertools::Itertools;
 use serde_json::value::RawValue;
+pub use watch::Watch;
 
 use super::cut::Chunk;
 
