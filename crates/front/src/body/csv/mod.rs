@@ -1,6 +1,6 @@
 //! CSV: RFC 4180, and the forms in which people and spreadsheets save it.
 //!
-//! A body is first read as plain RFC 4180, straight into the columns. Only a body which that refuses is read again, by
+//! A body is first read as plain RFC 4180, straight into the columns. Only a body which that refuses, or that may end with totals, is read by
 //! [`saved`]. So the other forms cost a clean body no time, and cannot change what it stores. The second reading gives a
 //! plain row the values that the first would, so a file may be cut into appends at any row.
 
@@ -10,6 +10,7 @@ pub mod part;
 mod records;
 mod saved;
 mod spelling;
+mod sums;
 
 use arrow::array::RecordBatch;
 use fields::Reader;
@@ -28,6 +29,9 @@ const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    if records::may_end_with_totals(text) {
+        return Ok(saved::decode(text, reading, None, room)?.0);
+    }
     match plain(text, reading, room) {
         Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, None, room)?.0),
         outcome => outcome,

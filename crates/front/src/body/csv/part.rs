@@ -23,6 +23,7 @@ pub fn decode(
 ) -> Result<(RecordBatch, Remarks), BodyError> {
     let text = as_text(body)?;
     if file.has_decimal_points() == Ok(true)
+        && !file.sums.has_totals
         && !records::may_have_odd_lines(text)
         && let Ok(rows) = plain(text, reading, usize::MAX)
     {

@@ -111,9 +111,13 @@ pub fn may_have_odd_lines(text: &str) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
     let has = |part: &str| memmem::find(rows.as_bytes(), part.as_bytes()).is_some();
     let empty: String = ["\n"].into_iter().chain(header.matches(',')).collect();
-    let last = rows.trim_end().rsplit('\n').next().unwrap_or_default();
     has(header.trim_end())
         || has(&format!("{empty}\n"))
         || has(&format!("{empty}\r"))
-        || last.split(',').any(|field| is_label_of_totals(field.trim_matches('"')))
+        || may_end_with_totals(rows)
+}
+
+pub fn may_end_with_totals(text: &str) -> bool {
+    let last = text.trim_end_matches([',', ' ', '\r', '\n']).rsplit('\n').next().unwrap_or_default();
+    last.split(',').any(|field| is_label_of_totals(field.trim().trim_matches('"')))
 }

@@ -10,6 +10,7 @@ use std::fmt;
 use arrow::array::RecordBatch;
 
 use super::fields::filled;
+use super::sums::{Sums, is_labelled};
 use super::{Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats};
 use crate::body::column::Value;
 use crate::body::rows::{Header, Rows};
@@ -72,10 +73,14 @@ impl<'a> Body<'a> {
     }
 
     pub fn conventions(&self) -> Conventions {
-        let mut conventions = Conventions::new(self.layout.separator);
-        for record in self.records().filter(|record| record.shape == Shape::Row) {
-            filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
+        let (mut conventions, mut sums) = (Conventions::new(self.layout.separator), Sums::default());
+        for record in self.records() {
+            if record.shape == Shape::Row {
+                filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
+            }
+            sums.add(&record, &self.kinds, &conventions);
         }
+        conventions.sums = sums;
         conventions
     }
 }
@@ -95,10 +100,12 @@ pub fn decode(
 
     let mut remarks = Remarks::new();
     let mut remark = |remark, line| _ = remarks.entry(remark).or_insert(line);
-    // It takes a pass over the body, which only a value with two readings needs.
+    // It takes a pass over the body, which only a value with two readings or a label of totals needs.
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
     let first_unclear = Cell::new(None);
-    for Record { line, fields, shape } in body.records() {
+    for record in body.records() {
+        let is_totals = is_labelled(&record, kinds) && conventions.sums.has_totals;
+        let Record { line, fields, shape } = record;
         let place = Place::Line(line);
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
@@ -107,6 +114,10 @@ pub fn decode(
                 let flaw =
                     Flaw::Expected("a value, since a line of only dashes may be a row or part of the header");
                 return Err(rows.blame(place, header.given[0], flaw));
+            }
+            Shape::Totals(position) if is_totals => {
+                let flaw = Flaw::Expected("a row, but this line has the totals of the rows above it");
+                return Err(rows.blame(place, header.given[position], flaw));
             }
             Shape::Summary => Some(Remark::TotalsSkipped),
             Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),

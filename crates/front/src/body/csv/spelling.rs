@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use arrow::datatypes::DataType;
 
+use super::sums::Sums;
 use crate::body::{Flaw, text};
 
 const MISSING: [&str; 7] = ["n/a", "na", "#n/a", "null", "none", "\\n", "-"];
@@ -78,7 +79,7 @@ impl Kind {
     }
 }
 
-/// Which of the two readings some rows' values have needed.
+/// Which of the two readings some rows' values have needed, and whether `Total` among them means totals.
 #[derive(Clone, Copy)]
 pub struct Conventions {
     separator: u8,
@@ -86,11 +87,18 @@ pub struct Conventions {
     dates: [bool; 2],
     /// Whether a number such as `1.234` is among the values.
     has_unclear_point: bool,
+    pub(super) sums: Sums,
 }
 
 impl Conventions {
     pub fn new(separator: u8) -> Self {
-        Self { separator, numbers: [false; 2], dates: [false; 2], has_unclear_point: false }
+        Self {
+            separator,
+            numbers: [false; 2],
+            dates: [false; 2],
+            has_unclear_point: false,
+            sums: Sums::default(),
+        }
     }
 
     pub fn learn(&mut self, kind: Kind, value: &str) {
@@ -111,6 +119,7 @@ impl Conventions {
             numbers: either(self.numbers, later.numbers),
             dates: either(self.dates, later.dates),
             has_unclear_point: self.has_unclear_point || later.has_unclear_point,
+            sums: self.sums.followed_by(later.sums),
         };
         let turns = (self.has_decimal_points(), both.has_decimal_points()) == (Ok(true), Ok(false));
         (!(turns && self.has_unclear_point)).then_some(both)

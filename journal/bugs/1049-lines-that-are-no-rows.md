@@ -1,0 +1,14 @@
+# 1049. A line of totals, a repeated header or a title was stored as rows
+
+**Partly fixed.** An independent tester of the listeners and of `load`, and a review of the project's documents, found it.
+
+**How it showed.** `Total,3` doubled a sum. A header in a table of text became a row. Under the title `Alarm`, whole lines were stored in the column `alarm`.
+
+**Cause.** Whatever fitted the table was a row, and the first line that named a column was the header.
+
+**Fix.** A line of one value is a title if the next names several columns. An exact copy of the header is refused. So is a labelled line that has the sum of the rows above it, also across a load's appends. Refusing by the label alone was rejected, since `Total` and `sum` are real values.
+Still stored: totals that are rounded or otherwise labelled, and `,,`, which the interface defines as a row of NULLs.
+
+**Cost.** A true row that looks so needs NDJSON or Arrow.
+
+**Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`, whose case `only_commas` still fails.
