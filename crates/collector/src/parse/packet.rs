@@ -8,6 +8,9 @@ use super::short;
 use crate::record::Flow;
 
 const MPLS: [EtherType; 2] = [EtherType(0x8847), EtherType(0x8848)];
+const PPPOE_SESSION: EtherType = EtherType(0x8864);
+/// PPP's numbers for IPv4 and IPv6.
+const IP_IN_PPP: [u16; 2] = [0x21, 0x57];
 /// Of a frame's bytes, at most so many are headers below IP, labels and padding.
 const MOST_AROUND_IP: u64 = 128;
 const IPV6_HEADER: u64 = 40;
@@ -30,6 +33,10 @@ pub fn read(layer: Layer, bytes: &[u8], frame_length: Option<u64>, flow: &mut Fl
     flow.vlan = flow.vlan.or(packet.vlan_ids().first().map(|id| id.value()));
     if let Some(labelled) = packet.ether_payload().filter(|it| MPLS.contains(&it.ether_type)) {
         return read(Layer::Mpls, labelled.payload, frame_length, flow);
+    }
+    if let Some(session) = packet.ether_payload().filter(|it| it.ether_type == PPPOE_SESSION) {
+        short(session.payload, 6).filter(|protocol| IP_IN_PPP.contains(protocol))?;
+        return read(Layer::Ip, &session.payload[8..], frame_length, flow);
     }
     let (ip, transport) = (packet.net.as_ref()?, packet.ip_payload()?);
     (flow.src_ip, flow.dst_ip) = addresses(ip).unzip();

@@ -151,7 +151,7 @@ impl Sample {
             Flow { in_interface, out_interface, sampling, packets: Some(sampling.into()), ..Flow::default() };
         let [came_in, went_out] = self.interfaces.map(|it| it.is_some() && it == self.sampled_at);
         flow.is_egress = (came_in != went_out).then_some(went_out);
-        let mut length = None;
+        let (mut length, mut frame_length, mut ip_length) = (None, None, None);
         for record in self.records {
             match record.flow_data {
                 FlowData::SampledHeader(sampled) => {
@@ -164,19 +164,23 @@ impl Sample {
                     };
                     packet::read(layer, &sampled.header, length.map(u64::from), &mut flow);
                 }
+                FlowData::SampledEthernet(frame) => frame_length = Some(frame.length),
                 FlowData::SampledIpv4(ip) => {
                     flow.tos = ip.tos.try_into().ok();
-                    length = length.or(Some(ip.length));
+                    ip_length = Some(ip.length);
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
                 FlowData::SampledIpv6(ip) => {
                     flow.tos = ip.priority.try_into().ok();
-                    length = length.or(Some(ip.length));
+                    ip_length = Some(ip.length);
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
-                FlowData::ExtendedSwitch(switch) => flow.vlan = switch.src_vlan.try_into().ok(),
+                FlowData::ExtendedSwitch(switch) => {
+                    let vlan = switch.src_vlan.try_into().ok();
+                    flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
+                }
                 FlowData::ExtendedRouter(route) => {
                     flow.next_hop = match route.next_hop {
                         Address::IPv4(address) => Some(address.into()),
@@ -186,13 +190,14 @@ impl Sample {
                 }
                 FlowData::ExtendedGateway(route) => {
                     let last = route.dst_as_path.iter().flat_map(|segment| &segment.path).next_back();
-                    // The path to a destination in the router's own AS is empty.
-                    (flow.src_asn, flow.dst_asn) =
-                        (Some(route.src_as), Some(*last.unwrap_or(&route.as_number)));
+                    // A route within the router's own AS has an empty path, and so no AS at its end.
+                    flow.src_asn = Some(if route.src_as == 0 { route.as_number } else { route.src_as });
+                    flow.dst_asn = Some(*last.unwrap_or(&route.as_number));
                 }
                 _ => {}
             }
         }
+        let length = length.or(frame_length.filter(|&length| length > 0)).or(ip_length);
         flow.bytes = length.map(|length| rate.scale(length.into())).transpose()?;
         Ok(flow)
     }
