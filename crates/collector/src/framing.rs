@@ -1,6 +1,7 @@
 //! Cuts a TCP stream into syslog messages, as RFC 6587 describes: each has its length in front, or ends at a newline or a NUL.
 //!
 //! The first message shows which of those two its sender uses. The other then ends a message only before a priority.
+//! A run of NULs is a hole in a file, and shows nothing.
 
 use std::io;
 
@@ -32,6 +33,12 @@ pub async fn next(
     stream: &mut (impl AsyncBufRead + Unpin),
     framing: &mut Framing,
 ) -> io::Result<Option<Frame>> {
+    while let hole @ 1.. = stream.fill_buf().await?.iter().take_while(|&&byte| byte == 0).count() {
+        stream.consume(hole);
+        if *framing == Framing::Nuls {
+            *framing = Framing::Unknown;
+        }
+    }
     if stream.fill_buf().await?.is_empty() {
         return Ok(None);
     }
@@ -98,13 +105,16 @@ async fn line(
         let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
         let (length, last, next) = (piece.len(), piece[piece.len() - 1], after.first().copied());
         let goes_on_to_a_nul = *framing == Framing::Unknown && goes_on_to_a_nul(after);
+        let priority_follows = may_start_with_priority(after);
         too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
         bytes.extend(if too_long { &[] } else { piece });
         stream.consume(length);
         let ends = match (last, *framing) {
-            (0, Framing::Lines) => next.is_none_or(|next| next == b'<'),
+            (0, Framing::Lines) => next.is_none_or(|next| next == 0) || priority_follows,
             (0, _) => next != Some(b'\n'),
-            (b'\n', Framing::Nuls) => stream.fill_buf().await?.first() == Some(&b'<'),
+            // Only a program frames by NULs, and it sends priorities.
+            (b'\n', _) if !may_start_with_priority(&bytes) => true,
+            (b'\n', Framing::Nuls) => may_start_with_priority(stream.fill_buf().await?),
             (b'\n', _) => !goes_on_to_a_nul,
             _ => false,
         };
@@ -118,10 +128,18 @@ async fn line(
     Ok(if too_long { Frame::Broken } else { Frame::Whole(bytes) })
 }
 
-/// Whether a NUL comes before any line that starts with a priority.
+/// Such as `<13>`, as far as it has arrived.
+fn may_start_with_priority(bytes: &[u8]) -> bool {
+    let Some(rest) = bytes.strip_prefix(b"<") else { return false };
+    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    digits <= 3 && rest.get(digits).is_none_or(|&byte| byte == b'>' && digits > 0)
+}
+
+/// Whether a single NUL comes before any line that starts with a priority.
 fn goes_on_to_a_nul(lines: &[u8]) -> bool {
-    let lines = lines.split(|&byte| byte == b'\n');
-    lines.take_while(|line| !line.starts_with(b"<")).any(|line| line.contains(&0))
+    let lines = lines.split_inclusive(|&byte| byte == b'\n');
+    let is_single = |line: &[u8]| Some(line.get(line.iter().position(|&byte| byte == 0)? + 1) != Some(&0));
+    lines.take_while(|line| !may_start_with_priority(line)).find_map(is_single) == Some(true)
 }
 
 #[cfg(test)]
@@ -154,10 +172,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_hole_in_a_file_costs_no_line() {
+        for (zeros, buffer) in [(1, 99), (2, 1), (4096, 7), (100_000, 8192)] {
+            let text = format!("a\nb\n{}c\nd\n", "\0".repeat(zeros));
+            assert_eq!(frames(&text, buffer).await, ["a\n", "b\n", "c\n", "d\n"].map(whole));
+        }
+    }
+
+    #[tokio::test]
     async fn a_message_may_hold_the_byte_with_which_its_sender_does_not_end_messages() {
         for (buffers, messages) in [
             (&[1, 7, 99][..], ["<1>a\0", "<2>two\n lines\0", "<3>c\n\0"]),
             (&[99], ["<1>two\n lines\0", "<2>b\n", "<3>c\n"]),
+            (&[99], ["<1>a\0", "<2>b\n<reply>\n</reply>\0", "<3>c\0"]),
             (&[99], ["<1>a\n", "<2>b\0c\n", "<3>d\0"]),
         ] {
             for &buffer in buffers {

@@ -16,8 +16,11 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
             (?: (?<year_inside> \d{4}) \s+)? )
         (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
         (?: \x20 (?<zone> [A-Z]{2}T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ) [SD]T | MSK)
-            (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:))   # `CET:` is no tag if one follows
-          | (?: (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)? | (?<utc> [Zz] | \x20UTC | \x20GMT) )?
+            (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:)    # `CET:` is no tag if one follows
+              | \x20+ [\w.-]+ \x20+ [!-9;-~]+: (?: \s|$))  # nor is `CET` a host if a host and a tag follow
+          | (?: (?: \x20 (?<year_last> \d{4}))?
+                (?: (?: \x20 (?: UTC|GMT))? \x20? (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)?
+                  | (?<utc> [Zz] | \x20UTC | \x20GMT) ))?
             (?<end> :? (?: \s|$) | :%) )
     ";
     Regex::new(pattern).expect("the pattern is sound")
@@ -36,7 +39,7 @@ pub struct Stamp<'a> {
 pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
     let found = STAMP.captures(text)?;
     let rest = &text[found.name("then").or(found.name("end"))?.start()..];
-    let year = number(&found, &["year", "year_first", "year_inside"]);
+    let year = number(&found, &["year", "year_first", "year_inside", "year_last"]);
     Some(Stamp {
         micros: micros(&found, year, arrival),
         has_year: year.is_some(),
