@@ -1,8 +1,8 @@
 //! Datagrams of flows that the network delivers twice.
 //!
 //! An exporter that numbers its datagrams never sends the same bytes twice, so a repeat is a duplicate. One that leaves
-//! the number as it is may send equal flows within a second. So a datagram is remembered only if its number shows that
-//! its exporter counts. Forgetting a datagram loses no flow.
+//! the number as it is may send equal flows within a second. So a repeat is a duplicate only once the numbers have shown
+//! that its exporter counts. Forgetting a datagram loses no flow.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -39,8 +39,12 @@ impl Duplicates {
         parse: impl FnOnce() -> Vec<T>,
     ) -> Option<Vec<T>> {
         self.forget_the_old(now);
-        let datagram = self.hasher.hash_one((sender, bytes));
-        if self.newer.contains(&datagram) || self.older.contains(&datagram) {
+        let (datagram, stream) =
+            (self.hasher.hash_one((sender, bytes)), self.hasher.hash_one((sender, source)));
+        let (doubtful, has_come) =
+            (!datagram, |hash| self.newer.contains(&hash) || self.older.contains(&hash));
+        let has_moved_on = || self.latest.get(&stream).is_some_and(|&latest| latest != sequence);
+        if has_come(datagram) || has_come(doubtful) && has_moved_on() {
             return None;
         }
         let flows = parse();
@@ -51,11 +55,10 @@ impl Duplicates {
         if self.latest.len() >= MOST_STREAMS {
             self.latest.clear();
         }
-        let previous = self.latest.insert(self.hasher.hash_one((sender, source)), sequence);
+        let previous = self.latest.insert(stream, sequence);
         // Exporters begin to count at 0 or at 1.
-        if previous.map_or(sequence > 1, |previous| previous != sequence) {
-            self.newer.insert(datagram);
-        }
+        let counts = previous.map_or(sequence > 1, |previous| previous != sequence);
+        self.newer.insert(if counts { datagram } else { doubtful });
         Some(flows)
     }
 
