@@ -1,6 +1,7 @@
 //! What became of all that a listener was sent.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -63,6 +64,8 @@ pub struct Counters {
     pub missed: Mutex<Missed>,
     /// The most that has been shown of that, since a counter must not fall.
     shown: Mutex<Missed>,
+    /// Whether it has stopped while a sender still wrote.
+    pub has_left_unread: AtomicBool,
 }
 
 impl Counters {
@@ -77,6 +80,7 @@ impl Counters {
             dropped: Default::default(),
             missed: Default::default(),
             shown: Default::default(),
+            has_left_unread: Default::default(),
         }
     }
 

@@ -25,6 +25,7 @@ mod totals;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use config::{Allowed, Listener, Protocol, Sampling};
@@ -75,8 +76,17 @@ pub async fn start(listeners: Vec<Listener>, peer: &Peer) -> Result<Listeners, S
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name("listeners".into()).stack_size(STACK_BYTES);
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    for (number, listener) in listeners.into_iter().enumerate() {
-        started.open(listener, peer.producer_of_listener(number), peer, &handle).await?;
+    let (mut logs, mut kept) = (Vec::new(), Vec::new());
+    for listener in &listeners {
+        let log = totals::Log::open(peer.clone(), SavedFile::new(listener, "totals", peer.host())).await?;
+        // Saved totals are of use only under their producer, so that stays wherever the listener is in the list.
+        kept.push(log.producer_number().filter(|&number| !kept.contains(&Some(number))));
+        logs.push(log);
+    }
+    let mut free = (0..).filter(|&number| !kept.contains(&Some(number)));
+    for ((listener, totals), number) in listeners.into_iter().zip(logs).zip(&kept) {
+        let number = number.or_else(|| free.next()).expect("the numbers do not end");
+        started.open(listener, peer.producer_of_listener(number), totals, peer, &handle).await?;
     }
     let counters = started.counters.clone();
     peer.add_metrics(move |registry| counters::register(&counters, registry));
@@ -88,11 +98,11 @@ impl Listeners {
         &mut self,
         listener: Listener,
         producer: String,
+        totals: totals::Log,
         peer: &Peer,
         runtime: &Handle,
     ) -> Result<(), StartError> {
         let (address, table, host) = (listener.listen, listener.table().to_owned(), peer.host());
-        let totals = totals::Log::open(peer.clone(), SavedFile::new(&listener, "totals", host)).await?;
         let exporters = match listener.protocol {
             Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
             _ => None,
@@ -118,6 +128,11 @@ impl Listeners {
         self.stopping.cancel();
         self.tasks.close();
         self.tasks.wait().await;
+    }
+
+    /// Whether a socket was closed that had not fallen silent. Nobody knows how many messages that lost.
+    pub fn has_left_unread(&self) -> bool {
+        self.counters.iter().any(|counters| counters.has_left_unread.load(Ordering::Relaxed))
     }
 
     /// How many records have been received, and are neither stored nor dropped.

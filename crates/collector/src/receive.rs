@@ -12,6 +12,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -203,6 +204,7 @@ impl Receiver {
         if self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
         {
             tracing::warn!(listen = %self.listener.listen, "a listener stops with messages unread, which are lost");
+            self.counters.has_left_unread.store(true, Ordering::Relaxed);
             return None;
         }
         let silence = async {

@@ -64,10 +64,10 @@ pub async fn stop_in_order(mut signals: StopSignals, peer: Peer, listeners: Opti
         () = stop => {}
         () = signals.next() => {}
     }
-    let records = listeners.map_or(0, |listeners| listeners.queued());
+    let (records, has_left_unread) = listeners.map_or((0, false), |it| (it.queued(), it.has_left_unread()));
     if !is_committed && records > 0 {
         tracing::error!(records, "the listeners' last records were not committed, and may be lost");
         std::process::exit(1)
     }
-    std::process::exit(0)
+    std::process::exit(has_left_unread.into())
 }

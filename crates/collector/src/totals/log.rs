@@ -64,6 +64,13 @@ impl Log {
         Ok(Self { peer, file, left, owner, totals, is_needed, key, committed, unwritten, rewritten })
     }
 
+    /// Which of this peer's producers the file that was left belongs to.
+    pub fn producer_number(&self) -> Option<usize> {
+        let (Header { owner: (_, producer), .. }, _) = self.left.as_ref()?;
+        let number = producer.rsplit('-').next()?.parse().ok()?;
+        (self.peer.producer_of_listener(number) == *producer).then_some(number)
+    }
+
     /// Call it before the first batch, once the catalog has said how earlier runs ended.
     pub async fn resume(&mut self, owner: Owner, past: Past) {
         self.owner = Some(owner.clone());
