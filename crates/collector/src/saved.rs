@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::counters::Seldom;
-use crate::parse::Exporters;
+use crate::parse::{Claim, Exporters};
 use crate::{Listener, StartError};
 
 const DIRECTORY: &str = "listeners";
@@ -24,6 +24,8 @@ const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 
 /// With the wall clock's microseconds, which tell for how long the listener was away.
 pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
+/// The second record of that file. Version 2 neither writes it nor reads so far.
+pub const CLAIMS: Kind<Vec<Claim>> = Kind::first("claims", 1);
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
 /// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.
@@ -167,6 +169,19 @@ impl Writer {
     }
 }
 
+pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
+    let mut bytes = first_record(EXPORTERS, &(wall_clock, &*exporters));
+    bytes.extend(first_record(CLAIMS, &Vec::from_iter(exporters.claims())));
+    bytes
+}
+
+/// `rest` follows the record of these exporters.
+pub fn restore_claims(exporters: &mut Exporters, rest: &[u8]) -> Result<(), Undecodable> {
+    let saved = parse(CLAIMS, rest)?.into_iter().flat_map(|(claims, _)| claims);
+    exporters.claims().zip(saved).for_each(|(claim, saved)| *claim = saved);
+    Ok(())
+}
+
 /// Saves the exporters' templates and rates soon after each change. They are no records, and so are not encrypted.
 pub struct ExportersFile {
     file: SavedFile,
@@ -182,9 +197,11 @@ impl ExportersFile {
             written: None,
             paid_until: Instant::now(),
         };
-        let Some(((saved, mut exporters), _)) = this.file.read(EXPORTERS).await? else {
+        let Some(((saved, mut exporters), rest)) = this.file.read(EXPORTERS).await? else {
             return Ok((this, Exporters::default()));
         };
+        restore_claims(&mut exporters, &rest)
+            .map_err(|why| StartError::Saved(why.in_file(this.file.name())))?;
         exporters.resume_after(this.wall_clock().saturating_sub(saved));
         Ok((this, exporters))
     }
@@ -214,7 +231,7 @@ impl ExportersFile {
         let Some(writer) = self.file.writer() else { return };
         exporters.advance_to(elapsed);
         exporters.has_news = false;
-        let bytes = first_record(EXPORTERS, &(self.wall_clock(), exporters));
+        let bytes = encode_exporters(exporters, self.wall_clock());
         let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes.len() as f64 / BYTES_A_SECOND));
         (self.written, self.paid_until) = (Some(now), self.paid_until.max(now) + cost);
         writer.replace(bytes);

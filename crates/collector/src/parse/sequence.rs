@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A longer step is an exporter's restart.
-const LONGEST_GAP: u32 = 1 << 24;
+pub const LONGEST_GAP: u32 = 1 << 24;
 /// So many messages in a row that are behind, and fill no gap, mean that the count has begun again.
 const BEHIND_AT_RESTART: u8 = 3;
 
@@ -48,6 +48,10 @@ pub fn is_before(number: u32, other: u32) -> bool {
 impl Sequence {
     pub fn starting_at(latest: u32) -> Self {
         Self { latest, taken: None, gap: (0, 0), unfilled: 0, behind: 0 }
+    }
+
+    pub fn taken(&self) -> Option<u32> {
+        self.taken
     }
 
     /// Notes a message that takes so many numbers, and keeps the count of those that are `missed`.

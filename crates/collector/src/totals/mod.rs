@@ -48,8 +48,21 @@ pub struct Running {
     /// For how many microseconds its exporter has been heard, if that had sent messages before. Another listener may have
     /// stored those.
     pub heard_for: Option<u64>,
+    /// The second at which its exporter was last heard again, after a time in which it had sent elsewhere.
+    pub returned: Option<u32>,
     pub arrived: Duration,
     pub rate: Rate,
+}
+
+impl Running {
+    /// Whether this is the first report, since its exporter returned, of a flow that began before then.
+    fn may_be_counted_elsewhere(&self, last: Option<Report>) -> bool {
+        self.returned.is_some_and(|returned| {
+            let back_for = i128::from(self.report.sent.abs_diff(returned)) * 1_000_000;
+            last.is_none_or(|last| last.sent < returned)
+                && back_for < self.age.unwrap_or(LONGEST_MICROS_BETWEEN.into())
+        })
+    }
 }
 
 /// What tells a flow from an earlier one between the same ports.
@@ -85,7 +98,11 @@ impl Report {
         let ends_later = (self.end.zip(earlier.end))
             .is_none_or(|(end, then)| end.get().saturating_sub(then.get()) >= LEAST_MICROS_BETWEEN);
         let was_idle = self.totals == earlier.totals && self.sent > earlier.sent;
-        let fell_idle = self.is_sent_well_after(earlier) && self.end >= earlier.end;
+        // An end that is counted back from the header's whole seconds may go back by one.
+        let ends_no_sooner = (self.end.zip(earlier.end)).map_or(self.end >= earlier.end, |(end, then)| {
+            i128::from(end.get()) + AGE_ROUNDING_MICROS > then.get().into()
+        });
+        let fell_idle = self.is_sent_well_after(earlier) && ends_no_sooner;
         self.totals.iter().zip(&earlier.totals).all(|(now, then)| now >= then)
             && earlier.goes_on != Some(false)
             && (ends_later || was_idle || fell_idle || self.closes(earlier))
@@ -162,6 +179,7 @@ impl Totals {
         let last = self.get(key);
         let is_long = start != Start::Unknown && running.duration > Some(AGE_ROUNDING_MICROS);
         let (latest, counted) = match (last, start) {
+            _ if running.may_be_counted_elsewhere(last) => (report, None),
             (None, _) if variants.is_some_and(|others| others.may_precede(running)) => (report, None),
             (None, _) => (report, self.is_new(running).then_some([0; 2])),
             (Some(last), Start::About(start)) if last.ended_before(start) => (report, Some([0; 2])),
@@ -177,6 +195,12 @@ impl Totals {
             // It was overtaken on its way.
             (Some(last), _) if start != Start::Unknown && last.follows(&report) => {
                 (last, Some(report.totals))
+            }
+            // It has the key and the start of a flow that went on, so a total has wrapped or a clock was set.
+            (Some(last), Start::InKey)
+                if last.goes_on != Some(false) && report.sent.abs_diff(last.sent) > 1 =>
+            {
+                (report, None)
             }
             _ => (report, Some([0; 2])),
         };

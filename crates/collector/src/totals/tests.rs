@@ -8,6 +8,7 @@ fn report(key: u64, second: u32, age: u32, bytes: u64) -> Running {
         variant: 0,
         duration: None,
         heard_for: None,
+        returned: None,
         is_total: [true, false],
         start: Start::InKey,
         age: Some(i128::from(age) * 1_000_000),

@@ -186,6 +186,7 @@ impl Reading<'_> {
             age: times.start.map(|start| (times.exported - start).max(0)),
             duration: times.duration,
             heard_for: self.heard_for,
+            returned: None,
             arrived: self.arrival.elapsed,
             rate: self.rate,
         }

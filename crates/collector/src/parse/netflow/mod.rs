@@ -8,6 +8,7 @@ mod flows;
 mod identity;
 mod message;
 mod rates;
+mod restart;
 mod stream;
 mod templates;
 mod times;
@@ -20,15 +21,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::message::{Message, Version};
+pub use self::rates::Claim;
 use self::stream::{Context, Stream};
 use super::sequence::{Missed, Numbered};
 use super::{Arrival, Parsed};
 use crate::counters::Loss;
 
 /// No further exporter is taken once so much is kept.
-const BYTES_FOR_NEWCOMERS: usize = 20 << 20;
+const BYTES_FOR_NEWCOMERS: usize = 21 << 20;
 /// The rest is for the known exporters' new templates, ports and source ids.
-const MAX_BYTES: usize = 24 << 20;
+const MAX_BYTES: usize = 25 << 20;
 const MAX_BYTES_OF_ONE: usize = 2 << 20;
 const MAX_STREAMS_OF_ONE: usize = 1024;
 
@@ -77,6 +79,11 @@ impl Exporters {
             exporter.bytes = exporter.streams.iter().map(Stream::bytes).sum();
             self.bytes += exporter.bytes;
         }
+    }
+
+    /// One for each rate, in the order in which the rates are saved.
+    pub fn claims(&mut self) -> impl Iterator<Item = &mut Claim> {
+        self.known.values_mut().flat_map(|it| &mut it.streams).flat_map(|stream| stream.samplers.claims())
     }
 
     /// `elapsed` is since the listener started.

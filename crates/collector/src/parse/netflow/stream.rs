@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::fields::{Field, Fields};
 use super::flows::Reading;
 use super::message::{Message, Version};
-use super::rates::{Rates, Samplers};
+use super::rates::{self, Rates, Samplers};
+use super::restart::{self, Clocks};
 use super::templates::Templates;
 use super::times::Times;
 use super::{LIFETIME, Moment, v5};
@@ -17,11 +18,14 @@ use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Announced;
+use crate::record::{Content, Flow};
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
 /// Ports that take turns at one stream of version 9 have sequence numbers that are at most so far apart.
 const NEAR_IN_SEQUENCE: u32 = 64;
+/// A gap in the numbers that lasts longer is not taken for lost datagrams, since another listener may have had them.
+const AWAY_SECONDS: u32 = 30;
 
 #[derive(Serialize, Deserialize)]
 pub struct Stream {
@@ -40,9 +44,22 @@ pub struct Stream {
     pub templates: Templates,
     pub samplers: Samplers,
     booted_ms: Option<u64>,
-    /// Whether it has been heard since the listener started.
+    /// Of the message with the latest number, if it has been heard since the listener started.
     #[serde(skip)]
-    is_confirmed: bool,
+    clocks: Option<Clocks>,
+    #[serde(skip)]
+    before_restart: Option<Box<Life>>,
+    /// See [`crate::totals::Running::returned`].
+    #[serde(skip)]
+    returned: Option<u32>,
+}
+
+/// What a restart has ended. If that count goes on after all, the restart was a stray datagram.
+struct Life {
+    began: Moment,
+    first_sequence: u32,
+    latest: u32,
+    booted_ms: Option<u64>,
 }
 
 /// What a message is read with, beside its exporter's streams.
@@ -70,7 +87,9 @@ impl Stream {
             templates: Templates::default(),
             samplers: Samplers::default(),
             booted_ms: None,
-            is_confirmed: true,
+            clocks: Some(Clocks::of(message)),
+            before_restart: None,
+            returned: None,
         }
     }
 
@@ -84,9 +103,16 @@ impl Stream {
 
     /// Whether this stream's exporter was the other's until it restarted, and so began to count anew.
     pub fn replaces(&self, other: &Self) -> bool {
-        self.has_source_of(other)
-            && other.heard < self.began
-            && is_before(self.first_sequence, other.sequence.latest)
+        self.has_source_of(other) && other.heard < self.began && other.has_used(self.first_sequence)
+    }
+
+    /// Version 9 gives each message a number of its own, unless the exporter leaves them all at 0.
+    fn has_used(&self, number: u32) -> bool {
+        is_before(number, self.sequence.latest) || self.is_at(number)
+    }
+
+    fn is_at(&self, number: u32) -> bool {
+        self.version == Version::V9 && number == self.sequence.latest && number != 0
     }
 
     /// Whether the two are one stream of version 9, on two ports.
@@ -136,28 +162,87 @@ impl Stream {
         size_of::<Self>() + OVERHEAD_BYTES + self.templates.bytes() + self.samplers.bytes()
     }
 
-    /// `others` are the other streams of the same address.
-    pub fn read(&mut self, message: &Message, others: &mut [Self], mut context: Context) -> Vec<Parsed> {
-        let restarted_unseen = !self.is_confirmed && is_before(message.sequence, self.sequence.latest);
-        if restarted_unseen || self.heard + LIFETIME < context.now {
-            // The old rates are no longer trusted, but they show that this exporter samples.
-            *self = Self { samplers: std::mem::take(&mut self.samplers), ..Self::new(message, &context) };
+    /// Begins anew if the exporter has. The old rates are then no longer trusted, but they show that it samples.
+    fn follow_restarts(&mut self, message: &Message, context: &mut Context) {
+        let (number, latest) = (message.sequence, self.sequence.latest);
+        let goes_on = |life: &mut Box<Life>| {
+            let step = number.wrapping_sub(life.latest);
+            // A new count that has caught up with the old one also passes that number.
+            (1..=restart::reach(message.version)).contains(&step)
+                && self.heard == self.began
+                && is_before(latest, life.latest)
+                && number.wrapping_sub(latest)
+                    > self.sequence.taken().unwrap_or(restart::reach(message.version))
+        };
+        if self.clocks.is_none() && is_before(number, latest) || self.heard + LIFETIME < context.now {
+            *self = Self { samplers: std::mem::take(&mut self.samplers), ..Self::new(message, context) };
+        } else if let Some(life) = self.before_restart.take_if(goes_on) {
+            (self.began, self.first_sequence) = (life.began, life.first_sequence);
+            (self.sequence, self.booted_ms) =
+                (Sequence::starting_at(number), self.booted_ms.or(life.booted_ms));
+            *context.has_news = true;
+        } else if self.clocks.is_some_and(|then| restart::is_shown_by(message, latest, then)) {
+            self.begin_anew(message, context);
         }
-        if self.began == context.now {
-            let nearest = others.iter().filter_map(|it| Some((self.steps_from(it)?, it.first_port))).min();
+    }
+
+    fn begin_anew(&mut self, message: &Message, context: &mut Context) {
+        let Self { began, first_sequence, booted_ms, .. } = *self;
+        self.before_restart =
+            Some(Box::new(Life { began, first_sequence, latest: self.sequence.latest, booted_ms }));
+        (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
+        self.sequence = Sequence::starting_at(message.sequence);
+        self.templates.doubt();
+        *context.has_news = true;
+    }
+
+    /// A new port joins the ports whose count it carries on. Two ports that use one number are two exporters.
+    fn find_partners(&mut self, message: &Message, others: &mut [Self], now: Moment) {
+        if self.began == now {
+            let carried_on = others.iter().filter(|it| !it.has_used(message.sequence));
+            let nearest = carried_on.filter_map(|it| Some((self.steps_from(it)?, it.first_port))).min();
             self.first_port = nearest.map_or(self.port, |(_, port)| port);
         }
-        (self.heard, self.is_confirmed) = (context.now, true);
+        let is_partner = |it: &Self| self.has_source_of(it) && self.first_port == it.first_port;
+        if others.iter().any(|it| is_partner(it) && it.is_at(message.sequence) && it.heard > self.began) {
+            others.iter_mut().filter(|it| is_partner(it)).for_each(|it| it.first_port = it.port);
+            self.first_port = self.port;
+        }
+    }
+
+    /// `others` are the other streams of the same address.
+    pub fn read(&mut self, message: &Message, others: &mut [Self], mut context: Context) -> Vec<Parsed> {
+        self.follow_restarts(message, &mut context);
+        self.find_partners(message, others, context.now);
+        self.heard = context.now;
         let mut rows = Vec::new();
         let records = match self.version {
             Version::V5 => self.read_v5(message, context.arrival, &mut rows),
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
+        self.note_number(message, records, &mut context);
+        for record in rows.iter_mut().flatten() {
+            if let Content::Flow(Flow { running: Some(running), .. }) = &mut record.content {
+                running.returned = self.returned;
+            }
+        }
+        rows
+    }
+
+    fn note_number(&mut self, message: &Message, records: Option<u32>, context: &mut Context) {
+        let missed_before = *context.missed;
         match self.version {
             Version::V9 => self.sequence.note(message.sequence, Some(1), &mut context.missed.datagrams),
             _ => self.sequence.note(message.sequence, records, &mut context.missed.records),
         }
-        rows
+        if self.sequence.latest == message.sequence {
+            let then = self.clocks.replace(Clocks::of(message));
+            let was_silent =
+                then.is_some_and(|then| message.seconds.saturating_sub(then.seconds) > AWAY_SECONDS);
+            if was_silent && *context.missed != missed_before {
+                self.returned = Some(message.seconds);
+            }
+        }
     }
 
     /// Returns the number of records, if all could be read.
@@ -176,6 +261,7 @@ impl Stream {
         context: &mut Context,
         rows: &mut Vec<Parsed>,
     ) -> Option<u32> {
+        let has_sent_rates_with_templates = self.sends_rates_with_templates();
         let lends =
             |it: &&mut Self| self.has_source_of(it) && self.first_port == it.first_port && !self.replaces(it);
         let mut lenders = Vec::from_iter(others.iter_mut().filter(lends).map(|other| &mut other.templates));
@@ -192,6 +278,18 @@ impl Stream {
         }
         self.sends_templates_alone |=
             message.has_templates_of_flows() && !self.samplers.any_announced_at(context.now);
+        // Its first message over again, but without the rate: it restarted before its count had gone far.
+        if has_sent_rates_with_templates
+            && self.sends_templates_alone
+            && self.began < context.now
+            && message.sequence <= self.first_sequence.min(1)
+        {
+            self.begin_anew(message, context);
+        }
+        let named = rates::named_by(flows.iter().flat_map(|set| &set.records));
+        if !named.is_empty() {
+            others.iter_mut().chain([&mut *self]).for_each(|it| it.samplers.note_named(&named, context));
+        }
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
         for set in flows {
             for fields in &set.records {

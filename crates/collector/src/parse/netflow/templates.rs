@@ -24,8 +24,8 @@ const TOP_BIT: u16 = 1 << 15;
 const REVERSE_VENDOR: u32 = 29305;
 /// Stands for any field whose meaning is not known. Its value still helps to tell flows apart.
 const UNREAD: u16 = 0;
-/// Version 9's scopes of an interface and of a template, and the fields that stand for them in IPFIX.
-const V9_SCOPES: [(u16, u16); 2] = [(2, 10), (5, 145)];
+/// Version 9's scopes of an interface, a line card, a cache and a template, and the fields that stand for them in IPFIX.
+const V9_SCOPES: [(u16, u16); 4] = [(2, 10), (3, 141), (4, 143), (5, 145)];
 
 /// A field's number and its length.
 pub type Specifier = (u16, u16);
@@ -70,6 +70,11 @@ impl Templates {
 
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|template| size_of::<Template>() + size_of_val(&*template.fields)).sum()
+    }
+
+    /// Their exporter may have changed them unseen.
+    pub fn doubt(&mut self) {
+        self.0.iter_mut().for_each(|template| template.is_confirmed = false);
     }
 
     pub fn of_flows(&self) -> impl Iterator<Item = &Template> {

@@ -36,8 +36,10 @@ impl Session {
     }
 
     fn restart(&mut self, minutes_away: u32) -> &mut Self {
-        let bytes = saved::first_record(saved::EXPORTERS, &(0u64, &self.0));
-        ((_, self.0), _) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
+        let bytes = saved::encode_exporters(&mut self.0, 0);
+        let rest;
+        ((_, self.0), rest) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
+        saved::restore_claims(&mut self.0, rest).unwrap();
         self.0.resume_after((minutes_away * MINUTE).as_micros() as u64);
         self.1.elapsed = Duration::ZERO;
         self
@@ -281,4 +283,56 @@ fn past_the_limit_only_newcomers_are_lost_until_others_have_fallen_silent() {
 #[test]
 fn the_saved_exporters_keep_their_shape() {
     format::shape::check(saved::EXPORTERS);
+    format::shape::check(saved::CLAIMS);
+}
+
+#[test]
+fn a_rate_stays_with_its_line_card_or_its_sampler_across_a_restart() {
+    for part in [14, 61, 141, 143, 301, 48] {
+        let mut session = Session::new();
+        session.send(options(&[(part, 1), (34, 10)]));
+        for _ in 0..2 {
+            assert_eq!(
+                [1, 2].map(|it| session.send(flow(&[(part, it)]))[0]),
+                [Ok(70), Err(Loss::NoRate)],
+                "{part}"
+            );
+            session.restart(1);
+        }
+        session.send(options(&[(part, 2), (34, 100)]));
+        assert_eq!([1, 2].map(|it| session.send(flow(&[(part, it)]))[0]), [Ok(70), Ok(700)], "{part}");
+        assert_eq!(session.restart(1).send(flow(&[])), [Err(Loss::NoRate)], "{part}");
+    }
+}
+
+#[test]
+fn a_file_without_claims_keeps_its_rates() {
+    let mut session = Session::new();
+    session.send(one_in(100));
+    let bytes = saved::first_record(saved::EXPORTERS, &(0u64, &session.0));
+    let ((_, mut exporters), rest) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
+    saved::restore_claims(&mut exporters, rest).unwrap();
+    exporters.resume_after(0);
+    assert_eq!(Session(exporters, arrival(1)).send(flow(&[])), [Ok(700)]);
+}
+
+#[test]
+fn a_restart_on_the_same_port_ends_a_rate_and_a_late_datagram_does_not() {
+    let (kept, ended) = (Ok(700), Err(Loss::NoRate));
+    for (case, latest, next, expected) in [
+        ("far back", 90_000, [(0, 0), (1, 0)], [ended; 2]),
+        ("from the upper half", 3 << 30, [(0, 60), (1, 60)], [ended; 2]),
+        ("a little back, and later", 50, [(0, 60), (1, 60)], [ended; 2]),
+        ("with its clock set back", 50, [(0, -9000), (1, -9000)], [ended; 2]),
+        ("late", 50, [(40, -1), (51, 0)], [kept; 2]),
+        ("the wrap", u32::MAX, [(0, 1), (1, 1)], [kept; 2]),
+        ("one stray datagram", 90_000, [(0, 0), (90_001, 0)], [ended, kept]),
+    ] {
+        let mut session = Session::new();
+        session.send(numbered(latest, one_in(100)));
+        let sent = next.map(|(number, later)| {
+            with_word(4, EXPORTED.wrapping_add_signed(later), numbered(number, flow(&[])))
+        });
+        assert_eq!(sent.map(|it| session.send(it)[0]), expected, "{case}");
+    }
 }

@@ -5,12 +5,13 @@
 //! says otherwise.
 
 mod forms;
+mod parts;
 mod samplers;
 
 use std::collections::BTreeSet;
 
 use self::samplers::Sampler;
-pub use self::samplers::Samplers;
+pub use self::samplers::{Claim, Samplers};
 use super::fields::{Field, Fields};
 use super::stream::Stream;
 use super::{LIFETIME, MINUTE, Moment};
@@ -50,6 +51,7 @@ struct Fit {
     is_its_sampler: bool,
     is_its_template: bool,
     is_its_interface: bool,
+    its_parts: usize,
     origin: Origin,
     is_for_all_interfaces: bool,
     is_of_no_sampler: bool,
@@ -65,6 +67,11 @@ pub struct Rates<'a> {
     is_incomplete: bool,
     /// Whether the exporter has a table of samplers, and none of its flows says which sampler is its own.
     has_unclaimed_samplers: bool,
+}
+
+/// The samplers that these flows name.
+pub fn named_by<'a>(flows: impl Iterator<Item = &'a Fields<'a>>) -> BTreeSet<u64> {
+    flows.filter_map(|flow| flow.number(&OF_A_SAMPLER)).filter(|&id| id != 0).collect()
 }
 
 fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
@@ -141,7 +148,7 @@ impl<'a> Rates<'a> {
         let is_egress = flow.number(&[Field::FlowDirection]) == Some(EGRESS);
         let interface = if is_egress { flow.out_interface() } else { flow.in_interface() };
         let fitting =
-            || self.candidates.iter().filter_map(|it| Some((it.fit(named, interface, template)?, it)));
+            || self.candidates.iter().filter_map(|it| Some((it.fit(flow, named, interface, template)?, it)));
         let Some((fit, best)) = fitting().max_by_key(|&(fit, it)| (fit, it.sampler.announced)) else {
             return if self.may_be_sampled(named) { Announced::Unknown } else { Announced::Nothing };
         };
@@ -153,40 +160,58 @@ impl<'a> Rates<'a> {
 
     /// Of a flow that no rate fits. Exporters that do not sample name no sampler, or sampler 0.
     fn may_be_sampled(&self, named: Option<u64>) -> bool {
-        let goes_by_template = self.candidates.iter().any(|it| it.sampler.scope.template.is_some());
+        let any = |test: fn(&Candidate) -> bool| self.candidates.iter().any(test);
+        // The rate of its own template, interface or line card may have been lost on the way.
+        let has_rates_for_others =
+            any(|Candidate { sampler: Sampler { scope, claim, .. }, origin, .. }| {
+                let is_for_a_part =
+                    scope.id.is_none() && (scope.interface.is_some() || !claim.parts.is_empty());
+                // Under source id 0, such a rate is that of a probe on the same machine.
+                scope.template.is_some() || is_for_a_part && *origin != Origin::WholeDevice
+            });
         let expects_a_rate = match named {
-            None => self.awaited.is_some() || self.has_unclaimed_samplers,
+            None => {
+                self.awaited.is_some()
+                    || self.has_unclaimed_samplers
+                    || any(|it| it.origin > Origin::OnlyOptions)
+            }
             Some(0) => self.awaited > Some(Origin::OnlyOptions),
             Some(_) => true,
         };
-        expects_a_rate || goes_by_template || self.is_incomplete
+        expects_a_rate || has_rates_for_others || self.is_incomplete
     }
 }
 
 impl Candidate<'_> {
-    fn fit(&self, named: Option<u64>, interface: Option<u32>, template: u16) -> Option<Fit> {
+    fn fit(&self, flow: &Fields, named: Option<u64>, interface: Option<u32>, template: u16) -> Option<Fit> {
         let scope = self.sampler.scope;
         let fit = Fit {
             is_its_sampler: named.is_some() && scope.id == named,
             is_its_template: scope.template == Some(template),
             is_its_interface: interface.is_some() && scope.interface == interface,
+            its_parts: self.sampler.claim.parts.named_by(flow)?,
             origin: self.origin,
             is_for_all_interfaces: scope.interface.is_none(),
             is_of_no_sampler: scope.id.is_none(),
             is_current: self.is_current,
         };
         let sampler_may_do = fit.is_of_no_sampler
-            || named.unwrap_or(0) == 0 && (self.origin > Origin::OnlyOptions || fit.is_its_interface);
+            || named.unwrap_or(0) == 0
+                && !self.sampler.claim.is_named
+                && (self.origin > Origin::OnlyOptions || fit.is_its_interface);
         // softflowd gives its one rate the scope of an interface that its flows do not name.
-        let interface_may_do =
-            fit.is_its_interface || fit.is_for_all_interfaces || self.origin >= Origin::SameSource;
+        let are_two = [interface, scope.interface].iter().all(|it| it.unwrap_or(0) != 0);
+        let interface_may_do = fit.is_its_interface
+            || fit.is_for_all_interfaces
+            || self.origin >= Origin::SameSource && !are_two;
         let template_may_do = fit.is_its_template || scope.template.is_none();
         (template_may_do && (fit.is_its_sampler || sampler_may_do && interface_may_do)).then_some(fit)
     }
 
     /// A rate does not contradict a later one for the same scope, nor one that has long been repeated without it.
     fn contradicts(&self, later: &Self) -> bool {
-        (self.domain, self.sampler.scope) != (later.domain, later.sampler.scope)
+        (self.domain, self.sampler.scope, &self.sampler.claim.parts)
+            != (later.domain, later.sampler.scope, &later.sampler.claim.parts)
             && later.sampler.announced < self.sampler.announced + PATIENCE
             && !self.sampler.rate.zip(later.sampler.rate).is_some_and(|(this, later)| this.agrees_with(later))
     }

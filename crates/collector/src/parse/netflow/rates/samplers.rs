@@ -1,7 +1,10 @@
 //! The rates that one stream has announced in records of options.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
+use super::parts::Parts;
 use super::{OF_A_SAMPLER, PATIENCE, forms};
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::parse::netflow::message::FIRST_TEMPLATE;
@@ -28,6 +31,16 @@ pub(super) struct Sampler {
     pub announced: Moment,
     /// The most minutes between two announcements, if there have been two.
     longest_gap: Option<u32>,
+    #[serde(skip)]
+    pub claim: Claim,
+}
+
+/// What limits a rate beyond its [`Scope`]. It is saved apart: see `crate::saved::CLAIMS`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Claim {
+    pub(super) parts: Parts,
+    /// Whether a flow has named the sampler, which shows that the sampler's flows do so.
+    pub(super) is_named: bool,
 }
 
 /// What the exporter said that a rate is for.
@@ -60,6 +73,17 @@ impl Samplers {
         size_of_val(&*self.all)
     }
 
+    pub fn claims(&mut self) -> impl Iterator<Item = &mut Claim> {
+        self.all.iter_mut().map(|sampler| &mut sampler.claim)
+    }
+
+    /// Notes that flows have named these samplers.
+    pub fn note_named(&mut self, ids: &BTreeSet<u64>, context: &mut Context) {
+        for sampler in self.all.iter_mut().filter(|it| it.scope.id.is_some_and(|id| ids.contains(&id))) {
+            *context.has_news |= !std::mem::replace(&mut sampler.claim.is_named, true);
+        }
+    }
+
     /// Takes the rate of a record of options, if it has one. `template` is the number of that record's own template.
     pub fn note(&mut self, options: &Fields, template: u16, context: &mut Context) {
         let Some(announced) = forms::read(options) else { return };
@@ -76,17 +100,20 @@ impl Samplers {
             Announced::Nothing if scope.id.unwrap_or(0) == 0 => Some(Rate::UNSAMPLED),
             Announced::Nothing | Announced::Unknown => None,
         };
-        let now = context.now;
-        if let Some(known) = self.all.iter_mut().find(|known| known.scope == scope) {
+        let (now, parts) = (context.now, Parts::of(options));
+        if let Some(known) = self.all.iter_mut().find(|it| it.scope == scope && it.claim.parts == parts) {
+            // Two rates in one message are for two things, though what tells those apart is not read.
+            let rate = rate.filter(|_| known.announced < now || known.rate == rate);
             *context.has_news |= known.rate != rate;
-            let longest_gap = known.longest_gap.max(Some(((now - known.announced) / MINUTE) as u32));
-            *known = Sampler { scope, rate, announced: now, longest_gap };
+            known.longest_gap = known.longest_gap.max(Some(((now - known.announced) / MINUTE) as u32));
+            (known.rate, known.announced) = (rate, now);
             return;
         }
         self.all.retain(|sampler| sampler.lapses().is_none_or(|lapses| now < lapses + PATIENCE));
         if context.may_grow && self.all.len() < MAX_SAMPLERS {
             self.all.reserve_exact(1);
-            self.all.push(Sampler { scope, rate, announced: now, longest_gap: None });
+            let claim = Claim { parts, is_named: false };
+            self.all.push(Sampler { scope, rate, announced: now, longest_gap: None, claim });
             *context.has_news = true;
         } else {
             *context.has_news |= self.overflowed.replace(now).is_none();
