@@ -1,6 +1,6 @@
 # 1050. A flow got the rate of another sampler, interface, line card or router
 
-**Fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
+**Partly fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
 
 **How it showed.** 1,000 and 10,000 bytes were stored as 1,000,000, and no counter moved.
 
