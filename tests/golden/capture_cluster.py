@@ -20,12 +20,13 @@ from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
-from golden_cluster import CAPTURE_NETWORK, PeersOnDisk, tended
+from golden_cluster import CAPTURE_NETWORK, FLOWS_PORT, PeersOnDisk, running_total, tended
 
 from cluster import Refused, eventually, program
+from listeners.datagrams import DOMAIN, INTERVAL, data, template
 
-PEERS = 34
-FLAGS = ["--cell-size", 17, "--stripe-rows", 3000, "--expiry-seconds", 1, "--threads", 1]
+PEERS, ZONES = 34, 12
+FLAGS = ["--cell-size", 17, "--stripe-rows", 3000, "--expiry-seconds", 1, "--trash-seconds", 86400, "--loose-stripes", 4, "--threads", 1]
 EVENTS = """CREATE TABLE events_{era} (ts TIMESTAMP, site VARCHAR NOT NULL, up BOOLEAN, port SMALLINT, user_id INT, bytes BIGINT, price DECIMAL(12, 2),
     ratio DOUBLE, born DATE, note VARCHAR, FAMILY (ts, born, note), FAMILY (site, up, port, bytes, price), FAMILY (user_id, ratio), INDEX (port))"""
 # Each is a rollup, and a query that the rollup serves. A quotient is asked for as a double, since its exact digits are not what is kept.
@@ -68,7 +69,7 @@ def events(seed: int, count: int) -> str:
 class Capture:
     def __init__(self, cluster: PeersOnDisk) -> None:
         self.cluster, self.seeds = cluster, itertools.count()
-        self.facts: dict[str, Any] = {"answers": [], "rollups": [], "retries": [], "tokens": []}
+        self.facts: dict[str, Any] = {"answers": [], "rollups": [], "retries": [], "tokens": [], "drafts": {}}
         self.questions: list[tuple[str, int]] = []
 
     def run(self, *statements: str) -> None:
@@ -141,11 +142,53 @@ class Capture:
         self.ask_later(query)
         before = self.questions[-1][1]
         self.run(f"ALTER TABLE {table} SET (retention = '90 days')")
-        eventually(lambda: "error" in self.cluster.answer(query, snapshot=before), "expired rows to be deleted")
+        purged = lambda: self.cluster.ask(f"PURGE EXPIRED FROM {table}") and "error" in self.cluster.answer(query, snapshot=before)
+        eventually(purged, "expired rows to be deleted", every=1)
         self.ask_later(query)
 
+    def fill_the_trash(self, era: str) -> None:
+        """Of two tables with sealed stripes and an open one, one is dropped, and the other's rows of 1971 expire."""
+        cluster, dropped, expired = self.cluster, f"binned_{era}", f"lapsed_{era}"
+        query = "SELECT amount, count(*) FROM {} GROUP BY 1 ORDER BY 1".format
+        for table in (dropped, expired):
+            self.run(f"CREATE TABLE {table} (ts TIMESTAMP, amount INT, other INT)")
+            for rows in ["1971-01-01 00:00:00,1\n" * 3000] * 2 + ["1971-01-02 00:00:00,2\n9000-01-01 00:00:00,3\n" * 20]:
+                cluster.deliver(table, "ts,amount\n" + rows)
+            self.ask_later(query(table))
+        self.run(f"DROP TABLE {dropped}", f"ALTER TABLE {expired} SET (retention = '90 days')")
+        eventually(lambda: cluster.rows(query(expired)) == [[3, 20]], "rows to expire")
+        self.ask_later(query(expired))
+
+    def replace(self, era: str) -> None:
+        """A look-up table gets three versions, and a draft of a fourth."""
+        cluster, table = self.cluster, f"routes_{era}"
+        self.run(f"CREATE LOOKUP TABLE {table} (edition INT, hop VARCHAR)", f"CREATE VIEW over_{table} AS SELECT edition, hop FROM {table}")
+        cluster.deliver(table, "edition,hop\n1,oslo\n")
+        for edition in (2, 3, 4):
+            self.ask_later(f"SELECT * FROM {table}", f"SELECT * FROM over_{table}")
+            draft = eventually(lambda: cluster.request(f"/v1/tables/{table}/draft", ""), "a draft")
+            cluster.deliver(draft["table"], f"edition,hop\n{edition},lima\n")
+            self.facts["drafts"][table] = {"draft": draft["id"], "rows": 1}
+            if edition < 4:
+                eventually(lambda: cluster.request(f"/v1/tables/{table}/replace", json.dumps(self.facts["drafts"][table])), "a replacement")
+
+    def listen(self) -> None:
+        """An exporter sends its templates, a rate of 10, and a flow's total of 1,000 bytes."""
+        cluster, peer, now = self.cluster, self.voters()[0], int(time.time())
+        cluster.command("sql", input=subprocess.check_output([cluster.binary, "schema", "flows"], text=True))
+        listener = {"protocol": "netflow", "listen": f"{cluster.host(peer)}:{FLOWS_PORT}", "allow": ["127.0.0.0/8"]}
+        file = cluster.peers[peer]["file"]
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"listeners": [listener]}))
+        cluster.kill(peer)
+        cluster.launch(peer)
+        self.settle()
+        rate, flow = {DOMAIN: 1, INTERVAL: 10}, running_total(now, 1000)
+        cluster.export(peer, template(10, 256, rate, 1), data(256, rate), template(10, 300, flow), data(300, flow), sequence=0, sent=now)
+        eventually(lambda: cluster.rows("SELECT sum(bytes) FROM flows") == [[10_000]], "the flow to be stored")
+        self.facts["listener"] = {"peer": peer, "start": now}
+
     def live_through(self, era: str) -> None:
-        for step in (self.fill, self.grant_and_produce, self.drop, self.expire):
+        for step in (self.fill_the_trash, self.replace, self.fill, self.grant_and_produce, self.drop, self.expire):
             print(era, step.__name__, file=sys.stderr)
             step(era)
             if era == "logged" and step in (self.fill, self.drop):
@@ -188,6 +231,8 @@ class Capture:
         cluster.empty(*voters[:5], part="catalog")
         cluster.launch(*voters[:5])
         self.settle()
+        self.run("RESUME EXPIRY")
+        cluster.command("zones", "p0=renamed")
         self.questions.append((QUERIES[0].format(era="checkpointed"), self.questions[-1][1] + 100_000))
 
     def dismiss(self, command: str) -> int:
@@ -206,6 +251,7 @@ class Capture:
     def note_answers(self) -> None:
         cluster = self.cluster
         self.settle()
+        eventually(lambda: not cluster.status()["stripes"]["moving"], "the moves to end")
         for rollup in self.facts["rollups"]:
             eventually(lambda rollup=rollup: cluster.rollups_for(rollup["sql"]) == [rollup["name"]] * 2, f"both cells to read {rollup['name']}")
             self.ask_later(rollup["sql"])
@@ -213,7 +259,8 @@ class Capture:
         for sql, snapshot in self.questions:
             reply = cluster.answer(sql, snapshot=snapshot)
             self.facts["answers"].append({"sql": sql, "snapshot": snapshot} | {key: reply[key] for key in ("rows", "error") if key in reply})
-        self.facts |= {"voters": self.voters(), "running": cluster.healthy(), "cells": self.cells()}
+        self.facts |= {"voters": self.voters(), "running": cluster.healthy(), "cells": self.cells(), "trash": cluster.trash(), "zones": cluster.zones()}
+        self.facts["folded"] = {peer: cluster.metric(peer, "folded_stripes") for peer in cluster.healthy()}
 
     def kill_at_work(self) -> None:
         """While one producer appends a row at a time, and a peer's fragments move."""
@@ -241,12 +288,13 @@ class Capture:
             for number in cluster.healthy():
                 cluster.signal(number, signal.SIGKILL)
         producer.join()
+        self.facts["killed_at"] = int(time.time())
         cluster.stop()
 
 
 def main(binary: Path, out: Path) -> None:
     home = Path(tempfile.mkdtemp())
-    machines = ",".join(f"{CAPTURE_NETWORK}.{1 + peer}" for peer in range(PEERS))
+    machines = ",".join(f"{CAPTURE_NETWORK}.{1 + peer}=zone{peer % ZONES}" for peer in range(PEERS))
     subprocess.run([binary, "init", "--out", home, "--data", home / "data", "--machines", machines, *map(str, FLAGS)], check=True)
     with tended(PeersOnDisk(binary, home, CAPTURE_NETWORK)) as cluster:
         cluster.launch(*range(PEERS))
@@ -258,6 +306,7 @@ def main(binary: Path, out: Path) -> None:
         capture.live_through("logged")
         capture.miss_a_member()
         capture.dismiss("remove")
+        capture.listen()
         capture.note_answers()
         capture.kill_at_work()
         out.mkdir(exist_ok=True)

@@ -1,8 +1,10 @@
 """A cluster that a released binary left on its disks, started by whichever binary is under test."""
 import contextlib
+import ctypes
 import json
 import re
 import shutil
+import socket
 import subprocess
 import tarfile
 from collections.abc import Iterator
@@ -12,12 +14,16 @@ from typing import Any
 import pytest
 
 from cluster import Cluster, Refused, eventually, own_address
+from listeners.datagrams import DST, FLOW, SRC, Record, Set, message
 
 RELEASES = sorted(archive.parent for archive in Path(__file__).parent.glob("*/cluster.tar.xz"))
 # Where clusters are captured. No test listens there, so copies that run side by side cannot find each other.
 CAPTURE_NETWORK = "127.255.255"
 # The bytes that open each of a peer's files, and name its owner.
 STAMP = 24
+# It has no trash, volumes, zones, replaced tables or listeners' files, and its rollups round their quotients.
+FIRST_RELEASE = Path(__file__).parent / "f03f0682"
+FLOWS_PORT = 4739
 
 
 class PeersOnDisk(Cluster):
@@ -84,6 +90,25 @@ class PeersOnDisk(Cluster):
         """The rollup that each cell reads for a query."""
         return re.findall(r"by rollup (\w+)", str(self.answer(f"EXPLAIN ANALYZE {sql}")))
 
+    def metric(self, peer: int, name: str) -> float:
+        return float(re.search(rf"^shardcount_{name}\b.* (\S+)$", self.request("/metrics", peer=peer), re.MULTILINE)[1])
+
+    def trash(self) -> list[list[Any]]:
+        return sorted([it["id"], it["cause"], it["rows"]] for it in eventually(self.status, "status")["trash"])
+
+    def zones(self) -> dict[str, int]:
+        return {zone["name"]: zone["peers"] for zone in eventually(self.status, "status")["zones"]}
+
+    def host(self, peer: int) -> str:
+        return self.peers[peer]["http"].split(":")[0]
+
+    def export(self, peer: int, *sets: Set, sequence: int, sent: int) -> None:
+        """Sends IPFIX to a peer's listener. An exporter is known by its address and port, so all copies of the cluster share those."""
+        with socket.socket(type=socket.SOCK_DGRAM) as exporter:
+            exporter.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            exporter.bind((f"{CAPTURE_NETWORK}.250", FLOWS_PORT))
+            exporter.sendto(message(10, 1, *sets, sequence=sequence, sent=sent), (self.host(peer), FLOWS_PORT))
+
 
 @contextlib.contextmanager
 def tended(cluster: PeersOnDisk) -> Iterator[PeersOnDisk]:
@@ -107,6 +132,12 @@ class Golden(PeersOnDisk):
         super().__init__(binary, directory, own_address().rsplit(".", 1)[0])
         self.facts = json.loads((release / "facts.json").read_text())
         self.members = self.facts["running"]
+        self.release = release
+        for peer in self.members:
+            # A listener's files are named after its table and its address, which has changed.
+            stem = xxh3(f"flows {self.host(peer)}:{FLOWS_PORT}".encode())
+            for file in list(self.peers[peer]["dir"].glob("listeners/*")):
+                file.rename(file.with_stem(f"{stem:016x}"))
 
     def check_answers(self, **keys: Any) -> None:
         """Asks all that was asked before the kill, each at its snapshot."""
@@ -123,7 +154,18 @@ class Golden(PeersOnDisk):
 
     def exact_rollups(self) -> list[dict[str, str]]:
         """The sheets of the others hold rounded quotients, which need not serve a version that divides exactly."""
-        return [rollup for rollup in self.facts["rollups"] if not rollup["name"].startswith("quotients")]
+        return [rollup for rollup in self.facts["rollups"] if self.release != FIRST_RELEASE or not rollup["name"].startswith("quotients")]
+
+
+def running_total(start: int, total: int) -> Record:
+    """A report of one flow, which began at this second and has had so many bytes since."""
+    return {SRC: FLOW[SRC], DST: FLOW[DST], (150, 4): start, (85, 8): total}
+
+
+def xxh3(content: bytes) -> int:
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    function.restype = ctypes.c_uint64
+    return function(content, ctypes.c_size_t(len(content)))
 
 
 def version_of(catalog_file: Path) -> int:

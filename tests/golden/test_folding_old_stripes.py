@@ -1,6 +1,5 @@
 """The stripes that a release stored come to be folded, with the same answers and with no fragment written again."""
 import json
-import re
 
 import pytest
 from golden_cluster import RELEASES, Golden, tended
@@ -16,11 +15,7 @@ def test_old_stripes_are_folded_and_give_their_old_answers(binary, tmp_path, rel
         file["peer"]["settings"]["loose_stripes"] = 0
         peer["file"].write_text(json.dumps(file))
     files = {file: file.stat().st_ino for peer in golden.members for file in golden.fragments(peer)}
-
-    def folded(peer):
-        metrics = golden.request("/metrics", peer=peer)
-        return float(re.search(r"^shardcount_folded_stripes (\S+)", metrics, re.MULTILINE)[1])
-
+    folded = lambda peer: golden.metric(peer, "folded_stripes") > golden.facts.get("folded", {}).get(str(peer), 0)
     with tended(golden):
         golden.launch(*golden.members)
         golden.await_serving()

@@ -1,31 +1,30 @@
 """A record with a sound checksum that does not decode stops its peer, which says why and changes no file."""
-import ctypes
 import struct
 
 import pytest
-from golden_cluster import RELEASES, STAMP, Golden, tended
+from golden_cluster import FIRST_RELEASE, RELEASES, STAMP, Golden, tended, xxh3
 
 from cluster import PATIENCE
 
 HEAD, MARKER = 12, 8
-FILES = ["log/*", "fragments/[0-9]*", *(f"catalog/{name}" for name in ("checkpoint", "log", "roster", "tokens", "periods", "panels"))]
+FILES = ["log/*", "fragments/[0-9]*", *(f"catalog/{name}" for name in ("checkpoint", "log", "roster", "tokens", "panels"))]
+CASES = [(release, pattern) for release in RELEASES for pattern in FILES] + [(FIRST_RELEASE, "catalog/periods")]
 
 
 def with_one_more_field(content, start):
     """The file, with a byte added to the record at `start`, under a sound checksum."""
     end = start + HEAD + struct.unpack_from("<I", content, start)[0]
-    payload, xxh3 = content[start + HEAD:end] + b"\0", ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.restype = ctypes.c_uint64
-    return content[:start] + struct.pack("<IQ", len(payload), xxh3(payload, ctypes.c_size_t(len(payload)))) + payload + content[end:]
+    payload = content[start + HEAD:end] + b"\0"
+    return content[:start] + struct.pack("<IQ", len(payload), xxh3(payload)) + payload + content[end:]
 
 
 @pytest.fixture
-def golden(binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[0])) as cluster:
+def golden(binary, tmp_path_factory, release):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as cluster:
         yield cluster
 
 
-@pytest.mark.parametrize("pattern", FILES)
+@pytest.mark.parametrize(("release", "pattern"), CASES, ids=lambda it: getattr(it, "name", it))
 def test_the_peer_stops_and_changes_no_file(golden, pattern):
     peer = next(voter for voter in golden.facts["voters"] if list(golden.peers[voter]["dir"].glob(pattern)))
     home = golden.peers[peer]["dir"]

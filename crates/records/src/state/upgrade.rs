@@ -8,7 +8,7 @@
 //! ```
 //!
 //! So a converted command must have exactly its old effect and outcome, for ever. New behaviour is a new command, or a new
-//! field whose converted value means the old effect. The test below replays logs that version 22's own code applied.
+//! field whose converted value means the old effect. The tests below replay logs that each release's own code applied.
 //!
 //! [`carry`] converts by name, so a new field needs only `#[serde(default)]`. For any other change, take the old value
 //! apart here, build the changed parts, and carry the rest.
@@ -78,7 +78,7 @@ mod tests {
     use super::*;
     use crate::Receipt;
 
-    const RULE: &str = "a command of version 22 must keep its old effect: see the top of state/upgrade.rs";
+    const RULE: &str = "a released command must keep its old effect: see the top of state/upgrade.rs";
 
     /// A state, the entries that followed with their snapshots, proposals and receipts, and the state after them.
     type Span<'a> = (&'a [u8], Vec<(Snapshot, &'a [u8], &'a [u8])>, &'a [u8]);
@@ -91,24 +91,47 @@ mod tests {
         format!("replayed:\n{}\nconverted:\n{}", around(&replayed), around(&converted))
     }
 
-    #[test]
-    fn a_log_of_version_22_gives_its_old_receipts_and_state_from_any_checkpoint() -> Result<(), Undecodable> {
-        let logs = include_bytes!("../../../../tests/golden/f03f0682/catalog-logs.zst");
-        let logs = zstd::decode_all(&logs[..]).unwrap();
+    /// Applies a release's logs, given how to read its states, its proposals and its receipts.
+    fn replay(
+        logs: &[u8],
+        read_state: fn(&[u8]) -> Result<State, Undecodable>,
+        read_proposals: fn(&[u8]) -> Result<Vec<Proposal>, Undecodable>,
+        read_receipts: fn(&[u8]) -> Result<Vec<Receipt>, Undecodable>,
+    ) -> Result<usize, Undecodable> {
+        let logs = zstd::decode_all(logs).unwrap();
         let spans: Vec<Span> = decode(&logs)?;
-        assert_eq!(spans.len(), 100);
-        for (before, entries, after) in spans {
-            let mut state = State::from_22(decode(before)?)?;
-            for (snapshot, proposals, receipts) in entries {
-                let proposals = decode::<Vec<_>>(proposals)?.into_iter().map(Proposal::from_22);
-                let proposals = proposals.collect::<Result<Vec<_>, _>>()?;
-                let receipts: Vec<Receipt> = carry(decode::<Vec<(u64, Option<v22::Outcome>)>>(receipts)?)?;
+        for (before, entries, after) in &spans {
+            let mut state = read_state(before)?;
+            for &(snapshot, proposals, receipts) in entries {
+                let (proposals, receipts) = (read_proposals(proposals)?, read_receipts(receipts)?);
                 assert_eq!(state.apply(snapshot, proposals.clone()), receipts, "{RULE}\n{proposals:?}");
                 state.take_changes();
             }
-            let after = State::from_22(decode(after)?)?;
+            let after = read_state(after)?;
             assert!(encode(&state) == encode(&after), "{RULE}\n{}", first_difference(&state, &after));
         }
-        Ok(())
+        Ok(spans.len())
+    }
+
+    #[test]
+    fn a_log_of_version_22_gives_its_old_receipts_and_state_from_any_checkpoint() {
+        let spans = replay(
+            include_bytes!("../../../../tests/golden/f03f0682/catalog-logs.zst"),
+            |state| State::from_22(decode(state)?),
+            |proposals| decode::<Vec<_>>(proposals)?.into_iter().map(Proposal::from_22).collect(),
+            |receipts| carry(decode::<Vec<(u64, Option<v22::Outcome>)>>(receipts)?),
+        );
+        assert_eq!(spans.unwrap(), 100);
+    }
+
+    #[test]
+    fn a_log_of_version_23_gives_its_old_receipts_and_state_while_the_floor_is_2() {
+        let spans = replay(
+            include_bytes!("../../../../tests/golden/5a180357/catalog-logs.zst"),
+            |state| decode(state),
+            |proposals| decode(proposals),
+            |receipts| decode(receipts),
+        );
+        assert_eq!(spans.unwrap(), 150);
     }
 }

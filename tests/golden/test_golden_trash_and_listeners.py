@@ -1,0 +1,79 @@
+"""A release's trash, volumes, zones, former look-up tables and listeners' files are whole and of use, at each step of an upgrade."""
+import json
+import time
+
+import pytest
+from golden_cluster import FIRST_RELEASE, RELEASES, Golden, running_total, tended
+
+from cluster import eventually
+from listeners.datagrams import data
+from trash.trash_helpers import FAKETIME
+
+pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
+STEPS = {"opened": [], "activated": ["activate"], "finalized": ["activate", "finalize"]}
+CASES = [(release, stage) for release in RELEASES if release != FIRST_RELEASE for stage in STEPS]
+ERAS = ["checkpointed", "logged"]
+
+
+@pytest.fixture(scope="module", params=CASES, ids=lambda case: f"{case[0].name}-{case[1]}")
+def golden(request, binary, tmp_path_factory):
+    """Its clocks go on from the kill, since an exporter's templates last only two hours. After the steps all peers start again."""
+    release, stage = request.param
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as cluster:
+        cluster.clock_offset = cluster.facts["killed_at"] + 2 - int(time.time())
+        clock = ("env", f"LD_PRELOAD={FAKETIME[0]}", f"FAKETIME={cluster.clock_offset:+}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
+                 "FAKETIME_FORCE_MONOTONIC_FIX=0")
+        cluster.launch(*cluster.members, under=clock)
+        cluster.await_serving()
+        newest = max(it["version"] for it in eventually(lambda: cluster.request("/v1/upgrade"), "the versions")["binaries"])
+        for step in STEPS[stage]:
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": newest})), step)
+        if STEPS[stage]:
+            cluster.stop()
+            cluster.launch(*cluster.members, under=clock)
+            cluster.await_serving()
+        gate = eventually(lambda: cluster.request("/v1/upgrade"), "the versions")
+        assert (gate["active"] == newest, gate["floor"] == newest) == ("activate" in STEPS[stage], "finalize" in STEPS[stage])
+        yield cluster
+
+
+@pytest.mark.parametrize("keys", [{}, {"route": "rebuilt"}], ids=str)
+def test_old_snapshots_give_their_old_answers(golden, keys):
+    golden.check_answers(**keys)
+
+
+def test_the_trash_the_zones_and_the_volumes_are_as_they_were_left(golden):
+    eventually(lambda: golden.trash() == golden.facts["trash"], "both cells to report their trash")
+    assert golden.zones() == golden.facts["zones"]
+    assert all(golden.metric(peer, "folded_stripes") for peer in golden.members)
+
+
+def test_the_append_that_was_in_flight_is_stored_once(golden):
+    golden.check_last_appends()
+
+
+def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_counts_once(golden):
+    peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
+    golden.export(peer, data(300, running_total(start, 3000)), sequence=2, sent=int(time.time()) + golden.clock_offset)
+    eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flow to be stored")
+    assert golden.answer("SELECT bytes, sampling FROM flows ORDER BY ts")["rows"] == [[10_000, 10], [20_000, 10]]
+
+
+@pytest.mark.parametrize("era", ERAS)
+@pytest.mark.parametrize(("name", "statement"), [("binned", "UNDROP TABLE {}"), ("lapsed", "ALTER TABLE {} RESET (retention)")])
+def test_rows_come_back_from_the_trash(golden, era, name, statement):
+    golden.answer(statement.format(f"{name}_{era}"))
+    for keys in [{}, {"route": "rebuilt"}]:
+        assert golden.answer(f"SELECT amount, count(*) FROM {name}_{era} GROUP BY 1 ORDER BY 1", **keys)["rows"] == [[1, 6000], [2, 20], [3, 20]]
+
+
+@pytest.mark.parametrize("era", ERAS)
+def test_an_old_draft_replaces_its_table(golden, era):
+    table = f"routes_{era}"
+    assert golden.answer(f"SELECT * FROM over_{table}")["rows"] == [[3, "lima"]]
+    eventually(lambda: golden.request(f"/v1/tables/{table}/replace", json.dumps(golden.facts["drafts"][table])), "the replacement")
+    assert golden.answer(f"SELECT * FROM over_{table}")["rows"] == [[4, "lima"]]
+
+
+def test_none_of_that_has_changed_an_old_answer(golden):
+    golden.check_answers()
