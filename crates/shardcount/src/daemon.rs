@@ -17,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 use crate::allocator;
 use crate::config::PeerFile;
 use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
+use crate::starts::Starts;
 use crate::stopping::{Ports, StopSignals, stop_in_order};
 
 /// Set by a supervisor to its own pid, for a peer that must not outlive it.
@@ -128,7 +129,18 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
+    let starts = Starts::read(&**host.disk(), &format!("{}-of-{}", file.peer.id, file.peer.cluster));
+    ensure!(
+        !starts.are_mixed(),
+        "a backup was copied over later files in {}; empty that directory, and put the backup there again",
+        file.dir.display()
+    );
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
+    // Only now, since a peer that refuses its files changes none.
+    let disk = host.disk().clone();
+    if let Err(error) = host.blocking(move || starts.add_one(&*disk)).await {
+        tracing::warn!(%error, "cannot count this start, so a backup that is copied over `dir` may go unnoticed");
+    }
     // Caught before the ports open, so that no record is taken and then lost to the signal.
     let (signals, listens, ports) = (StopSignals::catch()?, !file.listeners.is_empty(), Ports::default());
     let listeners = collector::start(file.listeners, &peer).await?;

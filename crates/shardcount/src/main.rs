@@ -29,6 +29,7 @@ mod queries;
 mod recover;
 mod schema;
 mod shell;
+mod starts;
 mod status;
 mod stopping;
 mod supervisor;

@@ -221,6 +221,27 @@ impl Store {
         index.extend(stripe, entries_from(joined).into_iter());
     }
 
+    /// Lets a stripe's pieces join it if all are staged, though a file of another version has its id. An abandoned history leaves such
+    /// files. One with further appends is passed over only if `name` is `whole`. It stays until the pieces are sealed in its place.
+    pub fn pass_over_other_version(
+        &self,
+        name: &StripeName,
+        whole: bool,
+        mut entries: impl Iterator<Item = Entry>,
+    ) {
+        let Some(Held::Sealed(file)) = self.0.index.lock().stripes.get(&name.id).cloned() else { return };
+        if file.name != *name
+            && entries.all(|entry| self.0.index.lock().staged.contains_key(&entry.append))
+            && (whole || matches!(self.0.prefix(&file, name), Err(FragmentError::Stale)))
+        {
+            let mut index = self.0.index.lock();
+            if index.stripes.get(&name.id).and_then(Held::generation) == Some(file.generation) {
+                index.set(name.id, None);
+                self.0.caches.forget(file.generation);
+            }
+        }
+    }
+
     /// Keeps a staged piece that is committed to the stripe, and cannot be joined since an earlier one is not here, until
     /// the stripe has a file.
     pub fn keep_for(&self, stripe: StripeId, append: AppendId) {
@@ -304,6 +325,11 @@ impl Store {
 
     pub fn is_sealed(&self, stripe: StripeId) -> bool {
         matches!(self.0.index.lock().stripes.get(&stripe), Some(Held::Sealed(_)))
+    }
+
+    /// Whether the stripe's file has more appends than a full name says.
+    pub fn has_more_than(&self, name: &StripeName) -> bool {
+        matches!(self.0.index.lock().stripes.get(&name.id), Some(Held::Sealed(it)) if it.name.appends > name.appends)
     }
 
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {

@@ -26,6 +26,7 @@ pub enum Seat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
     /// Only a closed stripe can be rebuilt, and appends to this one would have just 13 usable fragments.
+    /// No piece can join a file either, which an open stripe has if the catalog has gone back to a backup.
     Close,
     Acquire,
     Seal,
@@ -42,7 +43,7 @@ pub enum Chore {
 pub fn chore(closed: bool, seat: Seat, next_seat: Seat, holding: Holding) -> Option<Chore> {
     match (holding, closed) {
         _ if seat == Seat::None && next_seat == Seat::None => Some(Chore::Discard),
-        (Holding::Lacking, false) => Some(Chore::Close),
+        (Holding::Lacking | Holding::Sealed, false) => Some(Chore::Close),
         (Holding::Lacking, true) => Some(Chore::Acquire),
         (_, false) => None,
         (Holding::Pieces, true) => Some(Chore::Seal),

@@ -31,6 +31,11 @@ pub(super) enum ChoreError {
     NotHandedOver,
 }
 
+/// Whether every fragment must have just the stripe's appends, since a fold will keep too little of its name to tell a part by.
+fn has_one_version(stripe: &Stripe) -> bool {
+    stripe.closed && !stripe.keeps_name && !stripe.is_sealed()
+}
+
 impl Peer {
     /// Whether this slot's share of all of the stripe's appends is here.
     pub(crate) fn holds(&self, stripe: &Stripe, slot: Slot) -> bool {
@@ -40,6 +45,10 @@ impl Peer {
 
     fn join_pieces(&self, stripe: &Stripe) {
         if !stripe.is_sealed() {
+            if self.0.store.is_sealed(stripe.id) {
+                let entries = stripe.entries(0).into_iter().flatten();
+                self.0.store.pass_over_other_version(&stripe.name(), has_one_version(stripe), entries);
+            }
             self.0.store.extend(stripe.id, |from| stripe.entries(from).into_iter().flatten());
         }
     }
@@ -91,6 +100,7 @@ impl Peer {
         let holding = match self.slot_for(view, stripe).is_some_and(|slot| store.holds(&stripe.name(), slot))
         {
             false => Holding::Lacking,
+            true if has_one_version(stripe) && store.has_more_than(&stripe.name()) => Holding::Lacking,
             true if store.is_sealed(id) => Holding::Sealed,
             true => Holding::Pieces,
         };

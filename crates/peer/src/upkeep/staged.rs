@@ -37,6 +37,10 @@ pub(super) fn drop_doomed(store: &Store, view: &View) {
             store.keep_for(stripe.id, entry.append);
         }
     }
+    // The file of an open stripe may be of an abandoned history. Its pieces then take that file's place once it is closed.
+    for stripe in view.open_stripes().filter(|stripe| store.is_sealed(stripe.id)) {
+        stripe.entries(0).into_iter().flatten().for_each(|entry| _ = doomed.remove(&entry.append));
+    }
     let given_up = doomed.iter().filter(|&(_, &(group, born))| view.salvages_piece(group, born));
     store.withhold(given_up.map(|(&append, _)| append));
     store.drop_staged(|append, _, _| doomed.contains_key(&append));

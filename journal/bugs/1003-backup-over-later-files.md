@@ -1,0 +1,15 @@
+# 1003. A backup that is unpacked over later files loses the next append
+
+**Fixed.**
+
+**How it showed.** Found by an independent tester of the operator's tools. After `tar -x` over the directories, the next acknowledged append made its stripe unreadable.
+
+**Cause.** Each member still had a sealed file of a stripe that the restored catalog called open. The file counted as held, but no piece can join a file. Later logs of the catalog could also undo the restore.
+
+**Fix.** A peer counts its starts in a file and in a file's name (`shardcount::starts`). A copy overwrites only the first, and the peer then refuses the directory.
+A backup from version 2 has no count, so members also guard themselves. They close an open stripe that has a file, and their pieces take the place of a file of another version.
+To close the stripe would not have been enough: the longer files would have been reported as sealed, and would have matched no name after a fold. Such a file is now never reported.
+
+**Cost.** A single peer whose backup was copied over later files no longer starts. If all members have the longer file and no pieces, the stripe stays readable but unsealed, and cannot move (*read*). Later logs beside a backup from version 2 are not noticed.
+
+**Tests.** `recovery/test_restore_over_the_old_files.py` and `recovery/test_files_left_by_a_restore.py`.

@@ -1,0 +1,62 @@
+"""Files of the history that a restore abandons are refused, or else do no harm."""
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from cluster import eventually
+from operator_tools import await_calm, copy_out, outcome, put_back, run
+
+ALL, TOTALS = range(14), "SELECT count(*), max(b) FROM t"
+
+
+def append(cluster, rows, value):
+    cluster.deliver("t", "a,b\n" + f"1,{value}\n" * rows)
+
+
+def await_sealed(cluster):
+    eventually(lambda: not cluster.status()["stripes"]["unsealed"], "sealed stripes")
+
+
+def go_on_after_a_backup(start_cluster, folder):
+    """Leaves all peers stopped. The backup has an open stripe, which has since been sealed, like some later ones."""
+    cluster = start_cluster(flags=["--stripe-rows", 100, "--loose-stripes", 0])
+    run(cluster, "CREATE TABLE t (a INT, b INT)")
+    append(cluster, 30, 1)
+    cluster.kill(*ALL)
+    copy_out(cluster, folder, ALL)
+    cluster.restart(*ALL)
+    await_calm(cluster)
+    for rows in (70, 100, 100):
+        append(cluster, rows, 1000)
+    await_sealed(cluster)
+    cluster.kill(*ALL)
+    return cluster
+
+
+def test_a_peer_refuses_a_backup_among_later_files_and_says_what_to_do(start_cluster, tmp_path):
+    cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
+    shutil.copytree(tmp_path / "backup/p3", cluster.peers[3]["dir"], dirs_exist_ok=True)
+
+    ended = subprocess.run(cluster.peers[3]["argv"], capture_output=True, text=True, timeout=60, check=False)
+
+    assert ended.returncode == 1
+    assert "empty that directory" in ended.stderr
+    put_back(cluster, tmp_path / "backup", ALL)
+    cluster.restart(*ALL)
+    assert outcome(cluster, TOTALS) == [[30, 1]]
+
+
+def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path):
+    cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
+    copy_out(cluster, tmp_path / "later", ALL)
+    put_back(cluster, tmp_path / "backup", ALL)
+    for peer in ALL:
+        shutil.copytree(tmp_path / f"later/p{peer}/fragments", Path(cluster.peers[peer]["dir"], "fragments"), dirs_exist_ok=True)
+    cluster.restart(*ALL)
+
+    append(cluster, 100, 2)
+    await_sealed(cluster)
+    eventually(lambda: re.search(r"^shardcount_folded_stripes 2", cluster.request("/metrics"), re.MULTILINE), "a fold")
+
+    assert outcome(cluster, TOTALS) == [[130, 2]]
