@@ -54,10 +54,21 @@ pub struct StripeName {
 }
 
 impl StripeName {
-    /// Names all the appends of a sealed stripe by a byte of their digest. That is enough where every sealed fragment with
-    /// this id has the same appends, and the byte is there to notice if one does not after all.
+    /// Of a short name's digest. The highest is always set, which tells it from a [single byte](Self::by_one_byte).
+    pub const SHORT_BITS: u32 = 40;
+
+    /// Names all the appends of a sealed stripe by a part of their digest. A catalog that has gone back to a backup gives out its
+    /// ids again, so this must tell the stripe from one of the abandoned history.
     #[must_use]
     pub fn short(self) -> StripeName {
+        let highest = 1 << (Self::SHORT_BITS - 1);
+        let digest = Digest(self.digest.0 % highest + highest);
+        if self.is_short() { self } else { StripeName { appends: 0, digest, ..self } }
+    }
+
+    /// The short name of a stripe that was folded before version 3.
+    #[must_use]
+    pub fn by_one_byte(self) -> StripeName {
         StripeName { appends: 0, digest: Digest(self.digest.0 % 256), ..self }
     }
 
@@ -67,7 +78,7 @@ impl StripeName {
 
     /// Whether it names all of the fragment that was sealed under this name.
     pub fn is_all_of(&self, sealed: &StripeName) -> bool {
-        self == sealed || *self == sealed.short()
+        [*sealed, sealed.short(), sealed.by_one_byte()].contains(self)
     }
 
     /// With one more append.

@@ -7,7 +7,7 @@ use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::volumes::MOST_IN_A_VOLUME;
+use crate::volumes::{MOST_IN_A_VOLUME, WIDE_NAMES};
 use crate::{CellId, Outcome, Refusal, Stripe};
 
 /// A stripe for [`State::add_folded`].
@@ -30,7 +30,8 @@ impl State {
         let last = ids.iter().filter_map(|&id| ready(id)).map(|stripe| stripe.last).max();
         self.newest_deleted = self.newest_deleted.max(last.ok_or(Refusal::Outdated)?);
         self.stripe_serials.entry(view.cell).or_insert(self.serial);
-        let in_a_volume = (in_a_volume as usize).clamp(1, MOST_IN_A_VOLUME);
+        let names = if self.common.gate.floor >= format::V3 { WIDE_NAMES } else { 0 };
+        let in_a_volume = (in_a_volume as usize).clamp(1, MOST_IN_A_VOLUME) | names;
         self.change_cell(view.cell, CellChange::Folded { table, ids, in_a_volume });
         Ok(Outcome::Done)
     }
@@ -61,7 +62,9 @@ impl State {
             });
         }
         let folded = &mut self.holdings[&cell].folded;
-        by_table.into_iter().for_each(|(table, stripes)| folded.add(table, &stripes, MOST_IN_A_VOLUME));
+        by_table
+            .into_iter()
+            .for_each(|(table, stripes)| folded.add(table, &stripes, MOST_IN_A_VOLUME | WIDE_NAMES));
     }
 
     /// From its first fold on, a cell counts its own stripes. The gaps between its ids would otherwise take a byte each.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use layout::{Digest, GroupId, Slot, SlotSet, Snapshot, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeName, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ use crate::{Stripe, Tally};
 
 /// A change of one folded stripe writes its volume anew, and no volume has over twice as many.
 pub(crate) const MOST_IN_A_VOLUME: usize = 1024;
+
+/// From version 3 on, a fold adds this to the size of its volumes. Without it, a stripe keeps only a byte of its digest.
+pub(crate) const WIDE_NAMES: usize = 1 << 16;
 
 pub(crate) const ALL_IDS: RangeInclusive<StripeId> = StripeId(0)..=StripeId(u64::MAX);
 
@@ -135,7 +138,7 @@ impl Pile {
     fn stripe(&self, Row { id, check, time, rows, weight, first, last, .. }: Row) -> Stripe {
         let sample = self.sample();
         let summary = Summary { rows, weight, time, ..sample.summary };
-        Stripe { id, summary, first, last, digest: Digest(check.into()), ..sample }
+        Stripe { id, summary, first, last, digest: Digest(check), ..sample }
     }
 
     /// As if it shared its past with one other.
@@ -283,14 +286,16 @@ impl Folded {
         changed
     }
 
-    /// Takes in stripes of one table, in order of id. A volume that has `most` takes no later ones.
+    /// Takes in stripes of one table, in order of id. A volume that has `most` takes no later ones. See also [`WIDE_NAMES`].
     pub fn add(&mut self, table: TableId, stripes: &[Stripe], most: usize) {
+        let shorten = if most & WIDE_NAMES == 0 { StripeName::by_one_byte } else { StripeName::short };
+        let most = most & !WIDE_NAMES;
         let before = self.piles.clone();
         let known = before.iter().filter(|(_, pile)| pile.table == table);
         let mut piles = BTreeMap::from_iter(known.map(|(id, pile)| (pile.likeness(), *id)));
         let row = |stripe| {
             let pile = *piles.entry(likeness(stripe)).or_insert_with(|| self.new_pile(stripe));
-            self.count_in(stripe, pile)
+            self.count_in(stripe, pile, shorten(stripe.name()).digest.0)
         };
         let rows = Vec::from_iter(stripes.iter().map(row));
         let mut rest = &rows[..];
@@ -390,9 +395,8 @@ impl Folded {
         }
     }
 
-    fn count_in(&mut self, stripe: &Stripe, pile: PileId) -> Row {
+    fn count_in(&mut self, stripe: &Stripe, pile: PileId, check: u64) -> Row {
         let &Stripe { id, table, first, last, summary: Summary { rows, weight, time, .. }, .. } = stripe;
-        let check = stripe.name().short().digest.0 as u8;
         let row = Row { id, pile, check, time, rows, weight, first, last }.rounded();
         *self.uncounted_rows.entry(table).or_default() += rows as i64 - row.rows as i64;
 

@@ -1,4 +1,4 @@
-//! A volume: some thousand stripes of one table in order of id, in about four bytes each.
+//! A volume: some thousand stripes of one table in order of id, in about eight bytes each.
 //!
 //! Each row is coded by how it differs from the one before. Every [`STRETCH`] rows the code begins afresh, so finding
 //! one stripe reads half as many.
@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use layout::{MINUTE, Snapshot, StripeId};
+use layout::{MINUTE, Snapshot, StripeId, StripeName};
 use serde::{Deserialize, Serialize};
 
 use super::PileId;
@@ -21,6 +21,9 @@ const PLACE_BITS: u32 = 24;
 /// So the stripes of a wrong clock, in the past or the future, do not make every query read their volumes.
 const MOST_SPANS: usize = 3;
 
+/// Set in the first of a volume's orders if its checks have [`StripeName::SHORT_BITS`]. Before version 3 all had one byte.
+const WIDE_CHECKS: u8 = 1 << 7;
+
 /// Rounded up, by at most a quarter.
 const LENGTHS: Scale = Scale(3);
 const WEIGHTS: Scale = Scale(3);
@@ -33,7 +36,7 @@ pub(super) struct Row {
     pub id: StripeId,
     pub pile: PileId,
     /// See [`layout::StripeName::short`].
-    pub check: u8,
+    pub check: u64,
     pub time: Option<Span>,
     pub rows: u64,
     pub weight: u64,
@@ -124,7 +127,11 @@ impl Volume {
             bits: Bytes::new(),
         };
         let codes = volume.codes(rows);
-        volume.orders = std::array::from_fn(|number| golomb_order(codes.iter().map(|codes| codes[number])));
+        let orders = std::array::from_fn(|number| golomb_order(codes.iter().map(|codes| codes[number])));
+        volume.orders = orders;
+        if rows.iter().any(|row| row.check > u8::MAX.into()) {
+            volume.orders[0] |= WIDE_CHECKS;
+        }
 
         let (mut writer, mut marks) = (Writer::default(), Vec::with_capacity(rows.len().div_ceil(STRETCH)));
         for (place, (row, codes)) in rows.iter().zip(codes).enumerate() {
@@ -132,10 +139,10 @@ impl Volume {
                 assert!(writer.position() >> PLACE_BITS == 0, "a volume is too large");
                 marks.push((row.id.0 - rows[0].id.0) << PLACE_BITS | writer.position() as u64);
             }
-            codes.into_iter().zip(volume.orders).for_each(|(code, order)| writer.golomb(code, order));
+            codes.into_iter().zip(orders).for_each(|(code, order)| writer.golomb(code, order));
             let pile = volume.piles.binary_search(&row.pile).expect("it was just listed");
             writer.fixed(pile as u64, volume.pile_bits());
-            writer.fixed(row.check.into(), u8::BITS);
+            writer.fixed(row.check, volume.check_bits());
         }
         Volume { marks: marks.into(), bits: writer.finish().into(), ..volume }
     }
@@ -160,6 +167,14 @@ impl Volume {
     fn origin(&self, first: StripeId) -> Numbers {
         let minute = if self.spans.is_empty() { 0 } else { self.earliest_end.div_euclid(MINUTE) };
         [first.0 as i64 - 1, minute, 0, 0, 0]
+    }
+
+    fn id_order(&self) -> u8 {
+        self.orders[0] & !WIDE_CHECKS
+    }
+
+    fn check_bits(&self) -> u32 {
+        if self.orders[0] & WIDE_CHECKS == 0 { u8::BITS } else { StripeName::SHORT_BITS }
     }
 
     fn pile_bits(&self) -> u32 {
@@ -222,13 +237,13 @@ impl Rows<'_> {
         let Rows { volume, place, before, reader } = self;
         StripeId(match place % STRETCH {
             0 => volume.ids.0.0 + (volume.marks[place / STRETCH] >> PLACE_BITS),
-            _ => before[0] as u64 + reader.clone().golomb(volume.orders[0]) + 1,
+            _ => before[0] as u64 + reader.clone().golomb(volume.id_order()) + 1,
         })
     }
 
     /// Leaves the next row's numbers in `before`, and gives the place of its pile and its check.
     #[inline]
-    fn read(&mut self) -> (usize, u8) {
+    fn read(&mut self) -> (usize, u64) {
         let Rows { volume, place, before, reader } = self;
         if *place % STRETCH == 0 {
             let mark = volume.marks[*place / STRETCH];
@@ -236,11 +251,11 @@ impl Rows<'_> {
             reader.position = (mark % (1 << PLACE_BITS)) as usize;
         }
         *place += 1;
-        before[0] += reader.golomb(volume.orders[0]) as i64 + 1;
+        before[0] += reader.golomb(volume.id_order()) as i64 + 1;
         for (number, &order) in before.iter_mut().zip(&volume.orders).skip(1) {
             *number += unzigzag(reader.golomb(order));
         }
-        (reader.fixed(volume.pile_bits()) as usize, reader.fixed(u8::BITS) as u8)
+        (reader.fixed(volume.pile_bits()) as usize, reader.fixed(volume.check_bits()))
     }
 }
 
@@ -287,8 +302,9 @@ mod tests {
 
     fn rows() -> impl Strategy<Value = Vec<Row>> {
         let gaps = prop_oneof![20 => 1..4u64, 1 => 1..1u64 << 31];
+        let checks = prop_oneof![50 => 0..256u64, 1 => 0..1u64 << StripeName::SHORT_BITS];
         let row =
-            (gaps, 0..70u32, any::<u8>(), prop::option::of((times(), times())), 0..1u64 << 40, 0..1u64 << 20);
+            (gaps, 0..70u32, checks, prop::option::of((times(), times())), 0..1u64 << 40, 0..1u64 << 20);
         prop::collection::vec(row, 1..300).prop_map(|rows| {
             let mut id = 63 << 40;
             let row = |(gap, pile, check, time, rows, weight): (u64, _, _, Option<Span>, _, _)| {

@@ -304,3 +304,20 @@ fn what_a_recovery_under_catalog_22_may_have_cut_is_never_folded() {
     fill(&mut twins, 2);
     assert_eq!((twins.folding.followed.all_stripes().len(), twins.folding.followed.folded_stripes()), (3, 2));
 }
+
+#[test]
+fn no_other_version_passes_for_a_stripe_that_was_folded_under_version_3() {
+    let passing = |floor| {
+        let mut twins = Twins::new();
+        twins.folding.state.common.gate.floor = floor;
+        twins.folding.followed = twins.folding.state.view(CELL);
+        fill(&mut twins, 1);
+        let exact = twins.plain.view(CELL).stripes(twins.folding.table).next().unwrap().name();
+        let short = twins.folding.followed.stripe(exact.id).unwrap().name();
+        assert!(short.is_short() && short.is_all_of(&exact));
+        let other = |lot| layout::StripeName { digest: exact.digest.mix(lot), ..exact };
+        (0..100_000).filter(|&lot| short.is_all_of(&other(lot))).count()
+    };
+    assert_eq!(passing(format::V3), 0);
+    assert!(passing(format::Version(2)) > 0, "an earlier fold has the effect that it had");
+}
