@@ -5,6 +5,9 @@
 //!
 //! A wrong note would take rows away. So a floor or a purge counts only if the history in which it was noted shares the last
 //! kept entry, or that entry's writer. A cut counts only for a log that has the very entry at which it was made.
+//!
+//! A history that a restore has abandoned shares that entry too, and its deleted rows are back. But a stripe outlasts four deletions,
+//! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use std::time::Duration;
 use format::{Kind, files, v22};
 use futures::{StreamExt, stream};
 use layout::log::{EntryId, TermEnds};
-use layout::{Snapshot, TableId};
+use layout::{PARITY, Snapshot, TableId};
 use net::{PeerId, Request};
 use records::{Cuts, Floor, State, View};
 use serde::{Deserialize, Serialize};
@@ -44,20 +47,37 @@ pub(crate) struct Note {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Deleted {
     floors: Vec<(TableId, Floor)>,
-    /// Of the tables in the trash at the kept entry.
+    /// Of the tables at the kept entry, in use or in the trash.
     purged: Vec<TableId>,
 }
 
 impl Deleted {
+    /// What more peers have noted than a stripe can do without. Each of `notes` is one peer's.
+    fn beyond_repair(notes: Vec<Deleted>) -> Deleted {
+        let (mut floors, mut purges) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
+        for mut note in notes {
+            note.floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
+            for (table, furthest) in BTreeMap::from_iter(note.floors) {
+                floors.entry(table).or_default().push(furthest);
+            }
+            BTreeSet::from_iter(note.purged).into_iter().for_each(|it| *purges.entry(it).or_default() += 1);
+        }
+        let reached = |(table, mut floors): (TableId, Vec<Floor>)| {
+            floors.sort_by_key(|floor| (floor.time, floor.expired_by));
+            Some((table, floors.into_iter().nth_back(PARITY)?))
+        };
+        Deleted {
+            floors: floors.into_iter().filter_map(reached).collect(),
+            purged: purges.into_iter().filter(|&(_, peers)| peers > PARITY).map(|(table, _)| table).collect(),
+        }
+    }
+
     /// Makes the recovered `state` forget the same. A floor holds only for a table that still has its time column.
     pub fn repeat_in(mut self, state: &mut State) {
         self.floors
             .retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
-        self.floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
-        BTreeMap::from_iter(self.floors)
-            .into_iter()
-            .for_each(|(table, furthest)| state.keep_floor(table, furthest));
-        BTreeSet::from_iter(self.purged).into_iter().for_each(|table| state.keep_purged(table));
+        self.floors.into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
+        self.purged.into_iter().for_each(|table| state.keep_purged(table));
     }
 }
 
@@ -102,6 +122,7 @@ impl Note {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TellDeleted {
     kept: EntryId,
+    /// The tables that may have been purged since.
     trash: Vec<TableId>,
 }
 
@@ -205,8 +226,8 @@ impl Recovery {
         kept: EntryId,
         peers: impl Iterator<Item = PeerId>,
     ) -> Deleted {
-        let trash = state.common.trash.keys().copied().collect();
-        self.ask_all(peers, TellDeleted { kept, trash }).await.into_iter().collect()
+        let trash = state.common.trash.keys().chain(state.common.tables.keys()).copied().collect();
+        Deleted::beyond_repair(self.ask_all(peers, TellDeleted { kept, trash }).await)
     }
 }
 
@@ -218,6 +239,21 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(FILE);
+    }
+
+    #[test]
+    fn a_deletion_is_repeated_only_as_far_as_five_peers_have_noted_it() {
+        let repeated = |times: &[i64]| {
+            // By its disk and by its view.
+            let twice = |&time: &i64| Deleted {
+                floors: vec![(TableId(1), Floor { time, expired_by: Duration::ZERO }); 2],
+                purged: vec![TableId(2); 2],
+            };
+            let deleted = Deleted::beyond_repair(times.iter().map(twice).collect());
+            (Vec::from_iter(deleted.floors.iter().map(|(_, floor)| floor.time)), deleted.purged)
+        };
+        assert_eq!(repeated(&[9, 9, 9, 9]), (vec![], vec![]));
+        assert_eq!(repeated(&[9, 3, 9, 5, 9, 9]), (vec![5], vec![TableId(2)]));
     }
 
     #[test]

@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use layout::log::EntryId;
-use layout::{Slot, SlotSet, Snapshot, StripeId, Table};
+use layout::{Slot, SlotSet, Snapshot, StripeId, Table, TableId};
 use net::PeerId;
 
 use super::{Decision, State};
-use crate::change::CellChange;
+use crate::change::{CellChange, CommonChange};
 use crate::view::Holdings;
 use crate::{CellId, Cuts, Outcome, Panels, Refusal, Salvage, Stripe, Target};
 
@@ -76,14 +76,15 @@ impl State {
         self.common.salvage = Some(Salvage { since: self.snapshot, serials, ..Salvage::default() });
     }
 
-    /// Follows [`Self::recover`], for a table in the trash that a lost entry had purged.
-    pub fn keep_purged(&mut self, table: layout::TableId) {
+    /// Follows [`Self::recover`], for a table that a lost entry had purged.
+    pub fn keep_purged(&mut self, table: TableId) {
+        _ = self.drop_table(table, true, true);
         _ = self.purge(crate::Purged::Table(table), self.snapshot);
         self.changes.clear();
     }
 
     /// Gives up the appends after `cut`, where an earlier recovery cut this history, in a checkpoint that is past it.
-    /// Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
+    /// The tables and replacements that came with them go too. Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
     pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
         for cell in Vec::from_iter(self.holdings.keys().copied()) {
             let holdings = &mut self.holdings[&cell];
@@ -109,6 +110,7 @@ impl State {
             // Not the first that was removed: a salvaged stripe has an id from before the kept ones.
             holdings.first_lost.extend(noted.map(|id| (cut, id)));
         }
+        self.undo_tables_after(cut);
         self.common.salvage.get_or_insert_default();
         self.producers.forget_after(cut);
         for (id, table) in self.common.tables.clone().into_iter().filter(|(_, it)| it.schema.altered() > cut)
@@ -120,6 +122,26 @@ impl State {
             self.common.lookups[&id].last_append = contents.last_append.min(cut);
         }
         self.snapshot = cut;
+    }
+
+    /// A replacement, or a table from a query, comes together with its rows. So neither may stay once those are given up.
+    fn undo_tables_after(&mut self, cut: Snapshot) {
+        let is_later = |id: &TableId| self.common.dates.get(id).is_some_and(|dates| dates.since > cut);
+        let later = Vec::from_iter(self.common.tables.keys().copied().filter(is_later));
+        for table in later {
+            let first_replaced = self.common.versions_of(table).find(|version| version.at > cut);
+            let kept =
+                first_replaced.filter(|it| it.version.as_ref().is_some_and(|it| it.dates.since <= cut));
+            if let Some(draft) = kept.map(|version| version.table.id)
+                && self.undrop(draft, crate::draft_name(draft), self.snapshot).is_ok()
+            {
+                self.change_common(CommonChange::Replaced { table, draft, at: cut });
+            }
+            if self.holdings.keys().all(|&cell| self.view(cell).stripes(table).next().is_none()) {
+                self.keep_purged(table);
+            }
+        }
+        self.changes.clear();
     }
 
     /// Passes over `gap` snapshots and ids. No view can follow this change by change: each is sent anew.

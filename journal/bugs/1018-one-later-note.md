@@ -1,0 +1,13 @@
+# 1018. One later disk makes `recover` delete restored rows
+
+**Fixed.**
+
+**How it showed.** Found by a review of the project's documents. Rows that a backup had brought back were purged again.
+
+**Cause.** A recovery believed one peer's note of a purge, though it was of the abandoned history.
+
+**Fix.** A purge is repeated only if more than four peers have noted it. Fewer deletions leave a stripe readable.
+
+**Cost.** If under five peers with the note answer, purged rows count as unreadable until they are purged again. Five later disks are still believed.
+
+**Tests.** The last of `recovery/test_what_recover_leaves.py`.
