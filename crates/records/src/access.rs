@@ -3,6 +3,7 @@
 //! Every peer has all of this, and any peer may be stolen. So it holds no secret: only fingerprints of them,
 //! and what is sealed under them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -36,7 +37,11 @@ pub enum Author {
 impl Author {
     /// `root` is the fingerprint of the founding token.
     pub fn of(token: Fingerprint, root: Fingerprint) -> Author {
-        if token == root { Author::Root } else { Author::Token(std::array::from_fn(|byte| token.0[byte])) }
+        if token == root { Author::Root } else { Author::granted(token) }
+    }
+
+    fn granted(token: Fingerprint) -> Author {
+        Author::Token(std::array::from_fn(|byte| token.0[byte]))
     }
 }
 
@@ -110,7 +115,7 @@ impl Access {
     }
 
     /// `None` once the author's token has been revoked.
-    pub(crate) fn role_of(&self, author: Author) -> Option<Role> {
+    pub fn role_of(&self, author: Author) -> Option<Role> {
         match author {
             Author::Peer => Some(Role::Admin),
             Author::Root => (!self.root_revoked).then_some(Role::Admin),
@@ -144,6 +149,18 @@ impl Access {
 
     pub fn take_tokens_of(&mut self, other: &Access) {
         (self.tokens, self.root_revoked) = (other.tokens.clone(), other.root_revoked);
+    }
+
+    /// One for each valid token.
+    pub fn authors(&self) -> impl Iterator<Item = Author> {
+        let root = (!self.root_revoked).then_some(Author::Root);
+        root.into_iter().chain(self.tokens.keys().copied().map(Author::granted))
+    }
+
+    pub fn revoke_all(&mut self, revoked: &BTreeSet<Author>) {
+        self.root_revoked |= revoked.contains(&Author::Root);
+        let tokens = self.tokens.clone().into_iter();
+        self.tokens = tokens.filter(|&(token, _)| !revoked.contains(&Author::granted(token))).collect();
     }
 
     pub fn is_revoked(&self, peer: PeerId) -> bool {

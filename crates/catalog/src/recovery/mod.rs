@@ -4,12 +4,13 @@
 //! - `claim` lets one of several recoveries win.
 //! - `tail` says how much of a log is kept beyond the entries that are known to be committed.
 //! - `note` keeps what every peer must remember of deletions, in case the end of the log is given up.
-//! - `floor` finds out whether an upgrade was finalized in that end.
+//! - `floor` finds out whether an upgrade was finalized in that end, and `revocations` which tokens it revoked.
 
 mod claim;
 mod floor;
 mod note;
 mod recover;
+mod revocations;
 mod search;
 mod tail;
 
@@ -57,5 +58,6 @@ impl Recovery {
         self.link.serve(self, Recovery::tell_deleted);
         self.link.serve(self, Recovery::tell_cuts);
         self.link.serve(self, Recovery::tell_floor);
+        self.link.serve(self, Recovery::tell_revoked);
     }
 }

@@ -64,6 +64,10 @@ pub enum RecoverError {
     TooFewPeers,
     #[error("the catalog did not start on this peer; see its log, and run this again at another")]
     DidNotStart,
+    #[error(
+        "other peers say that every administrator's token known here has been revoked; run this at a peer that knows the later tokens"
+    )]
+    NoAdministrator,
 }
 
 /// The entries that some peer knows to be committed, and the last that may be.
@@ -127,7 +131,13 @@ impl Recovery {
             break later;
         };
         let (kept, peers) = (state.snapshot, || Vec::from_iter(later.keys().copied()).into_iter());
-        let (deleted, floor) = tokio::join!(biased; self.noted_deletions(&state, last_kept, peers()), self.highest_floor(peers()));
+        let (deleted, floor, access) = tokio::join!(
+            biased;
+            self.noted_deletions(&state, last_kept, peers()),
+            self.highest_floor(peers()),
+            self.surviving_access(&state, peers()),
+        );
+        state.common.access = access?;
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
@@ -165,7 +175,8 @@ impl Recovery {
         if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
             return Ok(access.clone());
         }
-        let access = self.search_for_logs(self.survey_for_logs().await?).await?.1.common.access;
+        let (heard, state) = self.search_for_logs(self.survey_for_logs().await?).await?;
+        let access = self.surviving_access(&state, Vec::from_iter(heard.into_keys()).into_iter()).await?;
         *recent = Some((Instant::now(), access.clone()));
         Ok(access)
     }
@@ -177,7 +188,7 @@ impl Recovery {
     }
 
     /// The best log that can be copied, as far as it is kept, whose it is, and its last entry. It ends at any of the `cuts`
-    /// that it has, since the members have let go of what came after. A token stays revoked if this peer knows more than that log.
+    /// that it has, since the members have let go of what came after.
     pub(crate) async fn best_state(
         &self,
         heard: &Heard,
@@ -203,9 +214,6 @@ impl Recovery {
         if let Some(cut) = cut.filter(|cut| cut.index < last.index) {
             state.cut_back(Snapshot(cut.index), &cuts.at(cut));
             last = cut;
-        }
-        if let Some(newer) = self.tokens.latest().filter(|tokens| tokens.snapshot > state.snapshot) {
-            state.common.access.take_tokens_of(&newer.access);
         }
         Ok((source, state, last))
     }
