@@ -164,10 +164,23 @@ impl Peer {
         Ok((kept, silent))
     }
 
+    /// The rule of [`Self::kept_and_silent`], for a peer that has no cell.
+    async fn may_need_unlisted(&self, view: &View, peer: PeerId) -> Result<bool, Error> {
+        Ok(match self.stripes_kept_by(peer).await {
+            Some(0) => false,
+            Some(_) => self.status().await?.stripes.degraded > 0,
+            None if view.access().is_revoked(peer) || view.recovered_at().is_none() => false,
+            None => self.status().await?.stripes.unreadable > 0,
+        })
+    }
+
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
     pub async fn recover(&self, token: &str) -> Result<Recovered, Error> {
         self.authorize_recovery(token).await?;
-        Ok(self.0.catalog.recover().await?)
+        // Once it has claimed the cluster the old voters serve no more, so it must go on if its client hangs up.
+        let catalog = self.0.catalog.clone();
+        let recovery = tokio::spawn(async move { catalog.recover().await });
+        Ok(recovery.await.unwrap_or(Err(catalog::RecoverError::DidNotStart))?)
     }
 
     /// Forgets a peer that has been drained.
@@ -180,12 +193,9 @@ impl Peer {
             return Err(unknown(peer));
         }
         // A recovery may have given up its joining, and the moves that left it with the only copy of a fragment.
-        if view.peer(peer).is_none()
-            && self.stripes_kept_by(peer).await.is_some_and(|kept| kept > 0)
-            && self.status().await?.stripes.degraded > 0
-        {
+        if view.peer(peer).is_none() && self.may_need_unlisted(&view, peer).await? {
             return Err(Error::BadRequest(format!(
-                "{peer} is not listed, but holds fragments that may be needed; restart it, and then remove it"
+                "{peer} is not listed, but may hold fragments that are needed; restart it, and then remove it"
             )));
         }
         let (kept, silent) = self.kept_and_silent(&view, peer).await?;
