@@ -2,6 +2,7 @@
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,14 @@ def start_elsewhere(plan):
     shutil.rmtree(plan.directory / "data", ignore_errors=True)
     plan.restart(*SEEDS, wait=False)
     return decides_to_wait(plan.directory / "logs/p0.log")
+
+
+def test_found_refuses_to_found_again_on_an_empty_disk(plan):
+    data = Path(plan.peers[0]["dir"])
+    assert [found(plan).returncode for _ in range(2)] == [0, 0]
+    shutil.rmtree(data)
+    assert "was run for this cluster before" in found(plan).stderr
+    assert not data.exists()
 
 
 def test_found_lets_p0_found_once(plan):

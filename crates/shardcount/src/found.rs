@@ -20,8 +20,16 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let file = PeerFile::read(&args.config)?;
     ensure!(!file.dir.join("catalog/roster").exists(), "{} holds a cluster already", file.dir.display());
-    file.permit_founding()?;
     let note = file.note_of_founding(&args.config);
+    let is_unused = file.dir.join(peer::Founding::permit(file.peer.cluster)).exists();
+    ensure!(
+        is_unused || !file.found_was_run && !note.exists(),
+        "`found` was run for this cluster before, and its peers may be elsewhere; start this peer, and they will call it. \
+         Only if the cluster never formed, remove `found_was_run` from {} and delete {}, and run this again",
+        args.config.display(),
+        note.display()
+    );
+    file.permit_founding()?;
     let warn = |path: &Path, error: anyhow::Error| {
         eprintln!(
             "Cannot write {}: {error}. If `init` left a permit that a disk now hides, delete that permit.",

@@ -7,10 +7,10 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
+use client::{Client, Failure};
 use host::Host;
 use itertools::Itertools;
 use net::identity::Authority;
@@ -40,9 +40,6 @@ pub struct Application {
 
 /// The files in JSON, as they will be stored, or why there are none. `None` is to ask again.
 type Decision = Option<Result<String, String>>;
-
-/// The lowest id that may be given out, or why that cannot be learned. It is empty until the cluster has said.
-pub type NextPeer = Arc<OnceLock<Result<u32, String>>>;
 
 impl Request for Application {
     type Reply = Decision;
@@ -159,14 +156,17 @@ impl Desk {
     }
 
     /// Admits all who come until `token` has been honoured for `lifetime`, counting earlier runs.
+    /// `cluster` is asked which ids are taken. There is none to ask in the run that founds it.
     pub fn keep_open(
         mut self,
         dir: &ConfigDir,
         token: &str,
         lifetime: Duration,
-        next_peer: NextPeer,
+        cluster: Option<Client>,
     ) -> anyhow::Result<()> {
         let (expires, dir) = (dir.expiry_of(token, lifetime)?, ConfigDir(dir.0.clone()));
+        let runtime = tokio::runtime::Handle::current();
+        let next_peer = move || cluster.as_ref().map_or(Ok(Some(0)), |it| runtime.block_on(next_peer_in(it)));
         // Issuing is slow work for the thread that watches the peers.
         std::thread::spawn(move || {
             while let Some((application, reply)) = self.queue.blocking_recv() {
@@ -181,11 +181,26 @@ impl Desk {
     }
 }
 
-fn admit(dir: &ConfigDir, application: Application, next_peer: &NextPeer) -> anyhow::Result<Option<String>> {
+/// The lowest id that may be given out, or `None` while the cluster does not answer. It is asked for each newcomer: the founder's
+/// directory may be from a backup, and a restored cluster learns of later machines only as they join again.
+async fn next_peer_in(cluster: &Client) -> anyhow::Result<Option<u32>> {
+    match cluster.anywhere().next_peer().await {
+        Err(Failure::Refused { status: 401 | 403, .. }) => {
+            Err(anyhow!("give the founding machine an administrator's --token"))
+        }
+        answer => Ok(answer.ok()),
+    }
+}
+
+fn admit(
+    dir: &ConfigDir,
+    application: Application,
+    next_peer: &impl Fn() -> anyhow::Result<Option<u32>>,
+) -> anyhow::Result<Option<String>> {
     let (mut admitted, name) = (dir.admitted()?, application.name());
     if !admitted.contains_key(&name) {
-        let Some(next_peer) = next_peer.get().cloned() else { return Ok(None) };
-        let ids = dir.take_ids(application.sites.len(), next_peer.map_err(anyhow::Error::msg)?)?;
+        let Some(next_peer) = next_peer()? else { return Ok(None) };
+        let ids = dir.take_ids(application.sites.len(), next_peer)?;
         admitted.insert(name.clone(), ids);
         dir.note_admitted(&admitted)?;
     }

@@ -11,12 +11,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use client::{Client, Failure};
+use client::Client;
 
-use self::desk::{Application, Desk, NextPeer};
+use self::desk::{Application, Desk};
 use crate::config::{Charter, PeerFile, Site, Tuning};
 use crate::inventory::ZoneOfMachine;
-use crate::supervisor::{ONCE, POLL, Supervisor, placed};
+use crate::supervisor::{ONCE, Supervisor, placed};
 
 /// As many characters of base64 hold 128 bits.
 const SHORTEST_SECRET: usize = 22;
@@ -94,8 +94,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if let (false, true, Some(seed), Some(join_token)) =
             (supervisor.fresh, dir.has_authority(), args.seed, &args.join_token)
         {
-            let next_peer = ask_for_next_peer(&files, &token)?;
-            args.desk(seed, join_token).await?.keep_open(dir, join_token, args.join_time(), next_peer)?;
+            let cluster = Some(client_of(&files, &token)?);
+            args.desk(seed, join_token).await?.keep_open(dir, join_token, args.join_time(), cluster)?;
         }
         supervisor.awaits_others = true;
         supervisor.keep(&files, (&token, args.drag), placed).await
@@ -131,7 +131,7 @@ impl Args {
         tokio::time::timeout(self.join_time(), desk.gather_founders(own, machines, found))
             .await
             .context("too few machines came before the join token expired")??;
-        desk.keep_open(dir, token, self.join_time(), NextPeer::new(Ok(0).into()))?;
+        desk.keep_open(dir, token, self.join_time(), None)?;
         dir.read()
     }
 
@@ -145,26 +145,10 @@ impl Args {
     }
 }
 
-/// The founder's directory may have been put back from a backup, which has missed the ids that were given out since.
-fn ask_for_next_peer(files: &[PeerFile], token: &str) -> anyhow::Result<NextPeer> {
+fn client_of(files: &[PeerFile], token: &str) -> anyhow::Result<Client> {
     let trust = PeerFile::trust_in(files)?;
     let addresses = files.iter().map(|file| file.reached_at(file.http).to_string()).collect();
-    let (client, next_peer) =
-        (Client::trusting(Some(trust), addresses, token).with(ONCE), NextPeer::default());
-    let learned = next_peer.clone();
-    tokio::spawn(async move {
-        let answer = loop {
-            match client.anywhere().next_peer().await {
-                Ok(next) => break Ok(next),
-                Err(Failure::Refused { status: 401 | 403, .. }) => {
-                    break Err("give the founding machine an administrator's --token".into());
-                }
-                Err(_) => tokio::time::sleep(POLL).await,
-            }
-        };
-        learned.set(answer)
-    });
-    Ok(next_peer)
+    Ok(Client::trusting(Some(trust), addresses, token).with(ONCE))
 }
 
 /// Connecting a datagram socket chooses a route, and sends nothing.
