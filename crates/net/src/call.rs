@@ -91,6 +91,8 @@ pub(crate) type Observer = Arc<dyn Fn(Received<'_>) + Send + Sync>;
 pub(crate) trait Handler: Any + Send + Sync {
     fn name(&self) -> &'static str;
     fn is_held(&self) -> bool;
+    #[cfg(feature = "shapes")]
+    fn shape(&self) -> String;
     fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome>;
 }
 
@@ -103,6 +105,11 @@ impl<R: Request> Handler for Typed<R> {
 
     fn is_held(&self) -> bool {
         R::IS_HELD
+    }
+
+    #[cfg(feature = "shapes")]
+    fn shape(&self) -> String {
+        format::shape::of::<R>() + &format::shape::of::<R::Reply>()
     }
 
     fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome> {
@@ -131,6 +138,12 @@ impl Net {
         let typed = Typed::<R>(Box::new(move |from, request| handler(from, request).boxed()));
         let earlier = self.0.handlers.write().insert(Method::of::<R>(), Arc::new(typed));
         assert!(earlier.is_none_or(|earlier| earlier.name() == R::NAME), "{} needs another name", R::NAME);
+    }
+
+    /// The name of each request that this peer serves, with its shape and then its reply's.
+    #[cfg(feature = "shapes")]
+    pub fn served_shapes(&self) -> Vec<(&'static str, String)> {
+        self.0.handlers.read().values().map(|handler| (handler.name(), handler.shape())).collect()
     }
 
     /// Shows `observer` everything that this peer receives from now on, so that a test can tell what it learns.

@@ -1,9 +1,10 @@
-//! For tests: the shape of a stored type as text, with every field and every variant in the order in which postcard
+//! For tests: the shape of a stored type or a message as text, with every field and every variant in the order in which postcard
 //! writes them, compared with the file that `shapes/` has for its kind and version.
 //!
 //! A shape is traced from the type's own `Deserialize`, so it follows private and third-party types too.
 //! It says nothing of what is inside a string of bytes, or of what a value means: the golden files hold those.
 
+mod growth;
 mod trace;
 
 use std::path::{Path, PathBuf};
@@ -27,43 +28,64 @@ pub fn check_upgrade<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(ver
     }
 }
 
-fn path(folder: &str, name: &str, version: u32) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join(format!("shapes/{folder}/{}-{version}.txt", name.replace('/', "-")))
+fn path(folder: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("shapes/{folder}/{name}.txt"))
 }
 
-fn first_difference(recorded: &str, found: &str) -> String {
-    let same = recorded.lines().zip(found.lines()).take_while(|(a, b)| a == b).count();
-    let [recorded, found] = [recorded, found].map(|text| text.lines().nth(same).unwrap_or("the end").trim());
-    format!("line {} has `{recorded}`, and the type has `{found}`", same + 1)
+pub fn of<T: DeserializeOwned>() -> String {
+    trace::explore::<T>().0
 }
 
 /// Panics, and says what to do, unless `T` has the shape that is recorded for the version that `kind` writes.
 pub fn check<T: DeserializeOwned>(Kind { name, version, .. }: Kind<T>) {
-    let found = trace::explore::<T>().0;
-    let [released, draft] = ["released", "draft"].map(|folder| path(folder, name, version));
-    if let Ok(recorded) = fs::read_to_string(&released) {
-        assert!(
-            recorded == found,
-            "Version {version} of `{name}` is released, and users' files have this shape. In {}, {}.\n\
-             Undo the change, or else raise the kind's version, freeze the old types in crates/format, and convert them in \
-             the kind's `upgrade`. See crates/format/README.md.",
-            released.display(),
-            first_difference(&recorded, &found),
-        );
-    } else if env::var_os("UPDATE_SHAPES").is_some() {
-        fs::write(draft, found).expect("the folder of drafts can be written");
-    } else {
-        let recorded = fs::read_to_string(&draft).unwrap_or_default();
-        assert!(
-            recorded == found,
-            "The stored shape of `{name}` has changed. In {}, {}.\n\
-             Version {version} is not released, so it may change. See that the kind's `upgrade` still converts the released \
-             versions (a new field needs #[serde(default)]), and run this test with UPDATE_SHAPES=1. See crates/format/README.md.",
-            draft.display(),
-            first_difference(&recorded, &found),
-        );
+    check_file(
+        &format!("{}-{version}", name.replace('/', "-")),
+        &of::<T>(),
+        &format!("Version {version} of `{name}`"),
+        "raise the kind's version, freeze the old types in crates/format, and convert them in the kind's `upgrade`",
+    );
+}
+
+/// The same for a message, whose shape is that of its request and its reply.
+pub fn check_message(name: &str, shape: &str) {
+    check_file(
+        &format!("messages/{name}"),
+        shape,
+        &format!("The message `{name}`"),
+        "give the new shape another name, and serve both",
+    );
+}
+
+/// The names of the messages that released programs send.
+pub fn released_messages() -> Vec<String> {
+    let files = fs::read_dir(path("released", "messages").with_extension("")).expect("messages are released");
+    files.flatten().filter_map(|file| Some(file.path().file_stem()?.to_str()?.to_owned())).collect()
+}
+
+/// A draft has all of a shape that is not released, or the new variants of one that is.
+fn check_file(file: &str, found: &str, subject: &str, remedy: &str) {
+    let [released, draft] = ["released", "draft"].map(|folder| path(folder, file));
+    let unreleased = match fs::read_to_string(released) {
+        Ok(released) => growth::new_variants(&released, found).unwrap_or_else(|change| {
+            panic!("{subject} is released, but {change}.\nUndo that, or else {remedy}. See crates/format/README.md.")
+        }),
+        Err(_) => found.to_owned(),
+    };
+    if fs::read_to_string(&draft).unwrap_or_default() == unreleased {
+        return;
     }
+    assert!(
+        env::var_os("UPDATE_SHAPES").is_some(),
+        "{subject} has this beyond what is released, and {} says otherwise:\n{unreleased}\
+         See that nothing new is written or sent before the gate allows, and that the kind's `upgrade` still converts the released \
+         versions. Then run this test with UPDATE_SHAPES=1. See crates/format/README.md.",
+        draft.display(),
+    );
+    let written = match unreleased.is_empty() {
+        true => fs::remove_file(draft),
+        false => fs::create_dir_all(draft.with_file_name("")).and_then(|()| fs::write(draft, unreleased)),
+    };
+    written.expect("the folder of drafts can be written");
 }
 
 #[cfg(test)]

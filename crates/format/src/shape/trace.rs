@@ -2,12 +2,14 @@
 //!
 //! One pass makes one value, and so sees one variant of each enum. Passes are repeated until every variant has been seen.
 //! A list, map or option gets one item while its items have more to show, and is empty afterwards. So a type that
-//! refuses the invented items, as one with an invariant may, holds up the tracing only until they are known.
+//! refuses the invented items, as one with an invariant may, holds up the tracing only until they are known. If it
+//! refuses the empty ones too, other small values are tried until it takes one.
 
 use std::fmt::Write;
 
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Far more than any stored type has variants.
 const MOST_PASSES: usize = 10_000;
@@ -18,20 +20,25 @@ pub fn explore<T: DeserializeOwned>() -> (String, Vec<T>) {
     for _ in 0..MOST_PASSES {
         samples.extend(T::deserialize(Tracer { node: &mut root, within: &[] }));
         if root.is_known() {
-            let mut text = String::new();
-            root.print(0, &mut text);
-            return (text, samples);
+            break;
         }
     }
-    panic!("{} refuses even empty values, so its shape cannot be traced", std::any::type_name::<T>());
+    let mut text = String::new();
+    root.print(0, &mut text);
+    (text, samples)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Node {
     name: String,
     /// Empty until a pass gets here.
     what: String,
     parts: Vec<Node>,
+    refusals: u64,
+    /// Chooses a value, a length or a variant. 0 is the usual one.
+    choice: usize,
+    /// What the items of a list that is known already are traced into.
+    copies: Vec<Node>,
 }
 
 impl Node {
@@ -50,8 +57,15 @@ impl Node {
         !self.what.is_empty() && self.parts.iter().all(Node::is_known)
     }
 
+    fn choose_anew(&mut self, seed: u64) {
+        let draw = |salt: usize| xxh3_64_with_seed(&salt.to_le_bytes(), seed);
+        self.choice = (draw(usize::MAX) % 8).saturating_sub(3) as usize;
+        self.parts.iter_mut().enumerate().for_each(|(place, part)| part.choose_anew(draw(place)));
+    }
+
     fn print(&self, indent: usize, text: &mut String) {
-        let Node { name, what, parts } = self;
+        let Node { name, what, parts, .. } = self;
+        let what = if what.is_empty() { "not traced, since every value before it was refused" } else { what };
         let is_like_first = |part: &Node| part.parts.is_empty() && part.what == parts[0].what;
         if what == "tuple" && !parts.is_empty() && parts.iter().all(is_like_first) {
             _ = writeln!(text, "{:indent$}{name}: {} of {}", "", parts.len(), parts[0].what);
@@ -74,7 +88,22 @@ impl<'a> Tracer<'a> {
     }
 
     fn items(self, what: &str, names: &[&str]) -> Parts<'a> {
-        if self.node.is_known() { Parts::default() } else { self.fields(what, names) }
+        if !self.node.is_known() {
+            return self.fields(what, names);
+        }
+        self.node.copies = vec![self.node.parts.clone(); self.node.choice].concat();
+        Parts { nodes: self.node.copies.iter_mut(), within: self.within }
+    }
+
+    fn offer<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Error> {
+        let Tracer { node, within } = self;
+        let was_known = node.is_known();
+        let value = seed.deserialize(Tracer { node, within });
+        if value.is_err() && was_known {
+            node.refusals += 1;
+            node.choose_anew(node.refusals);
+        }
+        value
     }
 }
 
@@ -100,17 +129,28 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         deserialize_u8 "u8" visit_u8(1);
         deserialize_u16 "u16" visit_u16(1);
         deserialize_u32 "u32" visit_u32(1);
-        deserialize_u64 "u64" visit_u64(1);
         deserialize_u128 "u128" visit_u128(1);
         deserialize_f32 "f32" visit_f32(1.0);
         deserialize_f64 "f64" visit_f64(1.0);
         deserialize_char "char" visit_char('a');
         deserialize_str "string" visit_str("a");
         deserialize_string "string" visit_str("a");
-        // This byte is also a lane of no symbols.
-        deserialize_bytes "bytes" visit_bytes(&[0]);
-        deserialize_byte_buf "bytes" visit_bytes(&[0]);
         deserialize_unit "unit" visit_unit();
+    }
+
+    fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.node.what = "u64".into();
+        visitor.visit_u64((self.node.choice == 0).into())
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.node.what = "bytes".into();
+        // One zero is a lane of no symbols, and many are an encoded value that is empty.
+        visitor.visit_bytes(if self.node.choice < 4 { &[0] } else { &[0; 64] })
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_bytes(visitor)
     }
 
     serde::forward_to_deserialize_any!(identifier ignored_any);
@@ -191,7 +231,6 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
     }
 }
 
-#[derive(Default)]
 struct Parts<'a> {
     nodes: std::slice::IterMut<'a, Node>,
     within: &'a [&'static str],
@@ -207,7 +246,7 @@ impl<'de> de::SeqAccess<'de> for Parts<'_> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
-        self.next().map(|part| seed.deserialize(part)).transpose()
+        self.next().map(|part| part.offer(seed)).transpose()
     }
 }
 

@@ -106,6 +106,17 @@ impl Cluster {
 }
 
 #[test]
+fn stored_shapes_of_messages_are_those_that_peers_serve() {
+    let cluster = Cluster::of(PROGRAM);
+    let served =
+        BTreeMap::from_iter(cluster.running.values().flat_map(|(peer, _)| peer.net().served_shapes()));
+    served.iter().for_each(|(name, shape)| format::shape::check_message(name, shape));
+    for name in format::shape::released_messages() {
+        assert!(served.contains_key(&*name), "released programs send `{name}`, which no peer serves");
+    }
+}
+
+#[test]
 fn programs_are_replaced_and_put_back_until_the_upgrade_is_final() {
     let mut cluster = Cluster::of(OLD);
     cluster.replace(0..4, NEW);
