@@ -157,10 +157,10 @@ impl<'a> Lead<'a> {
             let Screened { rows: read, numbered, unread } =
                 Box::pin(self.at_keys(numbers_here, steps.keys, request, Screen::run)).await?;
             let folded = match numbered.keys.len() {
-                0 => return Ok(Scanned::new(Partial::default(), unread, unit)),
+                0 => return Ok(Scanned::new(Partial::default(), unread, unit, ask)),
                 groups => fold(read, numbered.numbers.clone(), groups).await?,
             };
-            return Ok(Scanned::new(partial(numbered, folded)?, unread, unit));
+            return Ok(Scanned::new(partial(numbered, folded)?, unread, unit, ask));
         }
 
         let number = self.at_keys(numbers_here, steps.keys, number, Number::run);

@@ -77,7 +77,7 @@ impl Screened<'_> {
             }
         }
         (work.passes, work.numbered) = (work.passes + 1, work.numbered + read.len());
-        Ok(Scanned::new(self.data.partial(job, ask, &read, random)?, left.0, left.1))
+        Ok(Scanned::new(self.data.partial(job, ask, &read, random)?, left.0, left.1, ask))
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Scanned {
     partial: Partial,
     /// With what a unit of weight is worth.
     unread: Option<(Unread, f64)>,
+    /// See [`Ask::bounded`]. The weights say nothing of any other ranking.
+    bounded: Option<(usize, bool)>,
 }
 
 /// What keeps a [`Scanned`] from answering.
@@ -107,6 +109,15 @@ impl Ask {
         }
     }
 
+    /// All that the weights of unread rows mean, if it lets a task give any: their measure, and whether NULL comes first.
+    fn bounded(&self) -> Option<(usize, bool)> {
+        match self.screening()? {
+            // The depth decides only how tight the bounds are.
+            Screening::Bounding { measure, nulls_first, depth: _ } => Some((measure, nulls_first)),
+            Screening::Only(_) => None,
+        }
+    }
+
     /// If it is for a list of groups, the same question for some of them.
     fn narrowed(&self, keep: impl Fn(u64) -> bool) -> Option<Ask> {
         let Self::Part(part @ Part { question: Question::Page(groups), .. }) = self else { return None };
@@ -118,14 +129,14 @@ impl Ask {
 
 impl From<Partial> for Scanned {
     fn from(partial: Partial) -> Self {
-        Self { partial, unread: None }
+        Self { partial, unread: None, bounded: None }
     }
 }
 
 impl Scanned {
-    /// `unit` is what a [`Grader`] said, or 1 for a count.
-    pub fn new(partial: Partial, unread: Option<Unread>, unit: f64) -> Self {
-        Self { partial, unread: unread.map(|unread| (unread, unit)) }
+    /// Of rows that were screened for `ask`. `unit` is what a [`Grader`] said, or 1 for a count.
+    pub fn new(partial: Partial, unread: Option<Unread>, unit: f64, ask: &Ask) -> Self {
+        Self { partial, unread: unread.map(|unread| (unread, unit)), bounded: ask.bounded() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -151,7 +162,9 @@ impl Scanned {
     pub fn lack(&self, ask: &Ask) -> Lack {
         let Some((Unread { complete, weights }, _)) = &self.unread else { return Lack::Nothing };
         match ask.screening() {
-            Some(Screening::Bounding { .. }) if weights.is_some() => Lack::Nothing,
+            Some(Screening::Bounding { .. }) if weights.is_some() && self.bounded == ask.bounded() => {
+                Lack::Nothing
+            }
             Some(Screening::Only(_)) => {
                 ask.narrowed(|hash| !complete.contains(hash)).map_or(Lack::Nothing, Lack::Groups)
             }
