@@ -5,6 +5,7 @@
 mod joins;
 mod records;
 mod subqueries;
+mod ties;
 
 use std::mem::take;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use layout::Table;
 use self::joins::without_unread_columns;
 use crate::SqlError;
 use crate::above::is_inner_join;
-use crate::algebra::outer_columns;
+use crate::algebra::{self, outer_columns};
 use crate::context::Source;
 use crate::gather::{Gather, Join, Leaf, Parts};
 use crate::top::Needed;
@@ -122,12 +123,20 @@ impl Cutter<'_> {
             .into());
         }
         let aggregated = aggregated || matches!(plan, LogicalPlan::Aggregate(_));
+        let columns = plan.schema().clone();
         if let (LogicalPlan::Sort(sort), Some(rows)) = (&mut plan, needed.of_a_sort()) {
             sort.fetch = Some(rows.max(1));
+            ties::order_by_keys(sort)?;
         }
         let needed = needed.below(&plan, &self.spare);
         let plan = plan.map_subqueries(|subquery| self.cut_subquery(subquery))?.data;
-        Ok(plan.map_children(|input| self.cut(input, needed.clone(), aggregated).map(Transformed::yes))?.data)
+        let plan = plan
+            .map_children(|input| self.cut(input, needed.clone(), aggregated).map(Transformed::yes))?
+            .data;
+        match plan.schema().fields().len() > columns.fields().len() {
+            true => algebra::project(plan, columns.columns().into_iter().map(Expr::Column).collect()),
+            false => Ok(plan),
+        }
     }
 
     fn cut_subquery(&mut self, subquery: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
