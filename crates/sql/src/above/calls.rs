@@ -7,6 +7,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, Window, when};
+use itertools::Itertools;
 
 use super::is_scalar_operation;
 use crate::algebra::{self, Names};
@@ -15,14 +16,24 @@ use crate::{Mistake, SqlError};
 
 pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let settled = plan.transform_up(|operator| {
-        let guarded =
-            operator.map_expressions(|expr| expr.transform_up(|node| guard_argument(break_ties(node))))?;
+        let guarded = operator.map_expressions(|expr| {
+            expr.transform_up(|node| guard_argument(break_ties(without_repeated_keys(node))))
+        })?;
         match guarded.data {
             LogicalPlan::Window(window) => compute_keys(window, names).map(Transformed::yes),
             other => Ok(Transformed::yes(other)),
         }
     })?;
     Ok(settled.data)
+}
+
+/// A key that comes again decides nothing. DataFusion would drop its direction but not its column, and so misread the rest.
+fn without_repeated_keys(mut node: Expr) -> Expr {
+    if let Expr::AggregateFunction(call) = &mut node {
+        let keys = take(&mut call.params.order_by).into_iter();
+        call.params.order_by = keys.unique_by(|key| key.expr.clone().unalias_nested().data).collect();
+    }
+    node
 }
 
 /// Of the rows that tie in `first(x ORDER BY y)`, the peers take the least `x`, and with `DESC` the greatest.
