@@ -2,6 +2,9 @@
 //!
 //! A relative bound survives whatever only scales a value. After any other computation nothing is promised, and
 //! the column says so with a bound of confidence 0, so that it is never taken for exact.
+//!
+//! An approximate value may also *choose* rows: by a filter, a join or an order. Each such row is still true of itself, but
+//! nothing is promised of what is computed from several of them, or from whether there is one.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +12,8 @@ use aggregate::{Bound, BoundKind};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, JoinType, LogicalPlan, Operator};
 
 use crate::above::Series;
 use crate::gather::{Gather, Leaf};
@@ -27,7 +30,7 @@ const NO_PROMISE: Bound = Bound { kind: BoundKind::Relative, error: 1.0, confide
 pub(crate) fn of_plan(plan: &LogicalPlan, gathers: &OfGathers) -> Bounds {
     match gathers.is_empty() {
         true => vec![None; plan.schema().fields().len()],
-        false => Scope { inputs: Vec::new(), outer: None, gathers }.of_plan(plan),
+        false => Scope { inputs: Vec::new(), outer: None, gathers }.of_plan(plan).bounds,
     }
 }
 
@@ -37,13 +40,17 @@ pub(crate) fn of_gather(gather: &Gather, own: Bounds, gathers: &OfGathers) -> Bo
         return own;
     }
     let mut scope = Scope { inputs: Vec::new(), outer: None, gathers };
+    let mut are_chosen = false;
     for join in &gather.parts.joins {
+        are_chosen |= scope.any_approximate(&join.filter) || scope.of_plan(&join.other).are_chosen;
         // The other side is exact, or the join would have been refused.
         let mut bounds = scope.of_all(&join.columns);
         bounds.resize(join.output.fields().len(), None);
         scope.inputs = vec![(&join.output, bounds)];
+        are_chosen |= scope.any_approximate(&join.on);
     }
-    let written = [scope.of_all(&gather.parts.keys), scope.of_all(&gather.parts.aggregates)].concat();
+    are_chosen |= scope.any_approximate(&gather.parts.filter);
+    let written = scope.of_groups(&gather.parts.keys, &gather.parts.aggregates, are_chosen);
     written.into_iter().zip(own).map(|(written, own)| written.or(own)).collect()
 }
 
@@ -52,6 +59,20 @@ fn looser(a: Bound, b: Bound) -> Bound {
         return NO_PROMISE;
     }
     Bound { kind: a.kind, error: a.error.max(b.error), confidence: a.confidence.min(b.confidence) }
+}
+
+/// What is known of a plan's rows.
+struct Rows {
+    bounds: Bounds,
+    /// An approximate value had a say in which rows there are, or in their order.
+    are_chosen: bool,
+}
+
+impl Rows {
+    /// Of a subquery's one column, taken as a whole.
+    fn as_value(&self) -> Option<Bound> {
+        if self.are_chosen { Some(NO_PROMISE) } else { self.bounds[0] }
+    }
 }
 
 struct Scope<'a> {
@@ -63,22 +84,37 @@ struct Scope<'a> {
 
 impl Scope<'_> {
     /// For a plan that may read this scope's columns as outer ones.
-    fn of_plan(&self, plan: &LogicalPlan) -> Bounds {
+    fn of_plan(&self, plan: &LogicalPlan) -> Rows {
         let width = plan.schema().fields().len();
         if let Some(gather) = Leaf::of(plan) {
-            return self.gathers.get(&gather.number).cloned().unwrap_or_else(|| vec![None; width]);
+            let bounds = self.gathers.get(&gather.number).cloned().unwrap_or_else(|| vec![None; width]);
+            return Rows { are_chosen: bounds.contains(&Some(NO_PROMISE)), bounds };
         }
         let mut scope = Scope { inputs: Vec::new(), outer: Some(self), gathers: self.gathers };
+        let mut are_chosen = false;
         for input in plan.inputs() {
             // The right side of a join may read the left.
-            let bounds = scope.of_plan(input);
-            scope.inputs.push((input.schema(), bounds));
+            let rows = scope.of_plan(input);
+            are_chosen |= rows.are_chosen;
+            scope.inputs.push((input.schema(), rows.bounds));
         }
-        let of = |exprs: &[Expr]| scope.of_all(exprs);
+        are_chosen |= scope.chooses(plan);
         let mut bounds = match (plan, &scope.inputs[..]) {
-            (LogicalPlan::Projection(projection), _) => of(&projection.expr),
-            (LogicalPlan::Aggregate(node), _) => [of(&node.group_expr), of(&node.aggr_expr)].concat(),
-            (LogicalPlan::Window(window), [(_, input)]) => [input.clone(), of(&window.window_expr)].concat(),
+            (LogicalPlan::Projection(projection), _) => scope.of_all(&projection.expr),
+            (LogicalPlan::Aggregate(node), _) => {
+                scope.of_groups(&node.group_expr, &node.aggr_expr, are_chosen)
+            }
+            (LogicalPlan::Window(window), [(_, input)]) => {
+                [input.clone(), scope.of_calls(&window.window_expr, are_chosen)].concat()
+            }
+            // A NULL would say that no row matches.
+            (LogicalPlan::Join(join), [(_, left), (_, right)]) if are_chosen && join.join_type.is_outer() => {
+                let side = |bounds: &Bounds, kept| match join.join_type == kept {
+                    true => bounds.clone(),
+                    false => vec![Some(NO_PROMISE); bounds.len()],
+                };
+                [side(left, JoinType::Left), side(right, JoinType::Right)].concat()
+            }
             (LogicalPlan::Union(_), inputs) => (0..width)
                 .map(|column| inputs.iter().filter_map(|(_, input)| input[column]).reduce(looser))
                 .collect(),
@@ -88,7 +124,38 @@ impl Scope<'_> {
             _ => plan.schema().columns().iter().map(|column| scope.of_column(column)).collect(),
         };
         bounds.resize(width, None);
-        bounds
+        Rows { bounds, are_chosen }
+    }
+
+    /// Whether this operator itself chooses rows by an approximate value.
+    fn chooses(&self, plan: &LogicalPlan) -> bool {
+        let reads_any = || self.inputs.iter().flat_map(|(_, bounds)| bounds).any(Option::is_some);
+        match plan {
+            LogicalPlan::Filter(filter) => self.any_approximate([&filter.predicate]),
+            LogicalPlan::Sort(sort) => self.any_approximate(sort.expr.iter().map(|key| &key.expr)),
+            LogicalPlan::Join(join) => {
+                self.any_approximate(join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter))
+            }
+            LogicalPlan::Aggregate(node) => self.any_approximate(&node.group_expr),
+            LogicalPlan::Distinct(_) => reads_any(),
+            _ => Series::is(plan) && reads_any(),
+        }
+    }
+
+    fn any_approximate<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> bool {
+        exprs.into_iter().any(|expr| self.of_expr(expr).is_some())
+    }
+
+    /// Of the keys, and then the aggregates. Where there are none of those, the keys say that their rows were chosen.
+    fn of_groups(&self, keys: &[Expr], calls: &[Expr], are_chosen: bool) -> Bounds {
+        let keys = self.of_calls(keys, are_chosen && calls.is_empty());
+        let calls = self.of_calls(calls, are_chosen || keys.iter().any(Option::is_some));
+        [keys, calls].concat()
+    }
+
+    /// Of values that are each computed from several rows.
+    fn of_calls(&self, calls: &[Expr], are_chosen: bool) -> Bounds {
+        if are_chosen { vec![Some(NO_PROMISE); calls.len()] } else { self.of_all(calls) }
     }
 
     fn of_column(&self, column: &Column) -> Option<Bound> {
@@ -106,10 +173,13 @@ impl Scope<'_> {
         match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.of_column(column),
             Expr::Alias(alias) => self.of_expr(&alias.expr),
-            Expr::ScalarSubquery(subquery) => self.of_plan(&subquery.subquery)[0],
+            Expr::ScalarSubquery(subquery) => self.of_plan(&subquery.subquery).as_value(),
+            Expr::Exists(Exists { subquery, .. }) => {
+                self.of_plan(&subquery.subquery).are_chosen.then_some(NO_PROMISE)
+            }
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-                self.of_expr(expr).or(self.of_plan(&subquery.subquery)[0]).map(|_| NO_PROMISE)
+                self.of_expr(expr).or(self.of_plan(&subquery.subquery).as_value()).map(|_| NO_PROMISE)
             }
             Expr::Negative(operand) => self.of_expr(operand),
             Expr::Cast(cast) if self.keeps_value(&cast.expr, cast.field.data_type()) => {
