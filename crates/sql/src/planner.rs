@@ -167,7 +167,7 @@ impl Planner {
             Parsed::Ddl(statement) => statement,
             Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
                 name,
-                job: self.query(query, session, tables, now)?.sole_job()?,
+                job: self.query(query, &[], session, tables, now)?.sole_job()?,
                 if_not_exists,
             },
             Parsed::View { view, or_replace } => {
@@ -175,6 +175,10 @@ impl Planner {
                 let (view, plan) =
                     self.binder(session, tables, now, &budget, &names, None).define_view(view)?;
                 crate::system::check_new_name(&view.name)?;
+                if let Some(old) = tables.view(&view.name).filter(|_| or_replace) {
+                    self.binder(session, tables, now, &Budget::new(), &names, None)
+                        .check_replacement(&old, &view, &plan)?;
+                }
                 // A view may stand for raw rows. Whoever reads it must then aggregate them.
                 match cut::cut(plan, &budget).map_err(SqlError::from) {
                     Ok(_) | Err(SqlError::RawRows(_)) => Statement::CreateView { view, or_replace },
@@ -182,14 +186,16 @@ impl Planner {
                 }
             }
             Parsed::Store { into, query } => {
-                let query = self.query(query, session, tables, now)?.written_as(text, session, now);
+                let query = self
+                    .query(query, &into.types(tables), session, tables, now)?
+                    .written_as(text, session, now);
                 Statement::Store(crate::Store::new(into, query, tables)?)
             }
             Parsed::Query(query) => {
-                Statement::Query(self.query(query, session, tables, now)?.written_as(text, session, now))
+                Statement::Query(self.query(query, &[], session, tables, now)?.written_as(text, session, now))
             }
             Parsed::Explain { analyze, query } => {
-                let query = self.query(query, session, tables, now)?.written_as(text, session, now);
+                let query = self.query(query, &[], session, tables, now)?.written_as(text, session, now);
                 Statement::Explain { analyze, query }
             }
         })
@@ -211,6 +217,7 @@ impl Planner {
             });
         }
         let is_explained = matches!(parsed, Parsed::Explain { .. });
+        let filling = if let Parsed::Store { into, .. } = &parsed { into.types(tables) } else { Vec::new() };
         let gives_rows = !matches!(parsed, Parsed::Store { .. });
         let (Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. }) = parsed
         else {
@@ -218,7 +225,7 @@ impl Planner {
         };
         let bind = |query, unbound: &Unbound| {
             let (budget, names) = (Budget::new(), Names::for_binding());
-            self.binder(session, tables, now, &budget, &names, Some(unbound)).statement(query)
+            self.binder(session, tables, now, &budget, &names, Some(unbound)).statement(query, &filling)
         };
         let mut unbound = Unbound::default();
         let mut plan = bind(*query, &unbound)?;
@@ -253,12 +260,13 @@ impl Planner {
     fn query(
         &self,
         query: Box<ast::Query>,
+        filling: &[Option<Type>],
         session: &Session,
         tables: &dyn Tables,
         now: SystemTime,
     ) -> Result<Query, SqlError> {
         let (budget, names) = (Budget::new(), Names::for_binding());
-        let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query)?;
+        let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query, filling)?;
         // Tools learn a table's columns by asking for none of its rows.
         let schema = has_no_rows(&plan).then(|| plan.schema().clone());
         Query::new(match (cut::cut(plan, &budget).map_err(SqlError::from), schema) {

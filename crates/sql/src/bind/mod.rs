@@ -15,6 +15,7 @@ mod select;
 mod series;
 mod sets;
 mod spellings;
+mod stored;
 mod subtotals;
 mod views;
 mod window;
@@ -36,6 +37,7 @@ use crate::typing::{Budget, NUMERIC, Typer, read_literal, reading, selected, tri
 use crate::{Session, SqlError};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
+use stored::Filling;
 pub(crate) use views::Nesting;
 
 pub(crate) struct Binder<'a> {
@@ -61,11 +63,16 @@ fn unsupported<T>(what: impl std::fmt::Display) -> Result<T> {
 }
 
 impl Binder<'_> {
-    pub fn statement(&self, query: ast::Query) -> Result<LogicalPlan> {
-        self.query(query, &Scope::default())
+    pub fn statement(&self, query: ast::Query, filling: Filling) -> Result<LogicalPlan> {
+        self.query_into(query, &Scope::default(), filling)
     }
 
     fn query(&self, query: ast::Query, outer: &Scope) -> Result<LogicalPlan> {
+        self.query_into(query, outer, &[])
+    }
+
+    fn query_into(&self, mut query: ast::Query, outer: &Scope, filling: Filling) -> Result<LogicalPlan> {
+        self.settle_parameters(&mut query.body, filling);
         let mut scope = outer.inner(Vec::new());
         for cte in query.with.into_iter().flat_map(|with| with.cte_tables) {
             let plan = without_ties(self.query(*cte.query, &scope)?)?;
@@ -83,9 +90,9 @@ impl Binder<'_> {
             SetExpr::Query(mut inner) if inner.order_by.is_none() && !order.is_empty() => {
                 let kind = ast::OrderByKind::Expressions(order);
                 inner.order_by = Some(ast::OrderBy { kind, interpolate: None });
-                self.query(*inner, &scope)?
+                self.query_into(*inner, &scope, filling)?
             }
-            body => self.order_all(self.body(body, &scope)?, order, &scope)?,
+            body => self.order_all(self.body(body, &scope, filling)?, order, &scope)?,
         };
         match query.limit_clause {
             Some(limit) => self.limit(plan, limit, &scope),
@@ -93,14 +100,17 @@ impl Binder<'_> {
         }
     }
 
-    fn body(&self, body: SetExpr, scope: &Scope) -> Result<LogicalPlan> {
+    fn body(&self, body: SetExpr, scope: &Scope, filling: Filling) -> Result<LogicalPlan> {
         match body {
             SetExpr::Select(select) => self.select(*select, Vec::new(), scope),
-            SetExpr::Query(query) => self.query(*query, scope),
-            SetExpr::Values(values) => self.values(values, scope),
-            SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                self.set_operation(self.body(*left, scope)?, op, set_quantifier, self.body(*right, scope)?)
-            }
+            SetExpr::Query(query) => self.query_into(*query, scope, filling),
+            SetExpr::Values(values) => self.values(values, scope, filling),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => self.set_operation(
+                self.body(*left, scope, &[])?,
+                op,
+                set_quantifier,
+                self.body(*right, scope, &[])?,
+            ),
             other => unsupported(other),
         }
     }

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{self, SetOperator, SetQuantifier};
 use itertools::Itertools;
 
 use super::scope::Scope;
+use super::stored::Filling;
 use super::{Binder, outputs, unsupported, wrong};
 use crate::algebra;
 use crate::functions::named;
@@ -62,14 +63,15 @@ impl Binder<'_> {
         self.narrow(self.filter(copies, kept)?, width)
     }
 
-    pub(super) fn values(&self, values: ast::Values, scope: &Scope) -> Result<LogicalPlan> {
+    pub(super) fn values(&self, values: ast::Values, scope: &Scope, filling: Filling) -> Result<LogicalPlan> {
         let row = |row: ast::Parens<Vec<_>>| -> Result<Vec<_>> {
             row.content.into_iter().map(|value| self.row_expr(value, scope, "VALUES")).collect()
         };
-        let rows = values.rows.into_iter().map(row).collect::<Result<Vec<_>>>()?;
+        let mut rows = values.rows.into_iter().map(row).collect::<Result<Vec<_>>>()?;
         if !rows.iter().map(Vec::len).all_equal() {
             return wrong("all rows of VALUES must have the same length");
         }
+        self.keep_apart(&mut rows, filling)?;
         let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
         if let Some((constants, kinds)) = self.constant_rows(&rows)? {
             let columns =

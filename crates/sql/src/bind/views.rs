@@ -6,15 +6,17 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use layout::{SqlView, TableId};
 
 use super::from::Relation;
 use super::scope::Scope;
 use super::{Binder, wrong};
 use crate::syntax::{NewView, Parsed, parse};
+use crate::typing::Kind;
 use crate::{Session, SqlError, output};
 
 /// Of scopes, through all the views that are being read. Binding recurses, and the parser has bounded only each text.
@@ -83,6 +85,31 @@ impl Binder<'_> {
         Ok((SqlView { id: TableId(0), name, query, columns, reads }, plan))
     }
 
+    /// Refuses a change between two types that answers show under one name. The catalog, which has only those names,
+    /// refuses all others.
+    pub fn check_replacement(&self, old: &SqlView, new: &SqlView, plan: &LogicalPlan) -> Result<()> {
+        // A view that no longer opens gives no values that could change, and a replacement is its repair.
+        let Ok(before) = self.view(old, &Scope::default().inner(Vec::new())) else { return Ok(()) };
+        let real_type = |field: &Field| match Kind::of_field(field) {
+            Some(kind) if kind.is_numeric() => Either::Left(Kind::Numeric),
+            Some(kind) => Either::Left(kind.max(Kind::BigInt)),
+            None if field.data_type().is_string() || field.data_type().is_null() => {
+                Either::Right(DataType::Utf8)
+            }
+            None => Either::Right(field.data_type().clone()),
+        };
+        let fields = before.plan.schema().fields().iter().zip(plan.schema().fields());
+        for ((was, is), (shown, now_shown)) in fields.zip(old.columns.iter().zip(&new.columns)) {
+            if shown == now_shown && real_type(was) != real_type(is) {
+                return wrong(format!(
+                    "a replacement cannot change the type of the column {}; cast it, or drop the view first",
+                    shown.0
+                ));
+            }
+        }
+        Ok(())
+    }
+
     fn text(&self, query: &str) -> Result<LogicalPlan> {
         self.budget.spend_on_text(query)?;
         let session = Session {
@@ -92,7 +119,7 @@ impl Binder<'_> {
             pid: self.session.pid,
         };
         match parse(query, self.context.tables, &session)?.0 {
-            Parsed::Query(query) => self.statement(*query),
+            Parsed::Query(query) => self.statement(*query, &[]),
             _ => wrong("a view must be a query"),
         }
     }

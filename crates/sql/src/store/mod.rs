@@ -53,6 +53,27 @@ pub struct Store {
     sources: Vec<Option<usize>>,
 }
 
+impl Destination {
+    /// The type of the column that each of the query's fills, where that does not come from the query.
+    pub fn types(&self, tables: &dyn Tables) -> Vec<Option<Type>> {
+        match self {
+            Self::New(table, _) => {
+                table.columns.iter().map(|(_, written)| written.map(|(ty, _)| ty)).collect()
+            }
+            Self::Old(Insertion { table, columns, .. }) => {
+                let Some(table) = tables.table(table) else { return Vec::new() };
+                let schema = &table.schema;
+                match columns {
+                    Some(names) => {
+                        names.iter().map(|name| Some(schema.column(schema.find(name)?).ty)).collect()
+                    }
+                    None => schema.columns().iter().map(|column| Some(column.ty)).collect(),
+                }
+            }
+        }
+    }
+}
+
 impl Target {
     fn schema(&self) -> &Schema {
         match self {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{cast as relabel, concat};
-use arrow::datatypes::{Date32Type, Field, Fields, TimestampMicrosecondType};
+use arrow::compute::{and, cast as relabel, concat};
+use arrow::datatypes::{DataType, Date32Type, Field, Fields, TimestampMicrosecondType};
 use expr::{DAY, ValueType, checkpoint, comparable};
 use layout::{Column, DAYS, MAX_STRING_BYTES, Schema, Type};
 
@@ -30,6 +30,12 @@ fn shown(field: &Field) -> Result<ValueType, SqlError> {
 
 /// For a new table's column of this `name`.
 pub(super) fn type_for(field: &Field, name: &str) -> Result<Type, SqlError> {
+    if matches!(field.data_type(), DataType::Timestamp(_, Some(_))) {
+        return Err(SqlError::Unsupported(format!(
+            "{name} has a time zone, which no column can keep; cast it to TIMESTAMP to store it in UTC, \
+             or use AT TIME ZONE to store a local time"
+        )));
+    }
     let ty = match shown(field)? {
         ValueType::Decimal { precision: 19.., scale: 0 } => Some(Type::BigInt),
         ValueType::Decimal { precision, scale } => {
@@ -128,7 +134,17 @@ fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef,
     let values = cast(&values, from)?;
     let stored = cast(&values, to)?;
     if from != to {
-        let differs = distinct(&comparable(&values)?, &comparable(&cast(&stored, from)?)?)?;
+        let differs_from = |back: &ArrayRef| {
+            Ok::<_, SqlError>(distinct(&comparable(&values)?, &comparable(&cast(back, from)?)?)?)
+        };
+        let mut differs = differs_from(&stored)?;
+        // A cast of a double keeps 15 digits, and its text all that tell it from the next.
+        if to == ValueType::Double
+            && matches!(from, ValueType::Decimal { .. } | ValueType::Numeric)
+            && differs.true_count() > 0
+        {
+            differs = and(&differs, &differs_from(&cast(&stored, ValueType::Varchar)?)?)?;
+        }
         if let Some(row) = differs.values().set_indices().next() {
             let text = cast(&values.slice(row, 1), ValueType::Varchar)?;
             return refuse(format!(
