@@ -1,15 +1,14 @@
 //! Moving a table's horizon and its floor, and forgetting the stripes under that.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{Snapshot, StripeId, TableId};
+use layout::{Snapshot, StripeId, Summary, TableId};
 
 use super::{Decision, State};
-use crate::change::{CellChange, CommonChange};
-use crate::{CellId, Floor, Outcome, Refusal, Retention};
+use crate::change::CommonChange;
+use crate::{Floor, Outcome, Refusal, Retention};
 
 impl State {
     pub(super) fn retention(&self, table: TableId) -> Result<Retention, Refusal> {
@@ -54,9 +53,27 @@ impl State {
 
     /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
     pub(super) fn check_times(&self, table: TableId, checked: &Range<i64>) -> Result<(), Refusal> {
-        let closed = self.common.retentions.get(&table).map(Retention::closed_times).unwrap_or_default();
+        let Some(retention) = self.common.retentions.get(&table) else { return Ok(()) };
+        let closed = match self.spares_needed_rows() {
+            true => retention.refused_times(retention.floor),
+            false => retention.closed_times(),
+        };
         let is_checked = closed.is_empty() || checked.start <= closed.start && closed.end <= checked.end;
         is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
+    }
+
+    /// Gives an append's rows that are behind the horizon their time in the trash.
+    pub(super) fn keep_late_rows(&mut self, table: TableId, summary: &Summary) -> Decision {
+        match self.common.retentions.get(&table).zip(summary.time) {
+            Some((retention, (earliest, _)))
+                if earliest < retention.horizon() && self.spares_needed_rows() =>
+            {
+                let mut retention = retention.clone();
+                retention.keep_late_rows(earliest, self.common.clock.ticked, self.snapshot);
+                self.put_retention(table, retention)
+            }
+            _ => Ok(Outcome::Done),
+        }
     }
 
     pub(super) fn note_arrival(&mut self, table: TableId, times: &[Range<i64>]) {
@@ -130,23 +147,6 @@ impl State {
         retention.raise_floor(floor);
         let floor = retention.floor;
         self.put_retention(table, retention)?;
-
-        let (mut groups, mut doomed) = (BTreeSet::new(), BTreeSet::new());
-        for id in stripes {
-            // An open stripe may have been given newer rows since the proposer looked.
-            let Some(stripe) = self.stripe(id).ok().filter(|it| it.table == table && it.lies_before(floor))
-            else {
-                continue;
-            };
-            groups.extend(stripe.moving_to.into_iter().chain([stripe.group]));
-            self.newest_deleted = stripe.last.max(self.newest_deleted);
-            self.close_stripe(id)?;
-            doomed.insert(id);
-        }
-        for ids in Vec::from_iter(doomed).chunk_by(|&a, &b| CellId::of_stripe(a) == CellId::of_stripe(b)) {
-            self.change_cell(CellId::of_stripe(ids[0]), CellChange::Deleted(table, ids.to_vec()));
-        }
-        groups.into_iter().for_each(|group| self.drop_if_spent(group));
-        Ok(Outcome::Done)
+        self.free_stripes(table, floor, stripes)
     }
 }
