@@ -173,7 +173,7 @@ impl<'a> Rates<'a> {
             None => {
                 self.awaited.is_some()
                     || self.has_unclaimed_samplers
-                    || any(|it| it.origin > Origin::OnlyOptions)
+                    || any(|it| it.origin > Origin::OnlyOptions && it.sampler.scope.id.is_some())
             }
             Some(0) => self.awaited > Some(Origin::OnlyOptions),
             Some(_) => true,
