@@ -7,9 +7,10 @@
 **Cause.** A recovery looked only at the list of its own peer.
 
 **Fix.** It asks the peers which tokens their later lists lack (`catalog::recovery::revocations`). Another peer's list only takes tokens away, since that peer may be stolen.
+That first failed after a blackout that cost the one peer who knew its `catalog/`. So each peer also keeps a copy beside its fragments.
 
 **Cost.** A stolen peer can have tokens revoked, or stop a recovery, until it is switched off.
 
-**What is left.** The token still comes back after a blackout in which one peer has the list on its disk. The cause is not known. A peer that starts only after the recovery, or after a restore, does not repeat what it knows.
+**What is left.** A peer that starts only after the recovery, or after a restore, does not repeat what it knows.
 
-**Tests.** `recovery/test_what_recover_leaves.py`. Its case of a blackout is expected to fail, like `recovery/test_revoked_tokens.py`.
+**Tests.** `recovery/test_what_recover_leaves.py` and `recovery/test_revoked_tokens.py`.

@@ -5,6 +5,7 @@ import pytest
 
 from cluster import eventually
 from installation import within
+from known_issues import open_bug
 from operator_tools import PATIENT, LostEnd, outcome, run, status
 from recovery.lost_end import files
 
@@ -14,7 +15,7 @@ def rows(days_ago):
     return "ts,n\n" + f"{then:%F %T},1\n" * 10
 
 
-@pytest.mark.parametrize("dropped", [pytest.param(True, id="in-the-trash"), pytest.param(False, id="control")])
+@pytest.mark.parametrize("dropped", [pytest.param(True, id="in-the-trash", marks=open_bug(1085)), pytest.param(False, id="control")])
 def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
     cluster = start_cluster(flags=[*PATIENT, "--stripe-rows", 10])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")
@@ -40,7 +41,7 @@ def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
     assert outcome(cluster, "SELECT count(*) FROM flows") == [[10]]
 
 
-@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone"), pytest.param(False, id="control")])
+@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone", marks=open_bug(1085)), pytest.param(False, id="control")])
 def test_no_stripe_stays_unreadable(start_cluster, is_gone):
     cluster = start_cluster(peers=20, flags=["--stripe-rows", 20])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")

@@ -17,6 +17,8 @@ use tokio::time::sleep;
 use crate::views::Views;
 
 const FILE: Kind<Tokens> = Kind { name: "tokens", version: 23, upgrade: v22::carried::<v22::Tokens, _> };
+/// A copy that outlasts the loss of `catalog/`, as the revoked peers do. It lets nobody in, and only tells a recovery what was revoked.
+const COPY: Kind<Tokens> = Kind { name: "recovery/tokens", ..FILE };
 
 /// The tokens as of one snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,13 +32,23 @@ pub(crate) struct TokenFile {
     views: Arc<Views>,
     /// What the disk had at the start.
     saved: Option<Tokens>,
+    copy: Option<Tokens>,
 }
 
 impl TokenFile {
     pub async fn open(host: Host, views: Arc<Views>) -> io::Result<TokenFile> {
         let disk = host.disk().clone();
-        let saved = host.blocking(move || files::read(&*disk, FILE)).await?.pop();
-        Ok(TokenFile { host, views, saved })
+        let read = move || [FILE, COPY].map(|file| files::read(&*disk, file));
+        let [saved, copy] = host.blocking(read).await;
+        Ok(TokenFile { host, views, saved: saved?.pop(), copy: copy?.pop() })
+    }
+
+    /// The latest list that this peer has anywhere.
+    pub fn for_recovery(&self) -> Option<Tokens> {
+        self.latest()
+            .into_iter()
+            .chain(self.copy.clone().filter(|_| self.views.view().snapshot().0 == 0))
+            .max_by_key(|it| it.snapshot)
     }
 
     /// From the view, or else from disk.
@@ -59,7 +71,9 @@ impl TokenFile {
             access.take_tokens_of(view.access());
             saved = Some(access.clone());
             let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot(), access });
-            if let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [tokens])).await {
+            let mut kinds = (view.gate().floor >= format::V3).then_some(COPY).into_iter().chain([FILE]);
+            let write = move || kinds.try_for_each(|file| files::replace(&*disk, file, [&tokens]).map(drop));
+            if let Err(error) = self.host.blocking(write).await {
                 tracing::warn!(%error, "cannot save the list of tokens");
                 saved = None;
                 sleep(files::WRITE_AGAIN).await;

@@ -26,7 +26,7 @@ impl Request for TellRevoked {
 
 impl Recovery {
     pub async fn tell_revoked(self: Arc<Self>, _: PeerId, asked: TellRevoked) -> Option<Vec<Author>> {
-        let later = self.tokens.latest().filter(|own| own.snapshot > asked.valid_at);
+        let later = self.tokens.for_recovery().filter(|own| own.snapshot > asked.valid_at);
         let is_revoked = |&token: &_| later.as_ref().is_some_and(|it| it.access.role_of(token).is_none());
         Some(asked.tokens.into_iter().filter(is_revoked).collect())
     }

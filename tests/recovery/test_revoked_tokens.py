@@ -1,0 +1,19 @@
+"""A revocation that only another peer remembers outlasts `recover`, and takes no other token along."""
+import json
+
+from cluster import eventually, refused
+from recovery.lost_end import PATIENT, LostEnd, files
+
+
+def test_only_the_revoked_token_is_lost_with_the_end_of_the_log(start_cluster):
+    cluster = start_cluster(flags=PATIENT)
+    leaver, stayer = (cluster.request("/v1/tokens", json.dumps({"name": name, "role": "read"}))["token"] for name in ("leaver", "stayer"))
+    end = LostEnd(cluster)
+    cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
+    noted = lambda: b"".join(file.read_bytes() for file in files(cluster, end.others[0], "catalog/tokens"))
+    eventually(lambda: b"stayer" in (names := noted()) and b"leaver" not in names, "the list to be saved")
+
+    end.recover(blackout=True)
+
+    assert eventually(lambda: cluster.ask("SELECT 1", token=stayer), "a reply")["rows"] == [[1]]
+    assert refused(eventually, lambda: cluster.ask("SELECT 1", token=leaver), "a reply").code == "unauthorized"
