@@ -2,7 +2,7 @@
 import signal
 
 import pytest
-from golden_cluster import RELEASES, Golden, tended, version_of
+from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended, version_of
 
 from cluster import PATIENCE, eventually
 
@@ -27,6 +27,7 @@ def test_four_emptied_peers_are_repaired_and_then_stand_in_for_four_others(golde
     golden.check_answers(rollups=False)
 
 
+@pytest.mark.parametrize("golden", [FIRST_RELEASE], ids=[FIRST_RELEASE.name], indirect=True)  # No file of a later release is converted.
 def test_crashes_in_the_middle_of_the_upgrade_lose_nothing(golden):
     """Each voter is killed just as it would put one of its converted files in place, and then all others are."""
     versions = lambda voter: [version_of(golden.peers[voter]["dir"] / "catalog" / name) for name in ("roster", "checkpoint", "log")]

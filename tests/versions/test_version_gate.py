@@ -3,14 +3,13 @@ import ctypes
 import json
 import struct
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 from cluster import PATIENCE, eventually, refused
 
-ROOT = Path(__file__).resolve().parents[2]
+NEWEST = 3
 
 
 def step(cluster, name, version, **options):
@@ -19,26 +18,28 @@ def step(cluster, name, version, **options):
 
 def test_status_and_metrics_show_the_versions(cluster):
     release = subprocess.check_output([cluster.binary, "--version"], text=True).split()[1]
-    versions = {"active": 2, "floor": 2, "binaries": [{"release": release, "version": 2, "count": 14}]}
+    versions = {"active": NEWEST, "floor": NEWEST, "binaries": [{"release": release, "version": NEWEST, "count": 14}]}
     assert cluster.status()["versions"] == cluster.request("/v1/upgrade") == versions
     for path, prefix, count in ("/metrics", "shardcount", 1), ("/metrics/cluster", "shardcount_cluster", 14):
-        lines = [f"{prefix}_version_active 2", f"{prefix}_version_floor 2", f'{prefix}_binaries{{release="{release}",version="2"}} {count}']
+        lines = [f"{prefix}_version_active {NEWEST}", f"{prefix}_version_floor {NEWEST}",
+                 f'{prefix}_binaries{{release="{release}",version="{NEWEST}"}} {count}']
         assert set(lines) <= set(cluster.request(path).splitlines())
-    assert f"{release}, with version 2, on 14 of the peers" in cluster.command("upgrade", "status")
+    assert f"{release}, with version {NEWEST}, on 14 of the peers" in cluster.command("upgrade", "status")
 
 
 def test_no_step_leads_to_a_version_that_the_peers_lack(cluster):
-    assert "14 of the peers last ran a binary without version 3" in refused(step, cluster, "activate", 3).message
-    for name, version in ("finalize", 3), ("revert", 1), ("activate", 1), ("activate", 70_000), ("undo", 2):
+    assert f"14 of the peers last ran a binary without version {NEWEST + 1}" in refused(step, cluster, "activate", NEWEST + 1).message
+    for name, version in ("finalize", NEWEST + 1), ("revert", NEWEST - 1), ("activate", NEWEST - 1), ("activate", 70_000), ("undo", NEWEST):
         assert refused(step, cluster, name, version).code == "bad_request"
     reader = cluster.command("token", "create", "reader", "--role", "read").strip()
-    assert refused(step, cluster, "activate", 2, token=reader).code == "forbidden"
+    assert refused(step, cluster, "activate", NEWEST, token=reader).code == "forbidden"
     for name in "activate", "revert", "finalize":
-        assert "Version 2 is active, and version 2 is final." in cluster.command("upgrade", name)
+        assert f"Version {NEWEST} is active, and version {NEWEST} is final." in cluster.command("upgrade", name)
 
 
-@pytest.mark.parametrize(("gate", "why"), [(b"\3\2", "has activated version 3"), (b"\3\3", "has finalized version 3")])
-def test_a_binary_that_is_too_old_does_not_start_and_changes_no_file(cluster, gate, why):
+@pytest.mark.parametrize(("floor", "done_with_it"), [(NEWEST, "activated"), (NEWEST + 1, "finalized")])
+def test_a_binary_that_is_too_old_does_not_start_and_changes_no_file(cluster, floor, done_with_it):
+    gate, why = bytes([NEWEST + 1, floor]), f"has {done_with_it} version {NEWEST + 1}"
     peer = cluster.most_dispensable(1)[0]
     home = Path(cluster.peers[peer]["dir"])
     contents = lambda: {path: path.read_bytes() for path in home.rglob("*") if path.is_file()}
@@ -54,7 +55,3 @@ def test_a_binary_that_is_too_old_does_not_start_and_changes_no_file(cluster, ga
     assert contents() == before
     file.write_bytes(sound)
     cluster.restart(peer)
-
-
-def test_the_made_up_next_version_still_fits_the_source():
-    subprocess.run([sys.executable, ROOT / "tools/next_version.py", "--check", ROOT], check=True)

@@ -1,17 +1,20 @@
-"""Scenarios in which the binary under test gives way to a later one, peer by peer and under load. ../next_version.py makes that one."""
+"""Scenarios in which the previous release gives way to the binary under test, peer by peer and under load."""
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from forced import metric
 from nemesis import Nemesis
 from restoring import scenario
 
-from audit.cluster import Stuck, request
+from audit.cluster import request
 from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
 OLD, NEW = 2, 3
-NEW_MESSAGE, NEW_FORMAT = 'peer_calls_total{request="peer.put_pieces.3"}', b"written by version 3"
+SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
+NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
+                if not (SHAPES / "released/messages" / file.name).exists()]
 
 
 def replace(n: Nemesis, peers: list[str], binary: str) -> None:
@@ -34,7 +37,7 @@ def replace(n: Nemesis, peers: list[str], binary: str) -> None:
 def take_step(n: Nemesis, step: str, version: int) -> None:
     """The leader is killed while the request is on its way. Then the command is run until every peer has noted the step."""
     def all_have_noted() -> bool:
-        argv = [n.run.options["later"], "upgrade", step, "--cluster", n.cluster.home / "plan"]
+        argv = [n.run.options["binary"], "upgrade", step, "--cluster", n.cluster.home / "plan"]
         done = subprocess.run(argv, capture_output=True, text=True, timeout=120, check=False)
         return done.returncode == 0 and f"Version {version} is active" in done.stdout and "not noted" not in done.stdout
 
@@ -48,12 +51,10 @@ def take_step(n: Nemesis, step: str, version: int) -> None:
     n.run.require(ONE_BY_ONE, f"every peer to note the step {step}", all_have_noted)
 
 
-def expect_in_use(n: Nemesis, *, message: bool, stored: bool) -> None:
-    before = metric(n, NEW_MESSAGE)
+def expect_only_released_messages(n: Nemesis) -> None:
+    before = {name: metric(n, name) for name in NEW_MESSAGES}
     n.must_serve()
-    n.expect(ONE_BY_ONE, "the new message is sent", bool(metric(n, NEW_MESSAGE) - before), message)
-    found = subprocess.run(["grep", "-rqsF", NEW_FORMAT, n.cluster.home / "data"], check=False).returncode == 0
-    n.expect(ONE_BY_ONE, "the new format is on a disk", found, stored)
+    n.expect(ONE_BY_ONE, "the new messages that are sent", [name for name in NEW_MESSAGES if metric(n, name) - before[name]], [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -78,37 +79,35 @@ def expect_old_binary_to_change_nothing(n: Nemesis, why: str) -> None:
     n.mend([peer])
 
 
-@scenario(20, "--grace-seconds", 60)
+@scenario(20, "--grace-seconds", 60, previous=True)
 def one_by_one(n: Nemesis) -> None:
     """Half of the peers get the later binary and go back, and then all get it. Activate, revert, back, activate, finalize. The leader dies at each step."""
-    old, new = n.cluster.binary, n.run.options["later"]
-    if not new:
-        raise Stuck("give --later with a binary that was built after tools/next_version.py")
+    old, new = n.cluster.binary, n.run.options["binary"]
     n.rest(4, 6)
     n.quorum_and_rest()
     n.save_disks(copied := n.voters()[1:2])
     half = n.some(len(n.everyone()) // 2)
     replace(n, half, new)
     expect_refusal(n, "activate", NEW)
-    expect_in_use(n, message=False, stored=False)
+    expect_only_released_messages(n)
     replace(n, half, old)
     n.must_serve()
     replace(n, n.some(len(n.everyone())), new)
     expect_refusal(n, "finalize", NEW)
-    expect_in_use(n, message=False, stored=False)
+    expect_only_released_messages(n)
 
     take_step(n, "activate", NEW)
-    expect_in_use(n, message=True, stored=False)
+    n.must_serve()
     expect_old_binary_to_change_nothing(n, "has activated version 3")
     take_step(n, "revert", OLD)
     replace(n, voters := n.voters()[:5], old)
-    expect_in_use(n, message=False, stored=False)
+    expect_only_released_messages(n)
     replace(n, voters, new)
 
     take_step(n, "activate", NEW)
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
-    expect_in_use(n, message=True, stored=True)
+    n.must_serve()
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, "has finalized version 3")
     for is_old_disk in (True, False):
@@ -117,7 +116,7 @@ def one_by_one(n: Nemesis) -> None:
         n.mend(copied, repaired=True)
 
 
-@scenario(36, "--cell-size", 18, "--grace-seconds", 60)
+@scenario(36, "--cell-size", 18, "--grace-seconds", 60, previous=True)
 def one_by_one_in_cells(n: Nemesis) -> None:
     """As `one-by-one`, in two cells."""
     one_by_one(n)
