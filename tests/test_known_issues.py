@@ -1,10 +1,11 @@
-"""docs/limits.md, the journal and the tests agree on which bugs are still open."""
+"""The README, the journal and the tests agree on which bugs are still open."""
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# Nobody has brought 85 about again.
-WITHOUT_A_TEST = {85}
+NEVER_REPRODUCED = {85, 1086, 1089, 1120}
+OF_DOCUMENTS_OR_TESTS = {1121, 1131, 1132, 1133}
+WITHOUT_A_TEST = NEVER_REPRODUCED | OF_DOCUMENTS_OR_TESTS
 
 
 def unfixed():
@@ -18,9 +19,9 @@ def unfixed():
     return files
 
 
-def test_the_page_of_limits_describes_just_the_bugs_that_are_not_fixed():
-    section = (ROOT / "docs/limits.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    entries = re.findall(r"^\| .*\]\(\.\./(journal/bugs/(\d+)-.*?)\) \|$", section, re.MULTILINE)
+def test_the_readme_describes_just_the_bugs_that_are_not_fixed():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    entries = re.findall(r"^\| .*\]\((journal/bugs/(\d+)-.*?)\) \|$", section, re.MULTILINE)
     assert {int(number): link for link, number in entries} == unfixed()
 
 

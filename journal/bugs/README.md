@@ -2,9 +2,9 @@
 
 Each has a file that says how it showed, its cause, the fix and what that costs, and which tests show it. Bugs 1 to 85 were found at commit 5201993, and are ranked:
 1 to 19 lost acknowledged rows, 20 to 38 gave wrong answers, 39 to 57 were crashes, hangs and holes, and the rest outages, stalled repair and untrue reports.
-Higher numbers were found while those were being fixed, and have gaps.
+Numbers up to 999 were found while those were being fixed, and have gaps. Bugs 1001 to 1133 were found at commit 5a180357, and those from 1200 while they were being fixed.
 
-Those that are not fixed are the [known issues](../../docs/limits.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
+Those that are not fixed are the [known issues](../../README.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
 
 | | bug | state |
 | ---: | --- | --- |
@@ -258,3 +258,74 @@ Those that are not fixed are the [known issues](../../docs/limits.md#known-issue
 | [892](892-a-retry-found-before-its-stripe.md) | A given-up append is restored twice if its retry is found before its stripe | Fixed |
 | [920](920-feeders-shunned-for-too-long.md) | After most voters had been paused, one dead feeder failed its peers' queries | Fixed |
 | [930](930-unit-on-a-disk-of-its-own.md) | The systemd unit did not start on a disk of its own | Fixed |
+| [1001](1001-resumed-load-counts-rows-set-aside.md) | A resumed load counted rows that it had set aside | Fixed |
+| [1002](1002-ignored-new-column.md) | `ignore=*` dropped the values of a column that was just added | Fixed |
+| [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
+| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Partly fixed |
+| [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
+| [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Open |
+| [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
+| [1008](1008-scrub-after-an-absence.md) | The scrub never makes up for the hours in which a peer was off | Open |
+| [1009](1009-late-purges.md) | A late purge or shorter retention destroyed later rows | Partly fixed |
+| [1010](1010-drop-purges-versions.md) | A drop purged the former versions of a look-up table | Fixed |
+| [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Partly fixed |
+| [1012](1012-deleted-before-the-search.md) | Given-up rows were deleted before the search had found them | Fixed |
+| [1013](1013-purge-destroys-a-restored-table.md) | A purge of the trash destroyed a table that was already restored | Fixed |
+| [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
+| [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
+| [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
+| [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Partly fixed |
+| [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Partly fixed |
+| [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
+| [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
+| [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
+| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Partly fixed |
+| [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
+| [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
+| [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
+| [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
+| [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
+| [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Partly fixed |
+| [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
+| [1041](1041-cancelled-changes.md) | A change that was called cancelled or killed took effect | Fixed |
+| [1042](1042-replaced-view-changes-a-type.md) | `CREATE OR REPLACE VIEW` changes a column's type | Fixed |
+| [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
+| [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
+| [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
+| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Partly fixed |
+| [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
+| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
+| [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Partly fixed |
+| [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Partly fixed |
+| [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
+| [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Partly fixed |
+| [1070](1070-clocks-in-1970.md) | A peer whose clock says 1970 could not connect | Fixed |
+| [1071](1071-deleting-floods-the-voters.md) | Deleting a few thousand stripes flooded the voters | Fixed |
+| [1073](1073-broken-links-at-the-leader.md) | Three broken links at the leader stopped a cell's appends | Fixed |
+| [1074](1074-slow-feeders.md) | Three slow or frozen feeders failed the queries of sound peers | Fixed |
+| [1075](1075-slow-learner.md) | A dead voter is never replaced once copying the catalog takes over 10 s | Open |
+| [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Open |
+| [1077](1077-answers-on-the-io-thread.md) | One statement froze its root, and the shell took it to more peers | Fixed |
+| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Open |
+| [1080](1080-one-full-disk-fails-queries.md) | One full disk failed large queries | Fixed |
+| [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Open |
+| [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Open |
+| [1083](1083-recover-whose-client-hangs-up.md) | The cluster stays down if the client of `recover` hangs up | Fixed |
+| [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
+| [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
+| [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Open |
+| [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Open |
+| [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Open |
+| [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
+| [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Open |
+| [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Partly fixed |
+| [1111](1111-expired-rows-not-told.md) | Senders were not told that their rows had expired | Partly fixed |
+| [1112](1112-parquet-during-a-stop.md) | A stopping peer called a sound Parquet file damaged | Fixed |
+| [1116](1116-sound-changes-refused-as-late.md) | Sound changes were refused as late | Partly fixed |
+| [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Partly fixed |
+| [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Open |
+| [1121](1121-documents-that-disagree.md) | The documents contradict each other | Open |
+| [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Open |
+| [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Open |
+| [1133](1133-unchecked-promises.md) | Many promises have no check on real processes | Open |
