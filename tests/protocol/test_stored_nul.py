@@ -3,7 +3,7 @@ import json
 
 import psycopg
 
-from analyst import connect
+from clients_tools import connect
 from known_issues import open_bug
 
 
