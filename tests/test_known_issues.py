@@ -3,7 +3,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-NEVER_REPRODUCED = {85, 1086, 1089, 1120}
+NEVER_REPRODUCED = {85, 1086, 1088, 1089, 1120}
 OF_DOCUMENTS_OR_TESTS = {1121, 1131, 1132, 1133}
 WITHOUT_A_TEST = NEVER_REPRODUCED | OF_DOCUMENTS_OR_TESTS
 

@@ -1,11 +1,11 @@
 # 1076. A restarted peer on a slow link never gets its view
 
-**Open.** An independent tester of the core found it.
+**Fixed.** An independent tester of the core found it.
 
 **Cause.** A pull is given up after 5 s though bytes arrive, and starts over.
 
-**Fix.** None has been tried yet.
+**Fix.** The feed bears with an overdue reply while its parts keep coming, and nobody on that peer asks for a copy meanwhile. Waiting without an end would let one slow feeder hold its followers, so the patience is 10 s and doubles with each source that is given up. Pieces, as for a voter's image, would have needed a new message, which a peer without a view cannot know to be active.
 
-**What is left.** A restarted peer never serves if its view takes over 3 to 5 s on its link. **Meanwhile.** Give it a faster link.
+**Cost.** For its first seconds the transfer still shares the link with copies that requests ask for.
 
 **Tests.** `tests/partitions/test_restarted_peer_gets_no_view.py`.

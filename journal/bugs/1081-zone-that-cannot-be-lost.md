@@ -1,11 +1,11 @@
 # 1081. Status says that a zone can be lost, and its loss stops the cluster
 
-**Open.** An independent tester of the operator's tools found it.
+**Fixed.** An independent tester of the operator's tools found it.
 
 **Cause.** `can_be_lost` counts neither arbiters nor machines.
 
-**Fix.** None has been tried yet.
+**Fix.** Status asks the functions that make the panel and that refuse fragile groups: `Panel::wanted`, `Quorum::Confirm` and `View::takes_appends_without`. It also shows each zone's arbiters.
 
-**What is left.** Status may say that a zone can be lost though it has half of the arbiters, or leaves under 14 machines. **Meanwhile.** Keep zones of about one size.
+**Cost.** Status says no for more zones. A zone with half of the arbiters is still needed, which is bug 206.
 
 **Tests.** `tests/sites/test_zones_that_cannot_be_lost.py`.

@@ -8,4 +8,4 @@
 
 **What is left.** A zone's outage can pause appends for over 5 s. On busy cores a rollout copies fragments and fails queries. **Meanwhile.** Retry.
 
-**Tests.** `test_appends_pause_for_at_most_5_s`.
+**Tests.** None fails on one machine. `test_appends_pause_for_at_most_5_s` showed it only for a zone that status now calls needed (1081).

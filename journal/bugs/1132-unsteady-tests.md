@@ -1,10 +1,12 @@
 # 1132. Tests fail now and then, or skip themselves
 
-**Open.** A review of the journal found it.
+**Partly fixed.** A review of the journal found it.
 
 **Cause.** Timing on a crowded machine, and tools that may be missing.
 
-**Fix.** None has been tried yet.
+**Fix.** Two causes are gone.
+- `a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm` could kill its witness before the word of the commit was on its disk. It now waits for a second commit. That cause was read: 40 repeats did not show the failure again.
+- The set-up of `test_deletion_floods_the_voters.py` synced 42,000 fragments on one disk. Its cluster is now in memory.
 
 **What is left.** A few tests fail now and then on a crowded machine. **Meanwhile.** None.
 

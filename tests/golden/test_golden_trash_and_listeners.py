@@ -56,7 +56,7 @@ def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_coun
     peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
     golden.export(peer, data(300, running_total(start, 3000)), sequence=2, sent=int(time.time()) + golden.clock_offset)
     eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flow to be stored")
-    assert golden.answer("SELECT bytes, sampling FROM flows ORDER BY ts")["rows"] == [[10_000, 10], [20_000, 10]]
+    assert golden.answer("SELECT bytes, sampling, count(*) FROM flows GROUP BY 1, 2 ORDER BY 1")["rows"] == [[10_000, 10, 1], [20_000, 10, 1]]
 
 
 @pytest.mark.parametrize("era", ERAS)

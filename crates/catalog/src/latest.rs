@@ -95,6 +95,7 @@ pub(crate) struct Reader {
     arbiters: Arc<Arbiters>,
     /// By [`Witnesses`].
     own: [SharedReads<EntryId>; 3],
+    past_slow_feeders: [SharedReads<EntryId>; 3],
     /// For other peers, by [`Among`].
     marks: [SharedReads<EntryId>; 2],
     /// For other peers, by whether half of the arbiters will do.
@@ -108,6 +109,7 @@ impl Reader {
             routes,
             arbiters,
             own: from_fn(|_| SharedReads::new(1)),
+            past_slow_feeders: from_fn(|_| SharedReads::new(1)),
             marks: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
             confirmations: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
         }
@@ -130,9 +132,24 @@ impl Reader {
         });
     }
 
-    /// [`Reader::latest`] for all but statements. However many chores ask, the peer makes one read at a time.
+    /// [`Reader::latest`] for all but statements. However many chores ask, the peer makes one read at a time, and
+    /// a second, directly, while all its feeders are slow.
     pub async fn latest_shared(&self, witnesses: Witnesses) -> EntryId {
-        self.own[witnesses as usize].read(self.latest(witnesses, Way::ThroughFeeders, drop)).await
+        let directly = async {
+            self.link.net.outlast(timing::STALL).await;
+            // Prompt feeders that give no answer wait for the voters, who are better left alone then.
+            join_all(self.routes.go_betweens().into_iter().map(|feeder| self.link.net.stalled(feeder))).await;
+            if self.routes.go_betweens().is_empty() {
+                return std::future::pending().await;
+            }
+            let read = Box::pin(self.latest(witnesses, Way::Direct, drop));
+            self.past_slow_feeders[witnesses as usize].read(read).await
+        };
+        tokio::select! {
+            biased;
+            mark = self.own[witnesses as usize].read(self.latest(witnesses, Way::ThroughFeeders, drop)) => mark,
+            mark = directly => mark,
+        }
     }
 
     /// Takes for ever with too few voters or arbiters. `preview` gets what the voters say first, as soon as they have.

@@ -42,9 +42,9 @@ pub use gate::check_saved_gate;
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
-    Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panels, PeerInfo, Purpose,
-    ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe, Target,
-    Ticket, Undated, Verifier, View, draft_name, seats, seniority,
+    Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panel, Panels, PeerInfo,
+    Purpose, ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe,
+    Target, Ticket, Undated, Verifier, View, draft_name, seats, seniority,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};

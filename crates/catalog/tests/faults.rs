@@ -257,6 +257,8 @@ async fn lose_a_commit(cluster: &mut Cluster, onlooker: Option<u32>) -> (u32, la
     cluster.kill(laggards.to_vec());
     let old: Vec<_> = forgetful.iter().flat_map(|&id| files(cluster, id)).collect();
     let acknowledged = append(cluster).await;
+    // A leader replies before its disk has the word that the entry is committed. That word is synced with the next entry.
+    append(cluster).await;
     if let Some(onlooker) = onlooker {
         assert!(!voters.contains(&onlooker));
         assert!(eventually(async || cluster.peer(onlooker).count().await.ok()).await.0 >= acknowledged);

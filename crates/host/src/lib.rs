@@ -14,6 +14,7 @@ mod disk;
 mod haste;
 mod machine;
 mod memory;
+mod names;
 mod network;
 mod permits;
 mod pool;

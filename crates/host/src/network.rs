@@ -8,6 +8,8 @@ use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::names;
+
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
@@ -98,7 +100,7 @@ impl AsyncWrite for Calling {
 #[async_trait]
 impl Network for Tcp {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        tuned(TcpStream::connect(address).await?)
+        tuned(TcpStream::connect(&names::resolve(address).await?[..]).await?)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

@@ -13,8 +13,9 @@ use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
-use crate::frame::{CallId, Head, Kind, MAX_CALLS, Message, ProtocolError, Refusal, write_load};
+use crate::frame::{CallId, Head, Kind, MAX_CALLS, Message, Method, ProtocolError, Refusal, write_load};
 use crate::outbox::Outbox;
 use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
@@ -31,7 +32,7 @@ struct State {
     outbox: Outbox,
     driver: Option<Waker>,
     last_call: CallId,
-    calling: BTreeMap<CallId, Open<oneshot::Sender<Result<Payload, NetError>>>>,
+    calling: BTreeMap<CallId, Open<Awaited>>,
     serving: BTreeMap<CallId, Open<AbortHandle>>,
     unanswered_pings: u32,
     ticks: Ticks,
@@ -46,6 +47,13 @@ struct Open<T> {
     end: T,
     /// See [`crate::Request::IS_HELD`].
     is_held: bool,
+}
+
+struct Awaited {
+    done: oneshot::Sender<Result<Payload, NetError>>,
+    method: Option<Method>,
+    /// When a part of its reply last came.
+    last_part: Option<Instant>,
 }
 
 /// Where the connection stands with `ticks`.
@@ -102,12 +110,30 @@ impl Connection {
         }
         let mut numbers = (1..).map(|step| CallId(state.last_call.0.wrapping_add(step)));
         let id = numbers.find(|id| !state.calling.contains_key(id)).expect("few numbers are taken");
+        let method = Head::read(request.start()).map(|head| head.0);
         state.outbox.message(Kind::Request, id, request).map_err(|why| NetError::refused(self.peer, why))?;
         let (done, reply) = oneshot::channel();
-        state.calling.insert(id, Open { end: done, is_held });
+        state.calling.insert(id, Open { end: Awaited { done, method, last_part: None }, is_held });
         state.last_call = id;
         state.wake();
         Ok(Call { connection: self.clone(), id, reply })
+    }
+
+    pub(crate) fn note_part(&self, call: CallId) {
+        if let Some(call) = self.state.lock().calling.get_mut(&call) {
+            call.end.last_part = Some(Instant::now());
+        }
+    }
+
+    /// When a part last came of an unfinished reply to such a call.
+    pub(crate) fn last_part(&self, method: Method) -> Option<Instant> {
+        let state = self.state.lock();
+        state
+            .calling
+            .values()
+            .filter(|call| call.end.method == Some(method))
+            .filter_map(|call| call.end.last_part)
+            .max()
     }
 
     pub(crate) fn ping(&self) {
@@ -171,7 +197,7 @@ impl Connection {
                     Ok(body)
                 };
                 // A reply may cross its call's cancellation.
-                state.calling.remove(&call).map(|call| call.end.send(outcome));
+                state.calling.remove(&call).map(|call| call.end.done.send(outcome));
             }
             Kind::Cancel => {
                 state.serving.remove(&call).inspect(|call| call.end.abort());
@@ -251,14 +277,16 @@ impl Connection {
         let calling = std::mem::take(&mut state.calling);
         state.outbox = Outbox::default();
         drop(state);
-        calling.into_values().for_each(|call| drop(call.end.send(Err(NetError::Unreachable(self.peer)))));
+        calling
+            .into_values()
+            .for_each(|call| drop(call.end.done.send(Err(NetError::Unreachable(self.peer)))));
     }
 
     /// Fails every call with `error`, and stops every handler.
     pub(crate) fn close(&self, error: NetError) {
         let mut old = std::mem::replace(&mut *self.state.lock(), State { closed: true, ..State::default() });
         old.wake();
-        old.calling.into_values().for_each(|call| drop(call.end.send(Err(error))));
+        old.calling.into_values().for_each(|call| drop(call.end.done.send(Err(error))));
         old.serving.values().for_each(|call| call.end.abort());
     }
 }

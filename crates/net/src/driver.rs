@@ -108,6 +108,9 @@ impl<'a> Driver<'a> {
     fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let (mut messages, mut is_asked) = (Vec::new(), false);
         let has_read_all = self.take_in(context, &mut messages);
+        std::mem::take(&mut self.parser.progressed)
+            .into_iter()
+            .for_each(|call| self.connection.note_part(call));
         // In a backlog, a request may be followed by word that nobody wants it any more.
         let at_once = matches!(has_read_all, Ok(true)) && messages.iter().all(|it| it.kind != Kind::Cancel);
         for message in messages {

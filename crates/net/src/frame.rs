@@ -155,6 +155,8 @@ pub(crate) struct Parser {
     torn: Vec<u8>,
     requests: Unfinished,
     replies: Unfinished,
+    /// The calls of whose replies a part has come, for the reader to take.
+    pub(crate) progressed: Vec<CallId>,
 }
 
 #[derive(Default)]
@@ -212,7 +214,10 @@ impl Parser {
         let mut deliver = |body| out.push(Message { kind, call, body });
         match kind {
             Kind::RequestPart => self.requests.add(call, body)?,
-            Kind::ReplyPart => self.replies.add(call, body)?,
+            Kind::ReplyPart => {
+                self.replies.add(call, body)?;
+                self.progressed.push(call);
+            }
             Kind::Request | Kind::Cancel => deliver(self.requests.finish(call, body)),
             Kind::Reply | Kind::Refuse(_) => deliver(self.replies.finish(call, body)),
             Kind::Ping | Kind::Pong | Kind::Goodbye | Kind::Alive => deliver(Payload::of(body)),

@@ -14,10 +14,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Call, Connection};
 use crate::driver::Driver;
+use crate::frame::Method;
 use crate::handshake::Greeted;
 use crate::health::now;
 use crate::payload::Payload;
-use crate::{Net, NetError, PeerId};
+use crate::{Net, NetError, PeerId, Request};
 
 /// How soon after a failed dial a call, or a question about health, may cause another.
 const REDIAL_ON_DEMAND: Duration = Duration::from_millis(50);
@@ -76,6 +77,15 @@ impl State {
 }
 
 impl Net {
+    /// Whether `peer` is in the middle of a long reply to a call of this kind, and has sent a part of it within `span`.
+    pub fn is_replying<R: Request>(&self, peer: PeerId, span: Duration) -> bool {
+        let open = self.0.links.read().get(&peer).map(|link| link.state.lock().open.clone());
+        open.iter()
+            .flatten()
+            .filter_map(|it| it.last_part(Method::of::<R>()))
+            .any(|when| when.elapsed() < span)
+    }
+
     /// A peer that connects to this one brings its own address.
     pub fn learn(&self, peer: PeerId, address: impl Display) {
         let (links, address) = (self.0.links.read(), address.to_string());

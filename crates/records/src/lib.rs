@@ -51,7 +51,7 @@ pub use feeders::seniority;
 pub use generation::{Fenced, Generation, Note};
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;
-pub use panel::Panels;
+pub use panel::{Panel, Panels};
 pub use placement::Loads;
 pub use proposer::Proposer;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};

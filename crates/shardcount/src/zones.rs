@@ -76,8 +76,8 @@ pub fn why_needed(zone: &Value) -> Option<String> {
     match zone["too_large_in"].as_array().map_or(0, Vec::len) {
         _ if zone["can_be_lost"] == true => None,
         0 => Some(format!(
-            "it has {} votes, and up to {} members of a group; if those do not move away, add machines in other zones",
-            zone["voters"], zone["members"]
+            "it has {} votes, {} arbiters, and up to {} members of a group; if those do not move away, add machines in other zones",
+            zone["voters"], zone["arbiters"], zone["members"]
         )),
         cells => Some(format!("it has too many of the peers of {cells} cells; add machines in other zones")),
     }

@@ -43,6 +43,9 @@ const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 const FEEDERS_REST: Duration = Duration::from_millis(10);
 /// For so long after a query a feeder does not rest. Resting, it would have to pull before each round.
 const MORE_QUERIES: Duration = Duration::from_secs(10);
+/// How much longer an overdue reply may take at first, if its parts come with no gap of over [`LONGEST_GAP`].
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+const LONGEST_GAP: Duration = Duration::from_secs(3);
 
 /// While there is one, the feed does not rest.
 pub struct Following {
@@ -120,6 +123,7 @@ impl Feed {
     async fn follow(self: Arc<Self>) {
         let (mut pause, mut confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
         let mut failed: Vec<(PeerId, Instant)> = Vec::new();
+        let mut patience = FIRST_PATIENCE;
         loop {
             let cell = self.views.cell().await;
             failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
@@ -132,9 +136,10 @@ impl Feed {
                 failed.clear();
                 continue;
             };
-            match self.poll(upstream, cell).await {
+            match self.poll(upstream, cell, &mut patience).await {
                 Some(update) => {
-                    (pause, confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
+                    (pause, confirmed, patience) =
+                        (Backoff::up_to(LONG_POLL), Instant::now(), FIRST_PATIENCE);
                     *self.confirmed.lock() = Some(confirmed);
                     let feeders = self.routes.feeders();
                     self.routes.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
@@ -188,8 +193,9 @@ impl Feed {
         following
     }
 
-    async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
+    async fn poll(&self, upstream: PeerId, cell: CellId, patience: &mut Duration) -> Option<Update> {
         let pull = Pull::next(&self.views.view(), cell);
+        let next = Snapshot(self.views.view().snapshot().0 + 1);
         let is_fed = self.routes.feeders().contains(&upstream);
         let update = async {
             match is_fed {
@@ -213,11 +219,45 @@ impl Feed {
             // A connection that has died unseen is found only so.
             self.link.net.ping(upstream, Duration::ZERO);
         };
+        let given_up = async {
+            tokio::select! {
+                biased;
+                () = overdue => {}
+                () = stalled => {}
+            }
+            tokio::select! {
+                biased;
+                () = self.bear_with(upstream, patience) => {}
+                _ = self.views.reaches(next) => {}
+            }
+        };
         tokio::select! {
             biased;
             update = update => update,
-            () = overdue => None,
-            () = stalled => None,
+            () = given_up => None,
+        }
+    }
+
+    /// Waits while a long reply keeps coming, and has nobody ask for a copy, which would share the link. The slowness may be
+    /// the upstream's, so another is tried after `patience`. That doubles, and so some transfer ends.
+    async fn bear_with(&self, upstream: PeerId, patience: &mut Duration) {
+        let net = &self.link.net;
+        let arrives = async {
+            while net.is_replying::<Pull>(upstream, LONGEST_GAP)
+                || net.is_replying::<Follow>(upstream, LONGEST_GAP)
+            {
+                sleep_until(self.link.host.next_tick()).await;
+            }
+        };
+        let alone = async {
+            let _turn = self.pulling.lock().await;
+            sleep(*patience).await;
+            *patience *= 2;
+        };
+        tokio::select! {
+            biased;
+            () = arrives => {}
+            () = alone => {}
         }
     }
 }

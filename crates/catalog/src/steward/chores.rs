@@ -27,12 +27,33 @@ const PASSED_OVER: Duration = Duration::from_secs(600);
 #[derive(Default)]
 struct Term {
     begun: bool,
-    /// Since when each member has been expected to answer.
-    expected: BTreeMap<PeerId, Instant>,
+    expected: BTreeMap<PeerId, Expected>,
     /// When each was last dismissed as a learner.
     dismissed: BTreeMap<PeerId, Instant>,
     /// How many peers wait for a cell, since when any have, and since when that many.
     waiting: Option<(usize, Instant, Instant)>,
+}
+
+/// Since when a member has been expected to answer. For a learner that begins anew with each further piece of the image that it
+/// fetches, but not if it starts over, as one does that cannot write.
+struct Expected {
+    since: Instant,
+    last_piece: Option<u64>,
+    furthest_piece: Option<u64>,
+}
+
+impl Expected {
+    fn of(member: &Progress) -> Expected {
+        Expected { since: Instant::now(), last_piece: member.piece, furthest_piece: None }
+    }
+
+    fn waited_for(&mut self, member: &Progress) -> Duration {
+        let has_fetched = std::mem::replace(&mut self.last_piece, member.piece) != member.piece;
+        if !member.votes && has_fetched && member.piece > self.furthest_piece {
+            (self.since, self.furthest_piece) = (Instant::now(), member.piece);
+        }
+        self.since.elapsed()
+    }
 }
 
 /// What a vote costs in memory: the state, its history, and the log since the last checkpoint.
@@ -100,8 +121,9 @@ impl Steward {
             }
         };
         term.expected.retain(|peer, _| seated.contains_key(peer));
-        let members = seated.iter().map(|(&peer, &Progress { votes, heard, caught_up, .. })| {
-            let expected = term.expected.entry(peer).or_insert_with(Instant::now).elapsed();
+        let members = seated.iter().map(|(&peer, member @ &Progress { votes, heard, caught_up, .. })| {
+            let expected =
+                term.expected.entry(peer).or_insert_with(|| Expected::of(member)).waited_for(member);
             let silent_for =
                 if peer == self.link.me() { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
             (peer, Member { votes, silent_for, caught_up })

@@ -24,6 +24,8 @@ pub struct Progress {
     pub heard: Option<Duration>,
     /// Whether its log has the present membership.
     pub caught_up: bool,
+    /// The piece of this leader's image that it last asked for. It answers nothing until it has them all.
+    pub piece: Option<u64>,
 }
 
 pub enum MemberChange {
@@ -48,6 +50,7 @@ impl<S: StateMachine> Voter<S> {
         let progress = |id: &u32, node: &BasicNode| Progress {
             address: node.addr.clone(),
             votes: voters.contains(id),
+            piece: self.pieces_fetched.lock().get(&PeerId(*id)).copied(),
             heard: heartbeats.get(id).copied().flatten().map(|when| when.elapsed()),
             caught_up: matched.get(id).copied().flatten() >= *metrics.membership_config.log_id(),
         };

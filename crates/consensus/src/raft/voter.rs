@@ -1,5 +1,6 @@
 //! A running member of the Raft group.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -39,6 +40,7 @@ pub struct Voter<S: StateMachine> {
     /// How much had been written to the log when the last checkpoint was begun.
     pub(super) checkpointed: AtomicU64,
     pub(crate) me: PeerId,
+    pub(crate) pieces_fetched: Mutex<BTreeMap<PeerId, u64>>,
     pub(super) silence: Mutex<Silence>,
     pub(crate) raft: Raft<S>,
     pub(crate) log: Log,
@@ -91,6 +93,7 @@ impl<S: StateMachine> Voter<S> {
             doubted: Notify::new(),
             link: link.clone(),
             checkpointed: AtomicU64::new(0),
+            pieces_fetched: Mutex::default(),
             me: link.me(),
             silence: Mutex::new(Silence::new(log.position().0)),
             raft,

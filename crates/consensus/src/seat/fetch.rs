@@ -155,6 +155,9 @@ impl<S: StateMachine> Seat<S> {
     }
 
     pub(crate) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<Piece> {
+        if let Some(voter) = self.voter() {
+            voter.pieces_fetched.lock().insert(from, fetch.piece);
+        }
         let earlier = self.copies.parcels.lock().remove(&from);
         let mut parcel = match fetch.piece {
             0 => Parcel::of(self.own_image().await.ok()??),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use catalog::View;
-use layout::{PARITY, WIDTH};
+use catalog::{Panel, View};
+use layout::PARITY;
 use net::PeerId;
 use serde::Serialize;
 
@@ -15,6 +15,7 @@ pub struct ZoneStatus {
     pub peers: usize,
     pub up: usize,
     pub voters: usize,
+    pub arbiters: usize,
     /// The most members that it has of any one group.
     pub members: usize,
     /// The stripes that would be unreadable without it.
@@ -33,10 +34,10 @@ pub(super) fn list(view: &View, surveys: &[Survey], voters: &[PeerId]) -> Vec<Zo
     }
     let mut zones = BTreeMap::<_, ZoneStatus>::new();
     for cell in view.cells() {
-        let peers = Vec::from_iter(view.peers_of(cell).filter(|peer| !peer.draining).map(|peer| peer.id));
+        let peers = view.peers_of(cell).filter(|peer| !peer.draining).map(|peer| peer.id);
         let oversized = Vec::from_iter(view.oversized_zones(cell));
-        for (zone, count) in view.by_zone(peers.iter().copied()) {
-            if oversized.contains(&zone) || peers.len() - count < WIDTH {
+        for zone in view.by_zone(peers).into_keys() {
+            if oversized.contains(&zone) || !view.takes_appends_without(cell, zone) {
                 zones.entry(zone).or_default().too_large_in.push(cell.to_string());
             }
         }
@@ -50,15 +51,21 @@ pub(super) fn list(view: &View, surveys: &[Survey], voters: &[PeerId]) -> Vec<Zo
     }
     let silent = view.by_zone(surveys.iter().flat_map(|survey| &survey.silent).copied());
     let votes = view.by_zone(voters.iter().copied());
+    let panel = Panel::wanted(view.common());
+    let seats = view.by_zone(panel.0.iter().map(|arbiter| arbiter.id));
     let describe = |(zone, peers): (_, usize)| {
         let status: ZoneStatus = zones.remove(zone).unwrap_or_default();
-        let [down, voters] = [&silent, &votes].map(|counts| counts.get(zone).copied().unwrap_or(0));
-        let can_be_lost = status.too_large_in.is_empty() && status.members.max(voters) <= PARITY;
+        let [down, voters, arbiters] =
+            [&silent, &votes, &seats].map(|counts| counts.get(zone).copied().unwrap_or(0));
+        let can_be_lost = status.too_large_in.is_empty()
+            && status.members.max(voters) <= PARITY
+            && panel.confirms_without(arbiters);
         ZoneStatus {
             name: catalog::FailureZone::to_string(zone),
             peers,
             up: peers - down,
             voters,
+            arbiters,
             can_be_lost,
             ..status
         }

@@ -150,6 +150,12 @@ impl Panel {
         self.0.len() - Quorum::Confirm.sizes(self.0.len()).1
     }
 
+    /// Whether the others can confirm, as the processes that it names.
+    pub fn confirms_without(&self, absent: usize) -> bool {
+        let left = self.0.len() - absent;
+        Quorum::Confirm.is_met(self.0.len(), left, left)
+    }
+
     pub fn has_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
         let is_named = || self.0.iter().filter_map(|it| Some(it.process == Some(*ayes.get(&it.id)?)));
         quorum.is_met(self.0.len(), is_named().filter(|&it| it).count(), is_named().count())

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use net::PeerId;
 
-use crate::{Group, Members, View, WIDTH};
+use crate::{CellId, FailureZone, Group, Members, PeerInfo, View, WIDTH};
 
 /// How much more crowded some members are than the best group that their cell could form now. Machines count first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,10 @@ impl Excess {
     pub const NONE: Excess = Excess { pairs: 0, strain: 0 };
 }
 
+fn span_enough<'a>(peers: impl Iterator<Item = &'a PeerInfo>) -> bool {
+    BTreeSet::from_iter(peers.map(|peer| &peer.domain)).len() >= WIDTH
+}
+
 impl View {
     /// Whether two of its members are in one failure domain.
     pub fn shares_domain(&self, group: &Group) -> bool {
@@ -31,8 +35,17 @@ impl View {
     /// Whether the loss of four machines could lose its stripes, though the cell has machines enough to prevent that. Those that
     /// are down count, and those that are being drained do not. Such a group takes no append, and its stripes are degraded.
     pub fn is_fragile(&self, group: &Group) -> bool {
-        let staying = self.peers_of(self.cell).filter(|peer| !peer.draining);
-        self.shares_domain(group) && BTreeSet::from_iter(staying.map(|peer| &peer.domain)).len() >= WIDTH
+        self.shares_domain(group) && span_enough(self.staying_in(self.cell))
+    }
+
+    /// Whether the rest of `cell` can form a group that is not fragile.
+    pub fn takes_appends_without(&self, cell: CellId, zone: &FailureZone) -> bool {
+        let rest = || self.staying_in(cell).filter(|peer| peer.zone.as_ref() != Some(zone));
+        if span_enough(self.staying_in(cell)) { span_enough(rest()) } else { rest().count() >= WIDTH }
+    }
+
+    fn staying_in(&self, cell: CellId) -> impl Iterator<Item = &PeerInfo> {
+        self.peers_of(cell).filter(|peer| !peer.draining)
     }
 
     pub(crate) fn excess(&self, members: &Members) -> Excess {
