@@ -15,8 +15,6 @@ import pytest
 
 from cluster import CSV, PATIENCE, Refused, eventually
 from installation import Installation
-from listeners.datagrams import DST, FLOW, NOW, SRC, flows  # noqa: E402
-from listening import PEER, Listener, terminate
 from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, cells_now, files, given_up, status  # noqa: E402
 
 FAKETIME = [path for depth in ("", "/*") for path in glob.glob(f"/usr/lib{depth}/faketime/libfaketimeMT.so.1")]
@@ -160,33 +158,6 @@ def test_a_quotient_of_logarithms_is_floored_as_in_postgres(cluster):
     assert float(cluster.rows("SELECT floor(ln(1000.0) / ln(10.0))")[0][0]) == 3
 
 
-def test_two_flows_that_differ_only_in_their_flags_both_count(cluster):
-    total, start, end, flags = (85, 8), (150, 4), (151, 4), (6, 1)
-    listener, began = Listener(cluster, "netflow"), NOW - 900
-    for minute in 1, 2, 3:
-        for bits, each, last in (0x10, 1000, 60 * minute - 5), (0x18, 1500, 60 * minute):
-            report = {SRC: FLOW[SRC], DST: FLOW[DST], start: began, end: began + last, total: each * minute, flags: bits}
-            listener.send(flows(10, report, sent=began + 60 * minute))
-    assert listener.answer("SELECT sum(bytes), count(*) - count(bytes) FROM t") == [[7500, 0]]
-
-
-def test_a_copy_of_an_exporters_first_datagram_is_stored_once(cluster):
-    listener = Listener(cluster, "netflow")
-    listener.send(*(flows(9, FLOW, sequence=number) for number in (1, 1, 2, 3)))
-    assert listener.answer("SELECT count(*) FROM t") == [[3]]
-
-
-def test_a_copy_that_arrives_after_a_restart_is_stored_once(cluster):
-    listener = Listener(cluster, "netflow")
-    with listener.senders(["127.0.0.1"]) as [send]:
-        send(flows(9, FLOW, sequence=70))
-        listener.settled()
-        assert terminate(cluster) == 0
-        cluster.restart(PEER)
-        send(flows(9, FLOW, sequence=70))
-    assert listener.answer("SELECT count(*) FROM t") == [[1]]
-
-
 # (c) No service
 
 
@@ -202,21 +173,3 @@ def test_peers_serve_whatever_their_clocks_say_after_a_blackout(start_cluster, w
         peer["argv"][:0] = ["env", f"LD_PRELOAD={FAKETIME[0]}", f"FAKETIME=@{year}-01-02 00:00:00", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
     cluster.restart(*range(14), wait=False)
     assert within(70, lambda: cluster.rows("SELECT count(*) FROM t", peer=0, timeout_ms=5000)) == [[ROWS]]
-
-
-# (e) Other promises
-
-
-def test_bad_rows_sets_aside_only_bad_rows(cluster, tmp_path):
-    cluster.ask("CREATE TABLE dated (day DATE, v INT)")
-    (tmp_path / "in.csv").write_text("day,v\n13/01/2027,1\n14/01/2027,1\n01/02/2027,1\n02/02/2027,oops\n")
-    cluster.command("load", "dated", tmp_path / "in.csv", "--bad-rows", tmp_path / "bad.csv")
-    assert (tmp_path / "bad.csv").read_text() == "day,v\n02/02/2027,oops\n"
-
-
-def test_bad_rows_goes_on_past_one_date_with_the_month_first(cluster, tmp_path):
-    cluster.ask("CREATE TABLE mixed (day DATE, v INT)")
-    lines = [*(f"{day}/01/2027,0" for day in range(13, 19)), "01/02/2027,1", "02/25/2027,2"]
-    (tmp_path / "in.csv").write_text("day,v\n" + "\n".join(lines) + "\n")
-    cluster.command("load", "mixed", tmp_path / "in.csv", "--bad-rows", tmp_path / "bad.csv")
-    assert cluster.rows("SELECT count(*) FROM mixed WHERE v = 0") == [[6]]

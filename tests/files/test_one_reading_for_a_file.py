@@ -102,3 +102,18 @@ def test_totals_are_known_by_their_sum_across_appends(cluster, tmp_path, table, 
     assert done.returncode == 0, done.stderr
     assert cluster.rows(f"SELECT count(*) FROM {table}") == [[3 + is_a_row]]
     assert (tmp_path / "bad.csv").read_text() == ("" if is_a_row else f"firm,litres\n{last}\n")
+
+
+def test_bad_rows_sets_aside_only_bad_rows(cluster, tmp_path):
+    cluster.ask("CREATE TABLE dated (day DATE, v INT)")
+    (tmp_path / "in.csv").write_text("day,v\n13/01/2027,1\n14/01/2027,1\n01/02/2027,1\n02/02/2027,oops\n")
+    cluster.command("load", "dated", tmp_path / "in.csv", "--bad-rows", tmp_path / "bad.csv")
+    assert (tmp_path / "bad.csv").read_text() == "day,v\n02/02/2027,oops\n"
+
+
+def test_bad_rows_goes_on_past_one_date_with_the_month_first(cluster, tmp_path):
+    cluster.ask("CREATE TABLE mixed (day DATE, v INT)")
+    lines = [*(f"{day}/01/2027,0" for day in range(13, 19)), "01/02/2027,1", "02/25/2027,2"]
+    (tmp_path / "in.csv").write_text("day,v\n" + "\n".join(lines) + "\n")
+    cluster.command("load", "mixed", tmp_path / "in.csv", "--bad-rows", tmp_path / "bad.csv")
+    assert cluster.rows("SELECT count(*) FROM mixed WHERE v = 0") == [[6]]

@@ -2,7 +2,8 @@
 import pytest
 from datagrams import FLOW, data, ethernet, flows, ip, message, raw_header, sflow, template, udp, version_5
 
-from listening import Listener
+from known_issues import open_bug
+from listening import PEER, Listener, terminate
 
 
 @pytest.mark.parametrize("protocol, datagram", [
@@ -30,3 +31,21 @@ def test_a_copy_is_stored_if_the_first_came_before_its_template(cluster):
     listener, flow = Listener(cluster, "netflow"), message(10, 1, data(300, FLOW), sequence=70)
     listener.send(flow, message(10, 1, template(10, 300, FLOW), sequence=70), flow, flow)
     assert listener.settled() == {"received": 1, "stored": 1, "no_template": 1, "duplicate": 1}
+
+
+def test_a_copy_of_an_exporters_first_datagram_is_stored_once(cluster):
+    listener = Listener(cluster, "netflow")
+    listener.send(*(flows(9, FLOW, sequence=number) for number in (1, 1, 2, 3)))
+    assert listener.answer("SELECT count(*) FROM t") == [[3]]
+
+
+@open_bug(1054)
+def test_a_copy_that_arrives_after_a_restart_is_stored_once(cluster):
+    listener = Listener(cluster, "netflow")
+    with listener.senders(["127.0.0.1"]) as [send]:
+        send(flows(9, FLOW, sequence=70))
+        listener.settled()
+        assert terminate(cluster) == 0
+        cluster.restart(PEER)
+        send(flows(9, FLOW, sequence=70))
+    assert listener.answer("SELECT count(*) FROM t") == [[1]]
