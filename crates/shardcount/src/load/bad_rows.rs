@@ -2,10 +2,10 @@
 //! Of Arrow and Parquet it takes only the rows with closed times, as an Arrow stream.
 //!
 //! Chunks are cut before their bad rows are taken out, so those move no other row into another chunk, and resuming stays
-//! exact. A resumed load reads its input from the start, and so writes the whole file anew.
+//! exact. A resumed load reads its input from the start, and so writes the whole file anew, in place of the [`Earlier`].
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufReader, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -14,11 +14,13 @@ use arrow::compute::{filter_record_batch, not};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use front::body::{self, BodyError, Flaw, Place};
+use indicatif::HumanCount;
 use ring::digest::Digest;
 
 use super::check::Rules;
 use super::cut::{Chunk, Record};
 use super::digest;
+use super::earlier::Earlier;
 
 /// So many rows' flaws are told.
 const EXPLAINED: u64 = 10;
@@ -143,19 +145,40 @@ impl BadRowsFiles {
     pub fn replace_earlier(&mut self) -> anyhow::Result<()> {
         self.is_settled = true;
         for file in &mut self.files {
-            file.draft.take().map_or(Ok(()), |draft| draft.persist(&file.path))?;
+            if let Some(draft) = file.draft.take() {
+                file.earlier.meet(BufReader::new(File::open(&draft)?))?;
+                file.earlier.make_way(&file.path)?;
+                draft.persist(&file.path)?;
+            }
         }
         Ok(())
     }
 
-    /// Of the files that have rows.
-    pub fn counts(&self) -> impl Iterator<Item = (&Path, u64)> {
-        self.files.iter().filter(|file| file.rows > 0).map(|file| (&*file.path, file.rows))
+    /// Notes a part of the input whose bad rows have been written.
+    pub fn meet(&mut self, input: &[u8]) -> std::io::Result<()> {
+        self.files.iter_mut().try_for_each(|file| file.earlier.meet(input))
+    }
+
+    /// Says where the bad rows are.
+    pub fn finish(self) -> anyhow::Result<()> {
+        for BadRowsFile { path, rows, earlier, .. } in self.files {
+            let path = path.display();
+            if rows > 0 {
+                eprintln!("{} bad rows are set aside in {path}.", HumanCount(rows));
+            }
+            if let Some(kept) = earlier.finish()? {
+                eprintln!(
+                    "The earlier {path} has lines that this run has not read, and is kept as {}.",
+                    kept.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// They are on the disk before the rest of their chunk is sent.
     pub fn write(&mut self, bad: BadRows, tell: impl Fn(&str)) -> anyhow::Result<()> {
-        let untold = EXPLAINED.saturating_sub(self.counts().map(|(_, rows)| rows).sum());
+        let untold = EXPLAINED.saturating_sub(self.files.iter().map(|file| file.rows).sum());
         bad.rows.iter().take(untold as usize).for_each(|(_, flaw)| tell(flaw));
         let place = match self.files.iter().position(|file| file.rows == 0 || file.header == bad.header) {
             Some(place) => place,
@@ -181,6 +204,7 @@ struct BadRowsFile {
     path: PathBuf,
     /// Where a resumed load writes until it knows that its input is the same. The earlier file may hold the only copy.
     draft: Option<tempfile::TempPath>,
+    earlier: Earlier,
     file: File,
     header: Vec<u8>,
     rows: u64,
@@ -197,7 +221,8 @@ impl BadRowsFile {
             Ok((file, Some(draft)))
         };
         let (file, draft) = create().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path: path.into(), draft, file, header: Vec::new(), rows: 0 })
+        let earlier = Earlier::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { path: path.into(), draft, earlier, file, header: Vec::new(), rows: 0 })
     }
 
     fn write(&mut self, BadRows { header, rows }: BadRows) -> anyhow::Result<()> {

@@ -31,6 +31,8 @@ pub struct Checked {
     /// The place and flaw of the first row that has a closed time and is not set aside. It ends a load, but for one
     /// that had sent the chunk before it was resumed.
     pub closed_row: Option<String>,
+    /// How many of its rows have such a time.
+    pub closed: u64,
     /// With the lines of the file.
     pub remarks: Remarks,
 }
@@ -83,6 +85,7 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
                 }
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
+            let closed = rules.closed(&rows).map_or(0, |(closed, _)| closed.true_count() as u64);
             let (rows, digest) = (rows.num_rows() as u64, digest::of_chunk(&chunk)?);
             if let Some(spelling) = chunk.spelling.filter(|_| remarks.contains_key(&Remark::TwoReadings)) {
                 chunk.body = part::spelt_out(&chunk.body, &rules.reading, spelling.settled)?.into();
@@ -95,6 +98,7 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
                 is_only_torn: false,
                 bad_rows: None,
                 closed_row,
+                closed,
                 remarks,
             })
         }

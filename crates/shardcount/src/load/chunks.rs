@@ -184,6 +184,7 @@ impl Chunks {
         closed_times: Option<ClosedTimes>,
     ) -> anyhow::Result<Checked> {
         let Ahead(chunk, mut checked) = ahead;
+        let input = chunk.body.clone();
         if closed_times != self.rules.closed_times {
             let (rules, set_aside) = (Rules { closed_times, ..self.rules.clone() }, self.bad_rows.is_some());
             checked = spawn_blocking(move || check(chunk, &rules, set_aside)).await??;
@@ -197,6 +198,7 @@ impl Chunks {
         if let (Some(rows), Some(file)) = (checked.bad_rows.take(), &mut self.bad_rows) {
             file.write(rows, |flaw| self.bar.suspend(|| eprintln!("Set aside: {}", printable(flaw))))?;
         }
+        self.bad_rows.iter_mut().try_for_each(|files| files.meet(&input))?;
         Ok(checked)
     }
 }

@@ -10,6 +10,7 @@ mod check;
 mod chunks;
 mod cut;
 mod digest;
+mod earlier;
 mod infer;
 mod lines;
 mod progress;
@@ -127,7 +128,7 @@ async fn append_all(args: &Args, client: Client, to: Destination<'_>) -> anyhow:
                 .unwrap_or_else(|| anyhow!("interrupted")))
         }
     };
-    let Tally { stored, in_doubt, expired, snapshot } = sender.tally;
+    let Tally { stored, in_doubt, expired, closed, snapshot } = sender.tally;
     let (table, rows) = (&args.table, HumanCount(stored));
     match (&outcome, in_doubt) {
         (Ok(()), _) => {}
@@ -141,10 +142,14 @@ async fn append_all(args: &Args, client: Client, to: Destination<'_>) -> anyhow:
             HumanCount(expired)
         );
     }
-    for (path, rows) in chunks.bad_rows.iter().flat_map(BadRowsFiles::counts) {
-        eprintln!("{} bad rows are set aside in {}.", HumanCount(rows), path.display());
+    if closed > 0 {
+        eprintln!(
+            "{} rows that earlier runs had read are from before the retained_from of {table}. It lacks them, and they are not counted.",
+            HumanCount(closed)
+        );
     }
-    outcome.map(|()| (stored, snapshot))
+    let told = chunks.bad_rows.map_or(Ok(()), BadRowsFiles::finish);
+    outcome.and(told).map(|()| (stored, snapshot))
 }
 
 async fn open(

@@ -72,6 +72,8 @@ pub struct Tally {
     pub in_doubt: u64,
     /// Of the rows that this run has sent: those that were already past the table's retention.
     pub expired: u64,
+    /// Rows of earlier runs' chunks whose times are closed. They were left out, or have been purged since.
+    pub closed: u64,
     pub snapshot: u64,
 }
 
@@ -123,7 +125,9 @@ impl Sender {
                 Ordering::Greater => (None, Some(whole)),
             };
             if let Some(stored) = stored {
-                self.tally.stored += chunks.settle(stored, closed_times.clone()).await?.rows;
+                let Checked { rows, closed, .. } = chunks.settle(stored, closed_times.clone()).await?;
+                self.tally.stored += rows - closed;
+                self.tally.closed += closed;
             }
             if let Some(rest) = rest {
                 let rest = chunks.settle(rest, closed_times.clone()).await?;
@@ -285,7 +289,10 @@ impl Target {
 
     async fn without_closed_times(&self, client: &Client, chunk: Chunk) -> anyhow::Result<Checked> {
         let rules = Rules { reading: self.reading.clone(), closed_times: self.closed_times(client).await? };
-        spawn_blocking(move || check(chunk, &rules, true)).await?
+        let rest = spawn_blocking(move || check(chunk, &rules, true)).await??;
+        // What is taken out here is counted as expired, and is kept nowhere.
+        ensure!(rest.unfit.is_empty(), "{} has other bad rows in parts than as a whole", rest.chunk.start());
+        Ok(rest)
     }
 }
 

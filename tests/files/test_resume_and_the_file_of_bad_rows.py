@@ -1,4 +1,4 @@
-"""`load --resume` overwrites a file that is not its own, and counts rows as stored that it had set aside."""
+"""`load --resume` destroys no lines that are not its own, and counts no row as stored that it had set aside."""
 import re
 import subprocess
 from datetime import date, timedelta
@@ -27,8 +27,24 @@ def test_a_load_overwrites_no_file_that_it_did_not_write(cluster, tmp_path, case
     stopped = load(cluster, case, tuesday, "--batch-rows", 1)
     file = tuesday if case == "its_input" else bad
     before = file.read_text()
-    load(cluster, case, tuesday, "--batch-rows", 1, "--bad-rows", file, *([] if "control" in case else ["--resume", name_in(stopped)]))
+    output = load(cluster, case, tuesday, "--batch-rows", 1, "--bad-rows", file, *([] if "control" in case else ["--resume", name_in(stopped)]))
+    if case == "another_loads_bad_rows":
+        file = tmp_path / "bad.csv.earlier-1"
+        assert f"is kept as {file}" in output and bad.read_text() == "k,v\ntuesday,4\n"
     assert file.read_text() == before
+
+
+@pytest.mark.parametrize("table, first, more", [("same", "x,2\n", ""), ("completed", "2", ",2\n"), ("further_on", "", "3,3\nx,2\n")])
+def test_an_earlier_file_whose_lines_all_come_again_is_not_kept(cluster, tmp_path, table, first, more):
+    cluster.ask(f"CREATE TABLE {table} (k INT, v INT)")
+    file, bad = tmp_path / "in.csv", tmp_path / "bad.csv"
+    file.write_text("k,v\n1,1\n" + first)
+    name = name_in(load(cluster, table, file, "--batch-rows", 1, "--bad-rows", bad))
+    if table == "further_on":  # as if it had been killed before it sent these rows
+        bad.write_text("k,v\nx,2\n")
+    file.write_text(file.read_text() + more)
+    assert "has all" in load(cluster, table, file, "--batch-rows", 1, "--bad-rows", bad, "--resume", name)
+    assert set(tmp_path.iterdir()) == {file, bad}
 
 
 @pytest.mark.parametrize("case", ["shorter_again", "without_the_flag", "control"])

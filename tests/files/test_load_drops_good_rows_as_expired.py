@@ -1,4 +1,4 @@
-"""A retention is lengthened while `load` has a chunk on its way. It then drops good rows with local dates, and succeeds."""
+"""A retention is lengthened while `load` has a chunk on its way. Only the rows with closed times may be left out."""
 import contextlib
 import http.client
 import http.server
