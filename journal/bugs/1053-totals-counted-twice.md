@@ -7,8 +7,10 @@
 **Cause.** Version 9's ends can go back by a second. A report that followed no other counted in full. Nothing looked at a gap in the sequence.
 
 **Fix.** An end may go back by under a second. A later report with a known key and start that follows nothing is a baseline. So is each flow's first report after a gap of over 30 seconds in the sequence.
-Flows that differ only in their TCP flags are still merged: the saved report has no place for flags. A shorter absence, or one across the listener's restart, is not seen.
+The TCP flags are folded into the saved report's variant, so its shape stays. Reports that differ in them are of one flow only if the flags have added up by a later scan, or by a FIN or RST. Making the flags a plain variant was rejected, since nearly every long connection would then have cost a baseline. So would every lost datagram, if all gaps counted.
 
-**Cost.** A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`.
+**Cost.** A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports.
 
-**Tests.** `tests/listeners/test_totals_counted_again.py` and `test_listeners_wrong_values.py`. `test_two_flows_that_differ_only_in_their_flags_both_count` still fails.
+**What is left.** Running totals are counted twice if their exporter sends to another listener for under 30 seconds, or while this one restarts, and then comes back. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
+
+**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`.

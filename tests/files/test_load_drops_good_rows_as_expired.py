@@ -1,4 +1,4 @@
-"""A retention is lengthened while `load` has a chunk on its way. Only the rows with closed times may be left out."""
+"""Times are closed while `load` has a chunk on its way. Only the rows with closed times may be left out."""
 import contextlib
 import http.client
 import http.server
@@ -53,12 +53,12 @@ def test_a_load_that_succeeds_has_stored_every_row_within_the_retention(cluster,
     cluster.deliver(table, f"ts,port,bytes\n{today - timedelta(days=200)},1,1\n")
     cluster.ask(f"ALTER TABLE {table} SET (retention = '90 days')")
     eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}") == [[0]], "the old row to expire")
-    cluster.ask(f"PURGE EXPIRED FROM {table}")  # as a day in the trash would
 
     last_month = (today.replace(day=1) - timedelta(days=1)).replace(day=1)
     days = [today - timedelta(days=100)] + [last_month + timedelta(days=n // 32) for n in range(800)]
     (tmp_path / "in.csv").write_text("ts,port,bytes\n" + "".join(f"{day:{spelling}} 12:00:00,1,1\n" for day in days))
-    lengthen = lambda: lengthened and cluster.ask(f"ALTER TABLE {table} SET (retention = '365 days')")
+    changes = lengthened * [f"PURGE EXPIRED FROM {table}", f"ALTER TABLE {table} SET (retention = '365 days')"]
+    lengthen = lambda: [cluster.ask(change) for change in changes]
     with proxy(cluster.peers[0]["http"], lengthen) as address:
         argv = [cluster.binary, "load", table, tmp_path / "in.csv", "--peer", address, "--token", cluster.token]
         done = subprocess.run(argv, capture_output=True, text=True, timeout=30)

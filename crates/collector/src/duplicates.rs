@@ -56,8 +56,8 @@ impl Duplicates {
             self.latest.clear();
         }
         let previous = self.latest.insert(stream, sequence);
-        // Exporters begin to count at 0 or at 1.
-        let counts = previous.map_or(sequence > 1, |previous| previous != sequence);
+        // An exporter that numbers nothing leaves the number at 0, as a rule.
+        let counts = previous.map_or(sequence > 0, |previous| previous != sequence);
         self.newer.insert(if counts { datagram } else { doubtful });
         Some(flows)
     }

@@ -41,6 +41,8 @@ pub enum Announced {
     Rate(Rate),
     /// There are signs that the flow is sampled, and no rate that can be trusted.
     Unknown,
+    /// There is no such sign, but the exporter may have given one before the listener first heard it.
+    NothingYet,
     Nothing,
 }
 
@@ -56,7 +58,7 @@ impl Given {
         let rate = self.always.or(match announced {
             Announced::Rate(rate) => Some(rate),
             Announced::Unknown => self.by_default,
-            Announced::Nothing => self.by_default.or(Some(Rate::UNSAMPLED)),
+            Announced::Nothing | Announced::NothingYet => self.by_default.or(Some(Rate::UNSAMPLED)),
         });
         rate.ok_or(Loss::NoRate)
     }

@@ -15,9 +15,9 @@ CREATE TABLE IF NOT EXISTS flows (
     dst_port      INT,
     dst_asn       BIGINT,
     tcp_flags     INT,
-    bytes         BIGINT,             -- multiplied by sampling; NULL if a running total had nothing to be compared with
+    bytes         BIGINT,             -- multiplied by sampling; NULL without a rate, or if a running total had nothing to be compared with
     packets       BIGINT,             -- likewise
-    sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many
+    sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many; 0 if that is not known
     duration_ms   BIGINT,
     direction     VARCHAR,            -- 'ingress' or 'egress': which way it passed the interface that measured it
     tos           SMALLINT,           -- the whole byte, or IPv6's traffic class; tos / 4 is the DSCP

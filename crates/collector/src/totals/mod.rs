@@ -84,13 +84,20 @@ pub struct Report {
     pub sent: u32,
     /// Whether the flow has not ended yet, if the exporter says.
     pub goes_on: Option<bool>,
-    /// As much of [`Running::variant`] as fits without making a report larger.
+    /// As much of [`Running::variant`] as fits without making a report larger, with the TCP flags added into its last byte.
     pub variant: [u8; 3],
 }
 
 impl Report {
-    pub fn short_variant(variant: u64) -> [u8; 3] {
-        *variant.to_le_bytes().first_chunk().expect("it has eight bytes")
+    pub fn short_variant(variant: u64, flags: u8) -> [u8; 3] {
+        let [first, second, third, ..] = variant.to_le_bytes();
+        [first, second, third ^ flags]
+    }
+
+    /// Its TCP flags, if it is of this variant.
+    fn flags(&self, variant: u64) -> Option<u8> {
+        let plain = Self::short_variant(variant, 0);
+        (self.variant[..2] == plain[..2]).then_some(self.variant[2] ^ plain[2])
     }
 
     /// Whether this can be a later report of the same flow, given that they agree in its start and its key.

@@ -1,5 +1,5 @@
-//! Reports that agree in their key and differ in another field, such as the next hop. They may be of several flows, or of
-//! one whose route has changed.
+//! Reports that agree in their key and differ in another field, such as the next hop or the TCP flags. They may be of
+//! several flows, or of one whose route has changed or whose flags add up.
 //!
 //! Each variant is remembered by itself. A report whose count depends on which of the two readings is true is only a baseline.
 
@@ -9,6 +9,8 @@ use super::{Report, Running, Start, Totals};
 
 /// An exporter may take so long to report all the flows whose timeouts fall together.
 const LONGEST_SCAN_SECONDS: u32 = 20;
+/// FIN and RST, at which an exporter reports a flow at once.
+const LAST_FLAGS: u8 = 0x05;
 
 /// A summary of the reports under one key. It is remembered only for a key that has had several variants.
 #[derive(Clone, Copy)]
@@ -20,6 +22,14 @@ pub(super) struct Variants {
 
 fn places_of_summary(key: u64) -> [u64; 2] {
     [&b"least"[..], b"latest"].map(|name| xxh3_64_with_seed(name, key))
+}
+
+/// Whether two reports differ only in their flags, in the way that two of one flow do.
+fn flags_add_up(earlier: &Report, later: &Report, variant: u64) -> bool {
+    earlier.flags(variant).zip(later.flags(variant)).is_some_and(|(then, now)| {
+        let is_of_a_later_scan = later.sent.saturating_sub(earlier.sent) > LONGEST_SCAN_SECONDS;
+        then & !now == 0 && (is_of_a_later_scan || now & !then & LAST_FLAGS != 0 || later.closes(earlier))
+    })
 }
 
 impl Variants {
@@ -54,12 +64,17 @@ impl Totals {
     /// under the key itself, so the usual flow takes one place.
     pub(super) fn place_of(&self, running: &Running) -> (u64, Option<Variants>) {
         let Running { key, variant, report, start, .. } = *running;
-        let own = xxh3_64_with_seed(&variant.to_le_bytes(), key);
+        let flags = report.flags(variant).map_or(0, u64::from);
+        let own = xxh3_64_with_seed(&(variant ^ flags).to_le_bytes(), key);
         let [least, latest] = places_of_summary(key);
         let summary = self.get(least).and_then(|least| Some(Variants { least, latest: self.get(latest)? }));
         let Some(first) = self.get(key).filter(|first| first.variant != report.variant) else {
             return (if summary.is_some() && self.get(own).is_some() { own } else { key }, summary);
         };
+        let adds_up = flags_add_up(&first, &report, variant) || flags_add_up(&report, &first, variant);
+        if adds_up && self.get(own).is_none() {
+            return (key, summary);
+        }
         // Flows that start together reach their active timeout together, and the first was reported alone then.
         let is_alone = summary.is_none()
             && (start, first.goes_on) == (Start::InKey, Some(true))

@@ -10,7 +10,7 @@ use super::{Moment, identity};
 use crate::counters::Loss;
 use crate::parse::packet::{self, Layer};
 use crate::parse::{Arrival, Parsed};
-use crate::rate::Rate;
+use crate::rate::{Announced, Rate};
 use crate::record::{Content, Flow, Record, Time};
 use crate::totals::{Report, Running, Start};
 
@@ -72,8 +72,8 @@ pub struct Reading<'a> {
     pub arrival: Arrival,
     pub times: Times,
     pub rate: Rate,
-    /// Whether the flow is taken as unsampled only because nobody has given a rate.
-    pub is_assumed: bool,
+    /// What the exporter has said of that rate, unless the operator has given one.
+    pub announced: Option<Announced>,
     /// See [`Running::heard_for`].
     pub heard_for: Option<Moment>,
 }
@@ -89,10 +89,13 @@ impl Reading<'_> {
             forward[at] = forward[at].or_else(|| sent_by(INITIATOR));
             reverse[at] = reverse[at].or_else(|| sent_by(RESPONDER).filter(|_| lacks_plain_counts));
         }
+        let mut has_rate = self.announced != Some(Announced::NothingYet);
         match self.read_packet(&mut flow) {
-            // Hardly any exporter of single packets sends them all, so the row is left without counts.
-            Some(Some(_)) if lacks_plain_counts && self.is_assumed => rows.push(Err(Loss::NoRate)),
-            Some(Some(length)) if lacks_plain_counts => forward = [length, 1].map(|count| Some(delta(count))),
+            Some(Some(length)) if lacks_plain_counts => {
+                // Hardly any exporter of single packets sends them all.
+                has_rate &= self.announced != Some(Announced::Nothing);
+                forward = [length, 1].map(|count| Some(delta(count)));
+            }
             Some(None) if lacks_plain_counts => return rows.push(Err(Loss::Malformed)),
             _ => {}
         }
@@ -103,10 +106,14 @@ impl Reading<'_> {
             next_hop: next_hop(&back),
             ..flow.reversed()
         });
+        let mut add = |flow, counts, is_reverse| match has_rate {
+            true => rows.push(self.row(flow, counts, is_reverse)),
+            false => rows.extend([Err(Loss::NoRate), self.record(flow)]),
+        };
         if way_back.is_none() || forward.iter().any(Option::is_some) {
-            rows.push(self.row(flow, forward, false));
+            add(flow, forward, false);
         }
-        rows.extend(way_back.map(|flow| self.row(flow, reverse, true)));
+        way_back.into_iter().for_each(|flow| add(flow, reverse, true));
     }
 
     fn flow(&self) -> Flow {
@@ -154,6 +161,10 @@ impl Reading<'_> {
         (flow.bytes, flow.packets, flow.sampling) = (bytes?, packets?, self.rate.scale(1)?);
         let totals = counts.map(|count| count.filter(|count| count.is_total).map(|count| count.value));
         flow.running = (totals != [None; 2]).then(|| Box::new(self.running(totals, is_reverse)));
+        self.record(flow)
+    }
+
+    fn record(&self, flow: Flow) -> Parsed {
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record { time, sender: self.arrival.sender.ip(), content: Content::Flow(flow) })
     }
@@ -163,8 +174,9 @@ impl Reading<'_> {
         let known = |name| fields.number(&[name]).filter(|&code: &u8| code != 0);
         let goes_on = known(Field::FlowEndReason).map(|reason| reason == ACTIVE_TIMEOUT);
         let variant = identity::variant(fields);
+        let flags = fields.number::<u16>(&[Field::TcpControlBits]).unwrap_or(0) as u8;
         let report = Report {
-            variant: Report::short_variant(variant),
+            variant: Report::short_variant(variant, flags),
             totals: totals.map(|total| total.unwrap_or(0)),
             // A duration may be that of one report, and so does not tell whether this one is later.
             end: times.given_end.and_then(|end| NonZero::new(end as i64)),

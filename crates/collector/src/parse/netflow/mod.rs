@@ -63,6 +63,8 @@ pub struct Exporters {
 struct Exporter {
     streams: Vec<Stream>,
     #[serde(skip)]
+    first_heard: Option<Moment>,
+    #[serde(skip)]
     bytes: usize,
 }
 
@@ -77,6 +79,7 @@ impl Exporters {
         self.started = self.now + micros.min(2 * LIFETIME);
         for exporter in self.known.values_mut() {
             exporter.bytes = exporter.streams.iter().map(Stream::bytes).sum();
+            exporter.first_heard = exporter.streams.iter().map(|stream| stream.began).min();
             self.bytes += exporter.bytes;
         }
     }
@@ -113,7 +116,9 @@ impl Exporters {
         let exporter = self.known.entry(arrival.sender.ip()).or_default();
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
-        let context = Context { arrival, now: self.now, may_grow: self.bytes < limit, missed, has_news };
+        let known_for = self.now - *exporter.first_heard.get_or_insert(self.now);
+        let context =
+            Context { arrival, now: self.now, known_for, may_grow: self.bytes < limit, missed, has_news };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {

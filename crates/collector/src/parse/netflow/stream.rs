@@ -2,7 +2,7 @@
 //!
 //! RFC 3954 knows a stream of version 9 without its port. Two programs on one machine often use the same source id and
 //! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks, and only from ports
-//! whose sequence numbers it has carried on.
+//! whose sequence numbers it has carried on without a gap. Two routers behind one NAT may have numbers that are merely near.
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ const OVERHEAD_BYTES: usize = 96;
 const NEAR_IN_SEQUENCE: u32 = 64;
 /// A gap in the numbers that lasts longer is not taken for lost datagrams, since another listener may have had them.
 const AWAY_SECONDS: u32 = 30;
+/// An exporter that is first heard with a lower number was set up together with its listener, or has too few flows to sample.
+const LONG_RUNNING: u32 = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Stream {
@@ -52,6 +54,12 @@ pub struct Stream {
     /// See [`crate::totals::Running::returned`].
     #[serde(skip)]
     returned: Option<u32>,
+    /// Whether another port has used one of its numbers, which shows that they are two exporters.
+    #[serde(skip)]
+    counts_alone: bool,
+    /// Whether it has sent a set whose template had not come.
+    #[serde(skip)]
+    has_unread_sets: bool,
 }
 
 /// What a restart has ended. If that count goes on after all, the restart was a stray datagram.
@@ -66,6 +74,8 @@ struct Life {
 pub struct Context<'a> {
     pub arrival: Arrival,
     pub now: Moment,
+    /// For how long the exporter's address has been heard.
+    pub known_for: Moment,
     /// Whether there is memory for more templates and rates.
     pub may_grow: bool,
     pub missed: &'a mut Missed,
@@ -90,6 +100,8 @@ impl Stream {
             clocks: Some(Clocks::of(message)),
             before_restart: None,
             returned: None,
+            counts_alone: false,
+            has_unread_sets: false,
         }
     }
 
@@ -116,8 +128,27 @@ impl Stream {
     }
 
     /// Whether the two are one stream of version 9, on two ports.
-    pub fn takes_turns_with(&self, other: &Self) -> bool {
+    fn takes_turns_with(&self, other: &Self) -> bool {
         self.first_port == other.first_port && self.steps_from(other).is_some()
+    }
+
+    /// Whether one of the two has carried on the other's sequence numbers.
+    pub fn shares_count_with(&self, other: &Self) -> bool {
+        self.has_source_of(other) && self.first_port == other.first_port
+    }
+
+    /// Whether they may be one stream on two ports, though lost datagrams would hide that.
+    pub fn may_take_turns_with(&self, other: &Self) -> bool {
+        !self.counts_alone && self.steps_from(other).is_some()
+    }
+
+    pub fn has_flows(&self) -> bool {
+        self.templates.of_flows().next().is_some()
+    }
+
+    /// Its rates must then be meant for other streams.
+    pub fn sends_only_options(&self) -> bool {
+        !self.has_flows() && !self.has_unread_sets
     }
 
     /// Whether this stream has left out a rate that the other always sends with its templates, as softflowd and pmacct do.
@@ -134,7 +165,7 @@ impl Stream {
     }
 
     pub fn sends_rates_with_templates(&self) -> bool {
-        !self.sends_templates_alone && self.templates.of_flows().next().is_some()
+        !self.sends_templates_alone && self.has_flows()
     }
 
     /// How far apart their sequence numbers are, if those may be of one count.
@@ -196,17 +227,34 @@ impl Stream {
         *context.has_news = true;
     }
 
-    /// A new port joins the ports whose count it carries on. Two ports that use one number are two exporters.
+    /// Whether a message from another port would carry on this stream's count.
+    fn is_followed_by(&self, number: u32) -> bool {
+        let step = number.wrapping_sub(self.sequence.latest);
+        let has_a_port_for_each = self.heard == self.began && self.first_port != self.port;
+        let next = self.sequence.taken().unwrap_or(1).max(1);
+        !self.has_used(number)
+            && step <= if has_a_port_for_each { restart::reach(self.version) } else { next }
+    }
+
+    /// A port joins the ports whose count it carries on. Two ports that use one number are two exporters.
     fn find_partners(&mut self, message: &Message, others: &mut [Self], now: Moment) {
-        if self.began == now {
-            let carried_on = others.iter().filter(|it| !it.has_used(message.sequence));
-            let nearest = carried_on.filter_map(|it| Some((self.steps_from(it)?, it.first_port))).min();
-            self.first_port = nearest.map_or(self.port, |(_, port)| port);
-        }
-        let is_partner = |it: &Self| self.has_source_of(it) && self.first_port == it.first_port;
-        if others.iter().any(|it| is_partner(it) && it.is_at(message.sequence) && it.heard > self.began) {
-            others.iter_mut().filter(|it| is_partner(it)).for_each(|it| it.first_port = it.port);
+        let (number, is_new) = (message.sequence, self.began == now);
+        let mut ports = Vec::from_iter(others.iter_mut().filter(|it| self.has_source_of(it)));
+        if is_new {
             self.first_port = self.port;
+        }
+        if let Some(rival) = ports.iter_mut().find(|it| it.is_at(number) && it.heard > self.began) {
+            (rival.counts_alone, self.counts_alone) = (true, true);
+            ports.retain(|it| it.first_port == self.first_port);
+            ports.into_iter().chain([self]).for_each(|it| it.first_port = it.port);
+            return;
+        }
+        let fills_its_gap =
+            |it: &Self| self.may_take_turns_with(it) && is_before(self.sequence.latest, it.sequence.latest);
+        let before = ports.iter().filter(|it| it.is_followed_by(number) && (is_new || fills_its_gap(it)));
+        if let Some(first_port) = before.max_by_key(|it| it.heard).map(|it| it.first_port) {
+            ports.retain(|it| !is_new && it.first_port == self.first_port);
+            ports.into_iter().chain([self]).for_each(|it| it.first_port = first_port);
         }
     }
 
@@ -263,10 +311,11 @@ impl Stream {
     ) -> Option<u32> {
         let has_sent_rates_with_templates = self.sends_rates_with_templates();
         let lends =
-            |it: &&mut Self| self.has_source_of(it) && self.first_port == it.first_port && !self.replaces(it);
+            |it: &&mut Self| self.version == Version::V9 && self.shares_count_with(it) && !self.replaces(it);
         let mut lenders = Vec::from_iter(others.iter_mut().filter(lends).map(|other| &mut other.templates));
         let sets = self.templates.sets(message, &mut lenders, context);
         rows.extend(sets.iter().filter_map(|set| set.as_ref().err()).map(|&loss| Err(loss)));
+        self.has_unread_sets |= rows.contains(&Err(Loss::NoTemplate));
         let (options, flows): (Vec<_>, Vec<_>) = sets.iter().flatten().partition(|set| set.is_options);
         for set in options {
             for fields in &set.records {
@@ -291,9 +340,14 @@ impl Stream {
             others.iter_mut().chain([&mut *self]).for_each(|it| it.samplers.note_named(&named, context));
         }
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
+        let may_have_missed_its_rate =
+            heard_for.is_some() && self.first_sequence >= LONG_RUNNING && context.known_for < rates::PATIENCE;
         for set in flows {
             for fields in &set.records {
-                let rate = rates.of_flow(fields, set.template);
+                let rate = match rates.of_flow(fields, set.template) {
+                    Announced::Nothing if may_have_missed_its_rate => Announced::NothingYet,
+                    rate => rate,
+                };
                 self.value(fields, rate, heard_for, message, context.arrival, rows);
             }
         }
@@ -310,9 +364,9 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) {
         let times = Times::of(fields, message, self.booted_ms);
-        let is_assumed = rate == Announced::Nothing && arrival.given.rate(Announced::Unknown).is_err();
+        let announced = arrival.given.rate(Announced::Unknown).is_err().then_some(rate);
         match arrival.given.rate(rate) {
-            Ok(rate) => Reading { fields, message, arrival, times, rate, is_assumed, heard_for }.rows(rows),
+            Ok(rate) => Reading { fields, message, arrival, times, rate, announced, heard_for }.rows(rows),
             Err(loss) => rows.push(Err(loss)),
         }
     }

@@ -26,6 +26,15 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is sound")
 });
 
+/// Those with only one meaning. `AST`, `BST`, `CDT`, `CST`, `IST` and `PST` each have several.
+#[rustfmt::skip]
+const ZONES: [(&str, &str); 19] = [
+    ("GMT WET", "+00:00"), ("CET MET WEST", "+01:00"), ("CEST MEST EET", "+02:00"), ("EEST MSK", "+03:00"),
+    ("AWST HKT SGT", "+08:00"), ("JST KST", "+09:00"), ("ACST", "+09:30"), ("AEST", "+10:00"), ("ACDT", "+10:30"),
+    ("AEDT", "+11:00"), ("NZST", "+12:00"), ("NZDT", "+13:00"), ("EDT", "-04:00"), ("EST", "-05:00"), ("MDT", "-06:00"),
+    ("MST PDT", "-07:00"), ("AKDT", "-08:00"), ("AKST", "-09:00"), ("HST", "-10:00"),
+];
+
 pub struct Stamp<'a> {
     /// Since 1970, if the zone is known and the sender trusts its clock.
     pub micros: Option<i64>,
@@ -54,8 +63,9 @@ fn number(found: &Captures, names: &[&str]) -> Option<u16> {
 
 /// A time without a year is in the year that brings it nearest to its arrival.
 fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
-    let is_utc = found.name("utc").is_some() || found.name("zone").is_some_and(|zone| zone.as_str() == "GMT");
-    let zone = found.name("offset").map(|offset| offset.as_str()).or(is_utc.then_some("+00:00"));
+    let of_name = |name: &str| Some(ZONES.iter().find(|(names, _)| names.split(' ').any(|it| it == name))?.1);
+    let zone = found.name("offset").map(|offset| offset.as_str()).or(found.name("utc").map(|_| "+00:00"));
+    let zone = zone.or_else(|| of_name(found.name("zone")?.as_str()));
     let zone: FixedOffset = zone.filter(|_| found.name("unset").is_none())?.parse().ok()?;
     let named = || Some(found.name("name")?.as_str().parse::<Month>().ok()?.number_from_month());
     let month = number(found, &["month"]).map(u32::from).or_else(named)?;

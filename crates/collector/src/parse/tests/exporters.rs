@@ -174,7 +174,7 @@ fn a_rate_that_always_comes_with_the_templates_lasts_as_long_as_they_do() {
 #[test]
 fn a_port_borrows_no_template_from_one_that_counts_its_own_messages() {
     let (mut session, data) = (Session::new(), v9(&[set(256, words(&[7, 9]))]));
-    session.port(1).send(v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))]));
+    session.port(1).send(with_word(12, 2, v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))])));
     assert_eq!(session.port(2).send(with_word(12, 5000, data.clone())), [Err(Loss::NoTemplate)]);
     for port in 3..300 {
         assert_eq!(session.port(port).send(with_word(12, port.into(), data.clone())), [Ok(7)]);
@@ -335,4 +335,61 @@ fn a_restart_on_the_same_port_ends_a_rate_and_a_late_datagram_does_not() {
         });
         assert_eq!(sent.map(|it| session.send(it)[0]), expected, "{case}");
     }
+}
+
+/// Each message's port and number. The first message has the template and the rate.
+fn bytes_of_ports(messages: &[(u16, u32)]) -> Vec<Result<i64, Loss>> {
+    let mut session = Session::new();
+    let flow = [set(0, shorts(&[256, 1, 1, 4])), set(256, words(&[7]))].concat();
+    let mut rate = [set(1, shorts(&[300, 4, 4, 1, 4, 34, 4, 0])), set(300, words(&[0, 100]))].concat();
+    let send = |&(port, number): &(u16, u32)| {
+        if !rate.is_empty() {
+            session.port(port).send(with_word(12, number - 1, v9(&[std::mem::take(&mut rate)])));
+        }
+        session.port(port).send(with_word(12, number, v9(std::slice::from_ref(&flow))))[0]
+    };
+    messages.iter().map(send).collect()
+}
+
+#[test]
+fn ports_share_a_rate_only_once_one_has_carried_on_the_others_count() {
+    let (shared, unknown) = (Ok(700), Err(Loss::NoRate));
+    for (case, messages, expected) in [
+        ("in turn", [(1, 10), (2, 11), (1, 12), (2, 13)], [shared; 4]),
+        ("in turn, after a loss", [(1, 10), (2, 12), (1, 13), (2, 14)], [shared, unknown, shared, shared]),
+        ("a port for each, and a loss", [(1, 10), (2, 11), (3, 14), (4, 15)], [shared; 4]),
+        (
+            "two routers with near numbers",
+            [(1, 10), (2, 20), (1, 11), (2, 21)],
+            [shared, unknown, shared, unknown],
+        ),
+        ("with far numbers", [(1, 10), (2, 200), (1, 11), (2, 201)], [shared, unknown, shared, Ok(7)]),
+        ("with the same numbers", [(1, 10), (2, 10), (1, 11), (2, 11)], [shared, unknown, shared, Ok(7)]),
+    ] {
+        assert_eq!(bytes_of_ports(&messages), expected, "{case}");
+    }
+}
+
+#[test]
+fn the_wait_after_a_restart_goes_by_how_often_the_rate_used_to_come() {
+    for (every, wait) in [(1, 11), (10, 30), (100, 300)] {
+        let mut session = Session::new();
+        session.after(1).send(numbered(90_000, one_in(100)));
+        session.after(every).send(numbered(90_001, one_in(100)));
+        let sent = [(0, 0), (wait / 3, 1), (wait / 3, 2), (wait - wait / 3 * 2 - 1, 3), (2, 4)];
+        let got = sent.map(|(minutes, number)| session.after(minutes).send(numbered(number, flow(&[])))[0]);
+        assert_eq!(got[3..], [Err(Loss::NoRate), Ok(7)], "every {every} minutes");
+    }
+}
+
+#[test]
+fn an_exporter_that_had_long_been_running_is_taken_as_unsampled_only_after_an_hour() {
+    let mut session = Session::new();
+    for (minutes, number) in [(0, 5000), (59, 5001)] {
+        session.after(minutes);
+        let parsed = session.0.parse(&numbered(number, flow(&[])), session.1);
+        let [Err(Loss::NoRate), Ok(row)] = &parsed[..] else { panic!("{parsed:?}") };
+        assert_eq!(row.content, Content::Flow(Default::default()));
+    }
+    assert_eq!(session.restart(2).send(numbered(5002, flow(&[]))), [Ok(7)]);
 }

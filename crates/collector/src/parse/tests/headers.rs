@@ -8,12 +8,14 @@ const ARRIVED: i128 = SENT + 9_000_000;
 
 /// A header, its host, app and process, and whether its time is kept.
 #[rustfmt::skip]
-const HEADERS: [(&str, [&str; 3], bool); 28] = [
+const HEADERS: [(&str, [&str; 3], bool); 30] = [
     ("417: sw1: Jan  6 15:00:00 Jakarta: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: *Jan  6 08:00:00.250: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: 000123: Jan  6 2027 08:00:00 UTC: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], true),
     ("417: 10.0.0.1: .Jan  6 08:00:00 UTC: %PORT-5-UP: ", ["10.0.0.1", "%PORT-5-UP", ""], false),
-    ("417: Jan  6 09:00:00.000 CET: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], false),
+    ("417: Jan  6 09:00:00.000 CET: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], true),
+    ("417: Jan  6 03:00:00 EST: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], true),
+    ("Jan  6 18:30:00 ACDT sw1 su: ", ["sw1", "su", ""], true),
     ("417: sw1: 1w2d: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: 00:01:02: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], false),
     ("9: xr1 RP/0/RSP0/CPU0:Jan  6 08:00:00.000 UTC: ifmgr[7]: ", ["xr1", "ifmgr", "7"], true),

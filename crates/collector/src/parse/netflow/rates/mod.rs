@@ -18,7 +18,7 @@ use super::{LIFETIME, MINUTE, Moment};
 use crate::rate::Announced;
 
 /// An exporter that samples has announced its rate within this time. One that has not is taken not to sample.
-const PATIENCE: Moment = 60 * MINUTE;
+pub const PATIENCE: Moment = 60 * MINUTE;
 /// Cisco's routers send the template for their table of samplers even if the table is empty. By default they send a table that
 /// has samplers every ten minutes. A flow that names a sampler waits for that sampler's rate, however long it takes.
 const PATIENCE_WITH_A_TABLE: Moment = 11 * MINUTE;
@@ -42,7 +42,10 @@ struct Candidate<'a> {
     origin: Origin,
     /// The source id that announced it.
     domain: u32,
+    /// False if it is out of date, or may be that of another exporter at the same address.
     is_current: bool,
+    /// Whether the exporter has a template of flows with a field for their sampler.
+    can_be_named: bool,
 }
 
 /// How well a rate fits a flow. An earlier field outweighs all later ones.
@@ -75,13 +78,14 @@ pub fn named_by<'a>(flows: impl Iterator<Item = &'a Fields<'a>>) -> BTreeSet<u64
 }
 
 fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
-    let has_flows = other.templates.of_flows().next().is_some();
+    let has_flows = other.has_flows();
     if stream.is(other) {
         Some(Origin::Own)
     } else if stream.is_set_up_unlike(other) {
         None
     } else if stream.has_source_of(other) {
-        let is_another_program = has_flows && other.heard > stream.began && !stream.takes_turns_with(other);
+        let is_another_program =
+            has_flows && other.heard > stream.began && !stream.may_take_turns_with(other);
         (!is_another_program).then_some(Origin::SameSource)
     } else if other.version != stream.version {
         None
@@ -110,6 +114,7 @@ impl<'a> Rates<'a> {
         // A source that has been waited for in vain is not waited for again on another port.
         let in_vain = all().filter(|it| awaited_until(it).is_some_and(|until| until <= now));
         let in_vain = BTreeSet::from_iter(in_vain.map(|it| it.domain));
+        let can_be_named = all().flat_map(|it| it.templates.of_flows()).any(|it| it.has_any(&OF_A_SAMPLER));
         for other in all() {
             let origin = origin(stream, other);
             if awaited_until(other).is_some() && !in_vain.contains(&other.domain) {
@@ -117,6 +122,9 @@ impl<'a> Rates<'a> {
             }
             is_incomplete |= origin.and(other.samplers.overflowed).is_some_and(|then| now < then + LIFETIME);
             let is_as_fresh_as_its_templates = stream.is(other) && stream.sends_rates_with_templates();
+            let may_be_another_exporter = stream.has_source_of(other)
+                && !stream.shares_count_with(other)
+                && !other.sends_only_options();
             for sampler in &other.samplers.all {
                 let origin = match sampler.scope.domain.filter(|&domain| domain != other.domain) {
                     Some(domain) if domain == stream.domain => Some(Origin::SameSource),
@@ -128,14 +136,21 @@ impl<'a> Rates<'a> {
                 let is_from_before_a_restart = sampler.announced < other.began || stream.replaces(other);
                 let lapsed = sampler.lapses().filter(|&lapses| lapses < now && !is_as_fresh_as_its_templates);
                 let ended = is_from_before_a_restart.then_some(other.began).or(lapsed);
-                if ended.is_none_or(|ended| now < ended.max(stream.began) + PATIENCE) {
-                    let (domain, is_current) = (other.domain, ended.is_none());
-                    candidates.extend(origin.map(|origin| Candidate { sampler, origin, domain, is_current }));
+                let wait = if is_from_before_a_restart { sampler.wait_after_a_restart() } else { PATIENCE };
+                if ended.is_none_or(|ended| now < ended.max(stream.began) + wait) {
+                    let (domain, is_current) = (other.domain, ended.is_none() && !may_be_another_exporter);
+                    candidates.extend(origin.map(|origin| Candidate {
+                        sampler,
+                        origin,
+                        domain,
+                        is_current,
+                        can_be_named,
+                    }));
                 }
             }
         }
-        let has_unclaimed_samplers = candidates.iter().any(|it| it.sampler.scope.id.is_some())
-            && !all().flat_map(|it| it.templates.of_flows()).any(|template| template.has_any(&OF_A_SAMPLER));
+        let has_unclaimed_samplers =
+            candidates.iter().any(|it| it.sampler.scope.id.is_some()) && !can_be_named;
         Self { candidates, awaited, is_incomplete, has_unclaimed_samplers }
     }
 
@@ -152,7 +167,11 @@ impl<'a> Rates<'a> {
         let Some((fit, best)) = fitting().max_by_key(|&(fit, it)| (fit, it.sampler.announced)) else {
             return if self.may_be_sampled(named) { Announced::Unknown } else { Announced::Nothing };
         };
+        // The flows of that sampler may not have come yet.
+        let may_be_another_sampler =
+            best.can_be_named && best.sampler.scope.id.unwrap_or(0) != 0 && !fit.is_its_sampler;
         let is_sure = fit.is_current
+            && (!may_be_another_sampler || fit.is_its_interface)
             && (!self.is_incomplete || fit.is_its_sampler || fit.is_its_interface)
             && !fitting().any(|(as_well, other)| as_well == fit && other.contradicts(best));
         best.sampler.rate.filter(|_| is_sure).map_or(Announced::Unknown, Announced::Rate)

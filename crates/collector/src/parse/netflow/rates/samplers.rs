@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::parts::Parts;
-use super::{OF_A_SAMPLER, PATIENCE, forms};
+use super::{OF_A_SAMPLER, PATIENCE, PATIENCE_WITH_A_TABLE, forms};
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::parse::netflow::message::FIRST_TEMPLATE;
 use crate::parse::netflow::stream::Context;
@@ -58,6 +58,13 @@ impl Sampler {
         self.longest_gap
             .map(|gap| self.announced + LIFETIME.max(GAPS_UNTIL_LAPSED * Moment::from(gap) * MINUTE))
     }
+
+    /// An exporter that still samples repeats the rate as often as it used to.
+    pub fn wait_after_a_restart(&self) -> Moment {
+        let by_its_gaps = |gap| GAPS_UNTIL_LAPSED * Moment::from(gap) * MINUTE;
+        let gap = self.longest_gap.filter(|&gap| gap > 0);
+        gap.map_or(PATIENCE, |gap| by_its_gaps(gap).max(PATIENCE_WITH_A_TABLE))
+    }
 }
 
 impl Samplers {
@@ -98,7 +105,7 @@ impl Samplers {
         let rate = match announced {
             Announced::Rate(rate) => Some(rate),
             Announced::Nothing if scope.id.unwrap_or(0) == 0 => Some(Rate::UNSAMPLED),
-            Announced::Nothing | Announced::Unknown => None,
+            Announced::Nothing | Announced::NothingYet | Announced::Unknown => None,
         };
         let (now, parts) = (context.now, Parts::of(options));
         if let Some(known) = self.all.iter_mut().find(|it| it.scope == scope && it.claim.parts == parts) {

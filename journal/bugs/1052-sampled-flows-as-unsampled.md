@@ -1,0 +1,14 @@
+# 1052. Sampled flows were stored as unsampled before their rate had come
+
+**Partly fixed.** Reviews of the project's documents and journal found it. A router that sampled 1 in 1,000 had 1,000 bytes stored for 1,000,000, by a new listener and by one whose disk had been replaced.
+
+**Cause.** A flow with no sign of sampling was taken as unsampled, though the listener had missed all of its exporter's earlier announcements.
+
+**Fix.** If an exporter of version 9 or IPFIX is first heard with a sequence number of 1,024 or more, such flows have NULL counts for an hour, and count as `no_rate`. That covers a lost disk too, with nothing kept in the catalog.
+Doing so for every exporter was rejected: an unsampled one sends the very same bytes, so each new probe would lose its first hour's counts. Holding the flows back would take an hour of complete records in memory.
+
+**Cost.** A running exporter that does not sample has no counts in its first hour at a listener, unless it is given a `default_sampling` of 1.
+
+**What is left.** Sampled flows that name no sampler are stored as unsampled if their exporter has only just started and its rate has not come, or if it announces its rate less often than hourly. **Meanwhile.** Give each sampling exporter a `default_sampling`.
+
+**Tests.** The first two of `tests/listeners/test_listeners_wrong_values.py`, and `crates/collector/src/parse/tests/exporters.rs`.
