@@ -10,4 +10,6 @@
 
 **Cost.** A message of several lines without a priority is several rows, even if a NUL ends it.
 
+**What is left.** The records that a listener has not committed when its peer crashes are lost, and not counted. **Meanwhile.** Append over HTTP what must not be lost.
+
 **Tests.** `tests/listeners/test_syslog_lost_over_tcp.py`.

@@ -7,8 +7,11 @@
 **Cause.** Whatever fitted the table was a row, and the first line that named a column was the header.
 
 **Fix.** A line of one value is a title if the next names several columns. An exact copy of the header is refused. So is a labelled line that has the sum of the rows above it, also across a load's appends. Refusing by the label alone was rejected, since `Total` and `sum` are real values.
-Still stored: totals that are rounded or otherwise labelled, and `,,`, which the interface defines as a row of NULLs.
+The sum may be off by what the rounding of its terms explains.
+A line such as `,,` cannot be skipped or refused: the interface defines it as a row of NULLs, and data frames write such a row in that way.
 
-**Cost.** A true row that looks so needs NDJSON or Arrow.
+**Cost.** A true row that looks like totals or a header needs NDJSON or Arrow.
 
-**Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`, whose case `only_commas` still fails.
+**What is left.** A spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. A line of totals with an unusual label is stored as a row too. **Meanwhile.** Make one column `NOT NULL`, so that empty lines are skipped, and delete lines of totals.
+
+**Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`.

@@ -10,4 +10,6 @@
 
 **Cost.** An exporter that numbers nothing now takes room among the hashes.
 
+**What is left.** A copy of a datagram of flows is stored again if it comes after its listener's restart. **Meanwhile.** Remove loops and mirrors between exporters and listeners.
+
 **Tests.** `tests/listeners/test_listeners_wrong_values.py`, where the copy after a restart still fails.

@@ -95,7 +95,7 @@ def test_a_repeated_header_of_text_columns_is_refused(cluster, table, again):
 
 
 @pytest.mark.parametrize("batch_rows", [1, 2, 100])
-@pytest.mark.parametrize("last, is_a_row", [("Total,7.5", False), ("Total,9", True)])
+@pytest.mark.parametrize("last, is_a_row", [("Total,7.5", False), ("Summe,7.5", False), ("Total,7.54", False), ("Total,9", True)])
 def test_totals_are_known_by_their_sum_across_appends(cluster, tmp_path, table, load, batch_rows, last, is_a_row):
     cluster.ask(f"CREATE TABLE {table} (firm VARCHAR, litres DOUBLE)")
     done = load(f"firm,litres\nEsso,1\nShell,2.5\nAral,4\n{last}\n", "--batch-rows", batch_rows, "--bad-rows", tmp_path / "bad.csv")

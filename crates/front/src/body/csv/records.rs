@@ -10,7 +10,20 @@ use crate::body::Flaw;
 /// nfdump ends with this line, a line that begins with [`SUMMARY_NAMES`], and a line of totals.
 pub const SUMMARY: &str = "Summary";
 pub const SUMMARY_NAMES: &str = "flows,bytes,packets,";
-const LABELS_OF_TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
+const LABELS_OF_TOTALS: [&str; 12] = [
+    "total",
+    "totals",
+    "subtotal",
+    "grand total",
+    "sum",
+    "summe",
+    "gesamt",
+    "gesamtergebnis",
+    "totaal",
+    "totale",
+    "totalt",
+    "suma",
+];
 
 #[derive(Debug, PartialEq)]
 pub enum Shape {

@@ -7,11 +7,15 @@ use crate::body::text;
 
 /// Only the first so many columns of numbers are added up.
 const COLUMNS: usize = 8;
+/// Rounding is taken to explain no larger share of a sum.
+const MOST_ROUNDING: f64 = 0.02;
 
 #[derive(Clone, Copy, Default)]
 struct Sum {
     value: f64,
     terms: u64,
+    /// How far off it may be, if a spreadsheet has saved its terms with fewer decimal places than they had.
+    rounding: f64,
 }
 
 type Columns = [Sum; COLUMNS];
@@ -35,6 +39,7 @@ fn both(one: Columns, other: Columns) -> Columns {
     std::array::from_fn(|at| Sum {
         value: one[at].value + other[at].value,
         terms: one[at].terms + other[at].terms,
+        rounding: one[at].rounding + other[at].rounding,
     })
 }
 
@@ -44,8 +49,12 @@ impl Sums {
         let numbers = record.fields.iter().zip(kinds).filter(|(_, kind)| **kind == Kind::Number);
         for (sum, (field, kind)) in line.iter_mut().zip(numbers) {
             let plain = kind.respell(field.as_deref().unwrap_or_default().trim(), || *so_far);
-            if let Ok(value) = plain.and_then(|plain| text::double(&plain)) {
-                *sum = Sum { value, terms: u64::from(value != 0.0) };
+            if let Ok(plain) = plain
+                && let Ok(value) = text::double(&plain)
+            {
+                let rounding =
+                    plain.split_once('.').map_or(0.0, |(_, places)| 0.5 / 10f64.powi(places.len() as i32));
+                *sum = Sum { value, terms: u64::from(value != 0.0), rounding };
             }
         }
         if record.shape == Shape::Row {
@@ -67,8 +76,10 @@ impl Sums {
     }
 
     fn note_labelled(&mut self, [line, above]: [Columns; 2]) {
-        let is_its_sum =
-            |(own, sum): (&Sum, Sum)| sum.terms > 1 && (own.value / sum.value - 1.0).abs() < 1e-9;
+        let is_its_sum = |(own, sum): (&Sum, Sum)| {
+            let rounding = (own.rounding + sum.rounding).min(MOST_ROUNDING * sum.value.abs());
+            sum.terms > 1 && (own.value - sum.value).abs() < rounding + 1e-9 * sum.value.abs()
+        };
         self.has_totals |= line.iter().zip(above).any(is_its_sum);
         self.labelled = Some([line, above]);
     }
