@@ -29,9 +29,13 @@ pub fn conform(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
 
 /// From the physical form of `ty` to the one that the outside sees.
 pub fn logical(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
-    let array = by_arrow(array, &ty.arrow(), false)?;
-    // Most numerics fit their views, and need no buffer beside them.
-    Ok(array.as_binary_view_opt().map_or_else(|| array.clone(), |views| Arc::new(views.gc())))
+    Ok(compact(&by_arrow(array, &ty.arrow(), false)?))
+}
+
+/// Long numerics lie in buffers beside their array, and whatever is picked from it keeps all of those. This keeps only its own.
+pub fn compact(array: &ArrayRef) -> ArrayRef {
+    let views = array.as_binary_view_opt().filter(|views| !views.data_buffers().is_empty());
+    views.map_or_else(|| array.clone(), |views| Arc::new(views.gc()))
 }
 
 pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bool) -> Result<ArrayRef> {

@@ -11,7 +11,7 @@ use arrow::compute::{
     take_arrays,
 };
 use arrow::datatypes::DataType;
-use expr::comparable;
+use expr::{compact, comparable};
 
 use crate::{Error, Result, Sort, Top, Wanted};
 
@@ -105,8 +105,8 @@ impl Kept {
     }
 
     /// Pruning reads all that is kept, so it waits until there is an eighth more than the last time.
-    fn push(&mut self, part: Rows) -> Result<()> {
-        self.parts.push(part);
+    fn push(&mut self, (rows, columns): Rows) -> Result<()> {
+        self.parts.push((rows, columns.iter().map(compact).collect()));
         let added: usize = self.parts[1..].iter().map(|(rows, _)| rows).sum();
         if added == 0 || added >= self.parts[0].0 / 8 { self.prune() } else { Ok(()) }
     }
@@ -156,6 +156,6 @@ impl Top {
             }
         }
         kept.truncate(len);
-        Ok((len, take_arrays(&columns, &UInt32Array::from(kept), None)?))
+        Ok((len, take_arrays(&columns, &UInt32Array::from(kept), None)?.iter().map(compact).collect()))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, ready};
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -182,14 +182,10 @@ fn slices(batch: RecordBatch, most: usize) -> impl Iterator<Item = RecordBatch> 
 
 /// A slice of long numerics shares the buffer of the whole, and a sort would count all of that for each slice.
 fn compact(batch: RecordBatch) -> RecordBatch {
-    let shared = |column: &ArrayRef| {
-        column.as_binary_view_opt().filter(|views| !views.data_buffers().is_empty()).cloned()
-    };
-    if batch.columns().iter().all(|column| shared(column).is_none()) {
+    if batch.columns().iter().all(|column| column.as_binary_view_opt().is_none()) {
         return batch;
     }
-    let own = |column: &ArrayRef| shared(column).map_or_else(|| column.clone(), |views| Arc::new(views.gc()));
-    RecordBatch::try_new(batch.schema(), batch.columns().iter().map(own).collect())
+    RecordBatch::try_new(batch.schema(), batch.columns().iter().map(expr::compact).collect())
         .expect("the types are the same")
 }
 

@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
+use expr::compact;
 
 use crate::error::to_datafusion;
 
@@ -36,8 +37,9 @@ impl Quantile {
 
 impl Accumulator for Quantile {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let run = cast(&filter(&values[0], &is_not_null(&values[0])?)?, &self.ty)?;
-        self.bytes += run.to_data().get_slice_memory_size()?;
+        let run = compact(&cast(&filter(&values[0], &is_not_null(&values[0])?)?, &self.ty)?);
+        let beside = run.as_binary_view_opt().map_or(0, |views| views.total_buffer_bytes_used());
+        self.bytes += run.to_data().get_slice_memory_size()? + beside;
         self.runs.push_back(run);
         Ok(())
     }
@@ -48,7 +50,7 @@ impl Accumulator for Quantile {
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let (all, leaving) = (self.values()?, values[0].len() - values[0].null_count());
-        self.runs = [all.slice(leaving, all.len() - leaving)].into();
+        self.runs = [compact(&all.slice(leaving, all.len() - leaving))].into();
         Ok(())
     }
 
