@@ -112,7 +112,7 @@ impl Ranking {
 pub(super) struct Leaders {
     pub ranking: Ranking,
     pub depth: usize,
-    threshold: f64,
+    pub(super) threshold: f64,
     /// How many groups are wanted, if tasks may screen their rows.
     pub winners: Option<usize>,
     /// The reply need not cross the network before it is merged.

@@ -94,7 +94,7 @@ impl<'a> Union<'a> {
 
     async fn ask(&self, share: &Share<'a>, job: &Job, ask: &Ask) -> Result<Reply> {
         match share {
-            Share::Peers(job) => self.peers.scatter(job, ask).await,
+            Share::Peers(job) => self.peers.scatter(job, &ask.for_job(job)).await,
             Share::Root(partial) => {
                 let (partial, job, ask) = (partial.clone().await?, job.clone(), ask.clone());
                 compute(self.peers, move || partial.answer(&job, &ask)).await

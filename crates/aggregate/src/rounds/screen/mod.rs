@@ -13,13 +13,15 @@ mod grades;
 mod pools;
 pub(super) mod seeds;
 
+use std::borrow::Cow;
+
 use expr::{Expr, ValueType};
 use serde::{Deserialize, Serialize};
 
 pub use self::grades::{Grader, Grades};
 pub use self::pools::{Passes, Pooled, Pools, Screen};
 pub use self::seeds::Peek;
-use super::leaders::Ranking;
+use super::leaders::{Leaders, Ranking};
 use super::{Ask, Groups, Part, Question, Reply};
 use crate::{Job, Kind, Measure, Partial, Result};
 
@@ -96,6 +98,19 @@ impl Ranking {
 }
 
 impl Ask {
+    /// The same question for a job whose measures have been rewritten since, and so may no longer allow screening.
+    pub fn for_job(&self, job: &Job) -> Cow<'_, Self> {
+        match self {
+            Self::Part(part @ Part { question: Question::Leaders(leaders), .. })
+                if !leaders.ranking.may_screen(job) =>
+            {
+                let question = Question::Leaders(Leaders { winners: None, ..*leaders });
+                Cow::Owned(Self::Part(Part { question, ..part.clone() }))
+            }
+            _ => Cow::Borrowed(self),
+        }
+    }
+
     pub fn screening(&self) -> Option<Screening> {
         let Self::Part(Part { question, .. }) = self else { return None };
         match question {
