@@ -8,7 +8,9 @@ use itertools::Itertools;
 use layout::{ColumnId, SqlView, Table};
 
 use crate::describe::{call, column_names, sql};
+use crate::syntax::text_for_today;
 use crate::system::identifier;
+use crate::{SqlError, Tables};
 
 /// The statements that make a table with the same columns, families and index. Added columns are added again, since they
 /// can make a family larger than `CREATE TABLE` allows.
@@ -52,11 +54,12 @@ fn period(period: Duration) -> String {
     format!("{count} {unit}{}", if count == 1 { "" } else { "s" })
 }
 
-pub fn write_view(view: &SqlView) -> String {
+pub fn write_view(view: &SqlView, tables: &dyn Tables) -> Result<String, SqlError> {
+    let query = text_for_today(view, tables)?;
     let columns = view.columns.iter().map(|(name, _)| identifier(name)).format(", ");
     // The query may end in a comment.
-    let end = if view.query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };
-    format!("CREATE VIEW {} ({columns}) AS {}{end}", identifier(&view.name), view.query)
+    let end = if query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };
+    Ok(format!("CREATE VIEW {} ({columns}) AS {query}{end}", identifier(&view.name)))
 }
 
 /// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.

@@ -14,6 +14,7 @@ mod escapes;
 mod insert;
 mod joins;
 mod names;
+mod narrow;
 mod numbers;
 mod parameters;
 mod respell;
@@ -35,6 +36,7 @@ use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use ddl::{NewTable, checked_name};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
+pub(crate) use narrow::text_for_today;
 pub(crate) use parameters::{place as parameter_place, times_with_offsets};
 pub(crate) use scalars::interval_literal;
 pub use trash::{InTrash, TrashOrder};
@@ -61,27 +63,7 @@ pub(crate) fn parse(
     tables: &dyn Tables,
     session: &Session,
 ) -> Result<(Parsed, BTreeSet<usize>), SqlError> {
-    if text.len() > MAX_TEXT_BYTES {
-        return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
-    }
-
-    let tokens = tokens::plain_strings(tokenize(text)?)?;
-    numbers::refuse_letters(&tokens)?;
-    let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, &session.parameters)?;
-    let names_system = system::is_named_in(&tokens);
-    if names_system {
-        tokens = system::unqualify(tokens);
-    }
-    let _room = host::reserve(size::of_tree(&tokens))?;
-    let tokens = tokens::spell_out(joins::bracket_nested(tokens));
-    // Last, so that it sees the very tokens that the parser does.
-    depth::check(&tokens)?;
-    let dialect = dialect::Bounded::for_tokens(tokens.len());
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
-    let mut parsed = whole_statement(&mut parser, text).map_err(|error| match error {
-        SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
-        other => other,
-    })?;
+    let AsWritten { mut parsed, arrays, names_system } = as_written(text, &session.parameters)?;
     if let Parsed::Rollup { query, .. }
     | Parsed::Store { query, .. }
     | Parsed::Query(query)
@@ -93,6 +75,38 @@ pub(crate) fn parse(
         tidy::tidy(query)?;
     }
     Ok((parsed, arrays))
+}
+
+/// A statement that has not been rewritten yet.
+struct AsWritten {
+    parsed: Parsed,
+    arrays: BTreeSet<usize>,
+    names_system: bool,
+}
+
+fn as_written(text: &str, parameters: &[crate::Parameter]) -> Result<AsWritten, SqlError> {
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
+    }
+
+    let tokens = tokens::plain_strings(tokenize(text)?)?;
+    numbers::refuse_letters(&tokens)?;
+    let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, parameters)?;
+    let names_system = system::is_named_in(&tokens);
+    if names_system {
+        tokens = system::unqualify(tokens);
+    }
+    let _room = host::reserve(size::of_tree(&tokens))?;
+    let tokens = tokens::spell_out(joins::bracket_nested(tokens));
+    // Last, so that it sees the very tokens that the parser does.
+    depth::check(&tokens)?;
+    let dialect = dialect::Bounded::for_tokens(tokens.len());
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    let parsed = whole_statement(&mut parser, text).map_err(|error| match error {
+        SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
+        other => other,
+    })?;
+    Ok(AsWritten { parsed, arrays, names_system })
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {

@@ -31,7 +31,7 @@ pub(super) fn create(parser: &mut Parser, text: &str) -> Result<Option<Parsed>, 
     Ok(Some(Parsed::View { view: NewView { name, columns, query: query.into() }, or_replace }))
 }
 
-fn from(text: &str, Location { line, column }: Location) -> &str {
+pub(super) fn from(text: &str, Location { line, column }: Location) -> &str {
     let before: usize = text.split_inclusive('\n').take(line.saturating_sub(1) as usize).map(str::len).sum();
     let mut rest = text[before..].chars();
     rest.by_ref().take(column.saturating_sub(1) as usize).for_each(drop);

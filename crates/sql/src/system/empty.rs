@@ -15,7 +15,7 @@ use crate::syntax::folded;
 
 /// For each query that is being rewritten, innermost last: its CTEs, and whether those that are done are empty.
 #[derive(Default)]
-pub(super) struct Ctes(Vec<Vec<(String, Option<bool>)>>);
+pub(crate) struct Ctes(Vec<Vec<(String, Option<bool>)>>);
 
 impl Ctes {
     pub fn enter(&mut self, query: &Query) {
@@ -34,6 +34,11 @@ impl Ctes {
                 is_empty(query) && query.body.as_select().is_some_and(|it| it.projection.iter().all(is_null)),
             );
         }
+    }
+
+    /// Whether a CTE of this name can be read here.
+    pub fn has(&self, name: &str) -> bool {
+        self.0.iter().flatten().any(|(known, done)| known == name && done.is_some())
     }
 
     fn is_empty(&self, name: &str) -> bool {

@@ -344,13 +344,13 @@ impl Rewriter<'_> {
             ("to_regclass", Some(table)) => self.table_oid(&table).unwrap_or("NULL::bigint".into()),
             ("pg_get_viewdef", name) => {
                 let case = |view: Arc<SqlView>| {
-                    format!("WHEN {} THEN {}", oid(view.id), quoted(&format!("{};", view.query)))
+                    let text = crate::syntax::text_for_today(&view, self.tables)?;
+                    Ok(format!("WHEN {} THEN {} ", oid(view.id), quoted(&format!("{text};"))))
                 };
+                let cases =
+                    self.tables.all_views().into_iter().map(case).collect::<Result<String, SqlError>>()?;
                 let subject = name.and_then(|name| self.table_oid(&name)).unwrap_or("$1".into());
-                format!(
-                    "CASE {subject} WHEN 0 THEN NULL::text {} END",
-                    self.tables.all_views().into_iter().map(case).format(" ")
-                )
+                format!("CASE {subject} WHEN 0 THEN NULL::text {cases}END")
             }
             ("pg_size_pretty", _) => match arguments {
                 [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),

@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub(crate) use self::empty::Ctes;
 pub(crate) use self::functions::identifier;
 pub(crate) use self::views::check_new_name;
 use crate::syntax::{default_name, folded, is_keyword, spelled_operator};
