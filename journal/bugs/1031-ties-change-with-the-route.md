@@ -1,10 +1,12 @@
 # 1031. Pages of a top-k repeat rows, and ties change with the route
 
-**Partly fixed.** An independent tester of queries got 9,790 different rows from ten pages of 1,000.
+**Fixed.** An independent tester of queries got 9,790 different rows from ten pages of 1,000. A tester of the promises saw `row_number()` pick other rows by ranges.
 
-Rounds broke ties by the aggregate's keys, and ranges by the select list. A top-k that can take either way now has the keys in its sort (`sql::cut::ties`).
-Ties at old snapshots may change once. If such a top-k is ordered by a scaled or rounded aggregate, all its groups now travel.
+**Cause.** Rounds broke ties by the aggregate's keys, ranges by the select list, and the root by the order of arrival. A window's sort left them to chance.
 
-Still open, and not yet tried: `row_number()` picks other rows among ties when it goes by ranges.
+**Fix.** A top-k that can go by rounds or by ranges has the keys in its sort (`sql::cut::ties`). Above a window, join or second aggregate, a sort under a `LIMIT` breaks ties by all its columns, as ranges do (`sql::above::stable`).
+So does the sort of a window that can tell ties apart (`sql::above::arrange`). Sorting each range's groups first would not do: a sort is not stable, and a join may change sides.
 
-Test: tests/top/test_pages_across_the_switch_to_ranges.py. The open part is in test_small_unchecked_promises.py.
+**Cost.** Those sorts have more keys. Ties at old snapshots may change once. If a top-k with a subquery is ordered by a scaled or rounded aggregate, all its groups travel.
+
+**Tests.** `tests/top/test_pages_across_the_switch_to_ranges.py` and `tests/ranges/test_ties_by_ranges.py`.

@@ -14,7 +14,7 @@ use arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
-use layout::Table;
+use layout::{Table, Type};
 
 use self::joins::without_unread_columns;
 use crate::SqlError;
@@ -170,8 +170,10 @@ impl Cutter<'_> {
 
     fn leaf(&mut self, rows: Rows, parts: Parts, output: &DFSchemaRef, needed: Needed) -> LogicalPlan {
         self.gathers += 1;
+        let schema = &rows.table.schema;
         let gather = Gather {
             number: self.gathers,
+            has_stored_doubles: schema.is_lookup() && schema.columns().iter().any(|it| it.ty == Type::Double),
             table: rows.table,
             input: rows.input,
             output: nullable(output),

@@ -32,6 +32,8 @@ pub(crate) struct Gather {
     pub output: DFSchemaRef,
     pub parts: Parts,
     pub needed: Needed,
+    /// Whether its rows may have a look-up table's doubles, among which -0 is kept.
+    pub has_stored_doubles: bool,
 }
 
 /// Expressions over the input's columns. They may hold subqueries, which must be answered first.
@@ -147,15 +149,16 @@ impl Gather {
         !self.number
     }
 
-    /// A leaf for rows that have been computed from its groups.
-    pub fn leaf_for_rows(&self, columns: &DFSchema) -> LogicalPlan {
+    /// A leaf for the rows that `plan` has computed from its groups.
+    pub fn leaf_for_rows(&self, plan: &LogicalPlan) -> LogicalPlan {
         let gather = Self {
             number: self.number_for_rows(),
             table: self.table.clone(),
             input: self.input.clone(),
-            output: crate::cut::nullable(columns),
+            output: crate::cut::nullable(plan.schema()),
             parts: Parts::default(),
             needed: Needed::default(),
+            has_stored_doubles: Leaf::all_of(plan).iter().any(|gather| gather.has_stored_doubles),
         };
         LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) })
     }

@@ -146,7 +146,7 @@ impl Query {
             run.check_all(self.written.clone()).await;
         }
         let (rest, gathered) = gathered?;
-        let bounds = bounds_of(&rest.written, &gathered);
+        let bounds = bounds_of(&self.written, &gathered);
         let batches = Planner::shared()
             .above
             .execute(Yield::Rows, &rest.runnable, gathered, most_rows, &*run.scatter)
@@ -284,7 +284,7 @@ impl Run {
             let (rest, gathered) = self.gather_all(subquery).await?;
             // No bound could be given for what is computed from it.
             if answers.len() < gather.parts.joins.len()
-                && bounds_of(&rest.written, &gathered).iter().any(Option::is_some)
+                && bounds_of(&plan, &gathered).iter().any(Option::is_some)
             {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }

@@ -12,7 +12,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -22,6 +23,8 @@ use datafusion::physical_plan::{
     Partitioning, PlanProperties, ReplaceChildrenOptions,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+
+use super::window;
 
 type Operator = Arc<dyn ExecutionPlan>;
 
@@ -49,7 +52,15 @@ fn arrange(mut operator: Operator) -> Result<Operator> {
         let input = Plain::over(operator.children()[0].clone());
         operator = operator.replace_children(vec![input.clone()], recompute())?;
         if let Some(order) = operator.required_input_ordering().remove(0) {
-            let sorted = Arc::new(SortExec::new(order.into_single().into(), input));
+            let mut order = LexOrdering::from(order.into_single());
+            if window::heeds_ties(&operator) {
+                // Rows come in another order by ranges, and a sort keeps none among those that tie.
+                let schema = input.schema();
+                let columns = schema.fields().iter().enumerate().filter(|(_, it)| !it.data_type().is_null());
+                let columns = columns.map(|(place, field)| Arc::new(Column::new(field.name(), place)) as _);
+                order.extend(columns.map(PhysicalSortExpr::new_default));
+            }
+            let sorted = Arc::new(SortExec::new(order, input));
             operator = operator.replace_children(vec![sorted], recompute())?;
         }
     }

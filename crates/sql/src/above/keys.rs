@@ -17,7 +17,6 @@ use datafusion::logical_expr::{
     Volatility, WindowFrameUnits, lit,
 };
 use expr::{Numeric, Numerics, ValueType, comparable, distinguishable};
-use layout::{Schema, Type};
 
 use crate::SqlError;
 use crate::error::to_datafusion;
@@ -33,10 +32,8 @@ pub(super) enum Zeros {
 
 impl Zeros {
     pub fn of(stages: &[LogicalPlan]) -> Self {
-        let has_doubles =
-            |schema: &Schema| schema.ids().any(|column| schema.column(column).ty == Type::Double);
         let mut gathers = stages.iter().flat_map(Leaf::all_of);
-        match gathers.any(|gather| gather.table.schema.is_lookup() && has_doubles(&gather.table.schema)) {
+        match gathers.any(|gather| gather.has_stored_doubles) {
             true => Self::Two,
             false => Self::One,
         }

@@ -192,7 +192,7 @@ impl ExtensionPlanner for Leaves {
         let schema = node.schema().inner();
         let batches = if let Some(Leaf(gather)) = node.as_any().downcast_ref() {
             let finished = self.gathered[&gather.number].as_ref().map_err(SqlError::clone)?;
-            let zeros = if gather.table.schema.is_lookup() { self.zeros } else { Zeros::One };
+            let zeros = if gather.has_stored_doubles { self.zeros } else { Zeros::One };
             vec![batch(schema, &finished.columns, finished.rows, zeros)?]
         } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
             let batches = stage.rows(&self.stages[stage.number])?.into_iter();

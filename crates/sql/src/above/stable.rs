@@ -2,6 +2,9 @@
 //!
 //! DataFusion's order among them depends on how many rows it is given and asked for. So the pages of one answer, each
 //! with its own `OFFSET`, would repeat some rows and miss others.
+//!
+//! What is computed from groups comes in one order from the root, and in that of all its columns from ranges. So there
+//! the columns decide first.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -14,6 +17,7 @@ use datafusion::logical_expr::{
     ColumnarValue, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use super::{is_pipeline, is_sorted};
 use crate::algebra::{self, Names};
 
 pub(super) const ARRIVAL: &str = "arrival";
@@ -26,6 +30,11 @@ pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<Log
     let stable = plan.transform_up(|operator| {
         let LogicalPlan::Sort(mut sort) = operator else { return Ok(Transformed::no(operator)) };
         let columns = algebra::columns(&sort.input);
+        if !is_pipeline(&sort.input) && !is_sorted(&sort.input) {
+            let types = sort.input.schema().fields().iter().map(|field| field.data_type());
+            let keys = columns.iter().zip(types).filter(|(_, ty)| !ty.is_null());
+            sort.expr.extend(keys.map(|(column, _)| column.clone().sort(true, false)));
+        }
         let arrival = ScalarUDF::from(Arrival(Signature::nullary(Volatility::Volatile)));
         let (call, number) = names.define("", arrival.call(Vec::new()));
         sort.input = Arc::new(algebra::extend(Arc::unwrap_or_clone(sort.input), vec![call])?);

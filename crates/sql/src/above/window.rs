@@ -51,10 +51,24 @@ struct TextFunction {
     widest: usize,
 }
 
+fn functions_of(operator: &Arc<dyn ExecutionPlan>) -> Option<&[Arc<dyn WindowExpr>]> {
+    let bounded = || operator.downcast_ref().map(BoundedWindowAggExec::window_expr);
+    operator.downcast_ref().map(WindowAggExec::window_expr).or_else(bounded)
+}
+
+/// Whether it has a window function whose results may depend on the order of the rows that tie.
+pub(super) fn heeds_ties(operator: &Arc<dyn ExecutionPlan>) -> bool {
+    functions_of(operator).unwrap_or_default().iter().any(|function| {
+        let WindowFrame { units, start_bound, end_bound, .. } = &**function.get_window_frame();
+        function.as_any().is::<StandardWindowExpr>()
+            || *units == WindowFrameUnits::Rows && !(start_bound.is_unbounded() && end_bound.is_unbounded())
+            || function.field().is_ok_and(|field| is_text(field.data_type()))
+    })
+}
+
 impl Window {
     pub fn of(operator: &Arc<dyn ExecutionPlan>) -> Option<Self> {
-        let bounded = || operator.downcast_ref().map(BoundedWindowAggExec::window_expr);
-        let functions = operator.downcast_ref().map(WindowAggExec::window_expr).or_else(bounded)?;
+        let functions = functions_of(operator)?;
         let mut window = Self { keeps_all: operator.is::<WindowAggExec>(), ..Self::default() };
         // The functions list their results one after the other, but may slide side by side.
         let lists = usize::from(functions.iter().any(|function| lists_results(&**function)))

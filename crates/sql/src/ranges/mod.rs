@@ -197,7 +197,7 @@ impl Region {
     pub fn replaced_in(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let replaced = plan.transform_down_with_subqueries(|operator| match operator == *self.plan {
             true => {
-                let leaf = self.way.gathers[0].leaf_for_rows(operator.schema());
+                let leaf = self.way.gathers[0].leaf_for_rows(&operator);
                 Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
             }
             false => Ok(Transformed::no(operator)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use aggregate::Finished;
 use host::Priority;
 
-use super::{Query, Ready, Run, bounds_of};
+use super::{Query, Ready, Run};
 use crate::above::{Gathered, compute, defer};
 use crate::gather::Gather;
 use crate::ranges::{Region, Source, Split};
@@ -105,8 +105,7 @@ impl Run {
             }
         };
         let rows = split.run(ranges, query.statement.as_ref().filter(|_| region.suits_errands(&reads))).await;
-        let bounds = bounds_of(&region.plan, &gathered);
-        gathered.insert(region.number(), defer(rows.map(|rows| Finished { bounds, ..rows }))?);
+        gathered.insert(region.number(), defer(rows)?);
         progress.gathered = gathered;
         Ok(true)
     }
