@@ -1,8 +1,14 @@
 # 1037. `INSERT` shifts a driver's local time
 
-**Fixed.** An independent tester of clients inserted 09:15 from JDBC in Oslo, and read back 08:15.
+**Partly fixed.** An independent tester of clients inserted 09:15 from JDBC in Oslo, and read back 08:15. No value is shifted any more.
 
-A parameter without a type stayed text, whose offset counts. One that stands alone in the rows of an `INSERT` now takes its column's type, and is described so (`sql::bind::stored`).
-A driver that goes by that description now wants a value of that type, and no longer a string.
+**Cause.** A parameter without a type stayed text, whose offset counts.
 
-Test: test_inserted_local_times.py.
+**Fix.** One that stands alone for a `TIMESTAMP` or a `DATE` loses its offset (`sql::bind::stored`).
+The first fix also described it with its column's type, as PostgreSQL does. That was undone: asyncpg then refuses the strings that today's programs have to pass, and it has no type for which it takes both.
+
+**Cost.** None.
+
+**What is left.** A parameter that stands alone in an `INSERT` is described as text, so asyncpg refuses any value for it but a string. **Meanwhile.** Cast it, as in `$1::INT`.
+
+**Tests.** `tests/times/test_inserted_local_times.py`.

@@ -1,9 +1,11 @@
 # 1039. A parameter without a type is shifted or rounded
 
-**Partly fixed.** An independent tester of clients saw a prepared statement count 3225 rows, and 3003 once it had been described.
+**Fixed.** An independent tester of clients saw a prepared statement count 3225 rows, and 3003 once it had been described. A series with the step 0.25 went by 0.3.
 
-The argument of `date`, `date_trunc` and their like was described as a `TIMESTAMP`, which drops an offset. It is now a `TIMESTAMPTZ`, unless it meets a `TIMESTAMP`.
+**Cause.** The argument of `date`, `date_trunc` and their like was described as a `TIMESTAMP`, which drops an offset. `generate_series` cast text to the scale of its other arguments.
 
-Still open, and not yet tried: `generate_series` rounds text to the scale of its other arguments.
+**Fix.** That argument is a `TIMESTAMPTZ`, unless it meets a `TIMESTAMP`. A series reads its text with all its digits before it picks a scale.
 
-Test of both: tests/clients/test_parameters_without_a_type.py.
+**Cost.** A driver is told another type for those parameters.
+
+**Tests.** `tests/clients/test_parameters_without_a_type.py`.

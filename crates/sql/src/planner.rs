@@ -260,7 +260,7 @@ impl Planner {
     fn query(
         &self,
         query: Box<ast::Query>,
-        filling: &[Option<Type>],
+        filling: &[Option<(String, Type)>],
         session: &Session,
         tables: &dyn Tables,
         now: SystemTime,

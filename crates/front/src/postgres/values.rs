@@ -26,7 +26,7 @@ static TYPES: [(Type, Type, &str); 19] = [
     (Type::OID, Type::OID_ARRAY, "BIGINT"),
     (Type::NUMERIC, Type::NUMERIC_ARRAY, "NUMERIC"),
     (Type::FLOAT8, Type::FLOAT8_ARRAY, "FLOAT8"),
-    (Type::FLOAT4, Type::FLOAT4_ARRAY, "FLOAT8"),
+    (Type::FLOAT4, Type::FLOAT4_ARRAY, "REAL"),
     (Type::VARCHAR, Type::VARCHAR_ARRAY, "VARCHAR"),
     (Type::TEXT, Type::TEXT_ARRAY, "VARCHAR"),
     (Type::BPCHAR, Type::BPCHAR_ARRAY, "VARCHAR"),

@@ -3,8 +3,8 @@
 use std::mem::take;
 
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, cast, lit};
 use datafusion::sql::sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, SelectItem, TableAlias,
     TableFactor, TableWithJoins,
@@ -17,7 +17,7 @@ use super::{Binder, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, marked};
+use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, marked, read_literal};
 
 const NAME: &str = "generate_series";
 
@@ -71,7 +71,12 @@ impl Binder<'_> {
             3 => {}
             _ => return wrong("generate_series takes a start, a stop and perhaps a step"),
         }
-        // A string is read by the type that it is cast to, which a column would hide.
+        let schema = DFSchema::empty_ref();
+        let mut written = arguments.iter().filter_map(|it| it.get_type(schema).ok());
+        if let Some(decimal) = written.find(|ty| matches!(ty, DataType::Decimal128(..))) {
+            arguments.iter_mut().try_for_each(|it| read_literal(it, &decimal))?;
+        }
+        // Any other string is read by the type that it is cast to, which a column would hide.
         let strings: Vec<_> = arguments
             .iter()
             .map(|it| matches!(it, Expr::Literal(ScalarValue::Utf8(_), _)).then(|| it.clone()))

@@ -4,22 +4,22 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr};
-use expr::{ValueType, without_offset};
+use expr::without_offset;
 use itertools::Itertools;
 use layout::Type;
 
 use super::Binder;
-use crate::syntax::parameter_place;
+use crate::store::check_constant;
 
-/// The type of the table's column that each of a query's fills, where there is one.
-pub(super) type Filling<'a> = &'a [Option<Type>];
+/// The name and type of the table's column that each of a query's fills, where there is one.
+pub(super) type Filling<'a> = &'a [Option<(String, Type)>];
 
 impl Binder<'_> {
-    /// Gives each parameter that stands alone, and has no type, that of its column.
+    /// A parameter without a type loses its offset if it stands alone for a column of times, as it does beside one.
     pub(super) fn settle_parameters(&self, body: &mut SetExpr, filling: Filling) {
-        let settle = |(value, ty): (&mut ast::Expr, &Option<Type>)| {
-            if let Some(ty) = ty {
-                self.settle_parameter(value, *ty);
+        let settle = |(value, column): (&mut ast::Expr, &Option<(String, Type)>)| {
+            if let Some((_, Type::Timestamp | Type::Date)) = column {
+                self.settle_parameter(value);
             }
         };
         match body {
@@ -33,20 +33,11 @@ impl Binder<'_> {
         }
     }
 
-    fn settle_parameter(&self, value: &mut ast::Expr, ty: Type) {
-        let written = match value {
-            ast::Expr::Nested(inner) => return self.settle_parameter(inner, ty),
-            ast::Expr::Value(written) => &mut written.value,
-            _ => return,
-        };
-        match written {
-            ast::Value::Placeholder(name)
-                if let Some((unbound, place)) = self.unbound.zip(parameter_place(name)) =>
-            {
-                unbound.call_for(place, &ValueType::from(ty).arrow());
-            }
-            ast::Value::SingleQuotedString(text)
-                if matches!(ty, Type::Timestamp | Type::Date) && self.times_with_offsets.contains(text) =>
+    fn settle_parameter(&self, value: &mut ast::Expr) {
+        match value {
+            ast::Expr::Nested(inner) => self.settle_parameter(inner),
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })
+                if self.times_with_offsets.contains(text) =>
             {
                 *text = without_offset(text).expect("it has an offset");
             }
@@ -58,7 +49,8 @@ impl Binder<'_> {
     /// nothing, and which the table's column reads exactly or refuses.
     pub(super) fn keep_apart(&self, rows: &mut [Vec<Expr>], filling: Filling) -> Result<()> {
         let schema = DFSchema::empty_ref();
-        for place in filling.iter().take(rows[0].len()).positions(Option::is_some) {
+        for (place, column) in filling.iter().take(rows[0].len()).enumerate() {
+            let Some((name, ty)) = column else { continue };
             let mut types = rows.iter().map(|row| row[place].get_type(schema)).collect::<Result<Vec<_>>>()?;
             types.retain(|ty| !ty.is_null());
             let is_exact = |ty: &DataType| ty.is_integer() || matches!(ty, DataType::Decimal128(..));
@@ -66,6 +58,12 @@ impl Binder<'_> {
                 continue;
             }
             for value in rows.iter_mut().map(|row| &mut row[place]) {
+                // A `DOUBLE` would take the text of any number, and round it.
+                if let Some(number) =
+                    value.as_literal().filter(|it| *ty == Type::Double && is_exact(&it.data_type()))
+                {
+                    check_constant(number, name, *ty)?;
+                }
                 *value = self.typer(schema).node(cast(std::mem::take(value), DataType::Utf8))?;
             }
         }

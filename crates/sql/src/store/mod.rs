@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use host::Priority;
 use layout::{MAX_PRODUCER_BYTES, Schema, Table, Type};
 
+pub(crate) use self::values::check_constant;
 use crate::above::compute;
 use crate::algebra::shown_name;
 use crate::syntax::{NewTable, checked_name};
@@ -54,20 +55,25 @@ pub struct Store {
 }
 
 impl Destination {
-    /// The type of the column that each of the query's fills, where that does not come from the query.
-    pub fn types(&self, tables: &dyn Tables) -> Vec<Option<Type>> {
+    /// The name and type of the column that each of the query's fills, where that does not come from the query.
+    pub fn types(&self, tables: &dyn Tables) -> Vec<Option<(String, Type)>> {
         match self {
-            Self::New(table, _) => {
-                table.columns.iter().map(|(_, written)| written.map(|(ty, _)| ty)).collect()
-            }
+            Self::New(table, _) => table
+                .columns
+                .iter()
+                .map(|(name, written)| written.map(|(ty, _)| (name.clone(), ty)))
+                .collect(),
             Self::Old(Insertion { table, columns, .. }) => {
                 let Some(table) = tables.table(table) else { return Vec::new() };
                 let schema = &table.schema;
                 match columns {
-                    Some(names) => {
-                        names.iter().map(|name| Some(schema.column(schema.find(name)?).ty)).collect()
+                    Some(names) => names
+                        .iter()
+                        .map(|name| Some((name.clone(), schema.column(schema.find(name)?).ty)))
+                        .collect(),
+                    None => {
+                        schema.columns().iter().map(|column| Some((column.name.clone(), column.ty))).collect()
                     }
-                    None => schema.columns().iter().map(|column| Some(column.ty)).collect(),
                 }
             }
         }

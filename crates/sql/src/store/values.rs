@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{and, cast as relabel, concat};
 use arrow::datatypes::{DataType, Date32Type, Field, Fields, TimestampMicrosecondType};
+use datafusion::common::ScalarValue;
 use expr::{DAY, ValueType, checkpoint, comparable};
 use layout::{Column, DAYS, MAX_STRING_BYTES, Schema, Type};
 
@@ -113,6 +114,22 @@ fn in_column(error: SqlError, Column { name, ty, .. }: &Column) -> SqlError {
     SqlError::Mistaken(mistake, format!("nothing was stored, because of the {ty} column {name}: {why}"))
 }
 
+/// Refuses a constant that a column of this name and type would not take.
+pub(crate) fn check_constant(value: &ScalarValue, name: &str, ty: Type) -> Result<(), SqlError> {
+    let schema =
+        Schema::lookup(vec![(name.into(), ty, true)]).map_err(|it| SqlError::BadSql(it.to_string()))?;
+    let column = &schema.columns()[0];
+    let field = Field::new("", value.data_type(), true);
+    stored(&value.to_array()?, &field, column).map(drop).map_err(|it| in_column(it, column))
+}
+
+/// As in an append, further digits are dropped. A cast would round them, perhaps into the next day.
+fn to_the_microsecond(time: &str) -> String {
+    let Some((whole, fraction)) = time.split_once('.') else { return time.into() };
+    let digits = fraction.bytes().take_while(u8::is_ascii_digit).count();
+    format!("{whole}.{}{}", &fraction[..digits.min(6)], &fraction[digits..])
+}
+
 fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef, SqlError> {
     let refuse = |why: String| Err(SqlError::Mistaken(Mistake::BadValue, why));
     if !column.nullable && values.logical_null_count() > 0 {
@@ -130,7 +147,13 @@ fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef,
         (ValueType::Double, _) if to.is_exact() => own,
         (shown, _) => shown,
     };
-    let values = if own.is_address() { expr::show_addresses(values, own)? } else { values.clone() };
+    let values = match values.as_string_opt::<i32>() {
+        Some(texts) if from == ValueType::Timestamp => {
+            Arc::new(StringArray::from_iter(texts.iter().map(|text| text.map(to_the_microsecond))))
+        }
+        _ if own.is_address() => expr::show_addresses(values, own)?,
+        _ => values.clone(),
+    };
     let values = cast(&values, from)?;
     let stored = cast(&values, to)?;
     if from != to {
