@@ -2,9 +2,11 @@
 
 **Fixed.** An independent tester of queries ranked one CTE by flows and by bytes. Four of the five hosts with the most bytes were missing.
 
-Both readings have one job, so they shared a lead's kept result, whose bounds on unread rows held for the first ranking only.
-A screened result now remembers its measure and where NULL sorts, and serves no other ranking (`aggregate::Scanned::lack`). The second ranking costs a scan of its own.
+**Cause.** Both readings have one job, so they shared a lead's kept result, whose bounds on unread rows held for the first ranking only.
 
+**Fix.** A screened result remembers its measure and where NULL sorts, and serves no other ranking (`aggregate::Scanned::lack`).
 Beyond its ranking, a kept result depends on the query, job, share, slice, part and pass, which are all in its name. Pools depend only on the rows and keys, which the task's name covers.
 
-Test: tests/top/test_two_rankings_of_one_aggregate.py.
+**Cost.** The second ranking takes a scan of its own.
+
+**Tests.** `tests/top/test_two_rankings_of_one_aggregate.py`.

@@ -2,6 +2,10 @@
 
 **Fixed.** An independent tester of an analyst's work found a local day's traffic on the day before.
 
-The column became a `TIMESTAMP`, which `AT TIME ZONE` shifts the other way. The statement is now `unsupported`, unless it casts the column or writes its type.
+**Cause.** The column became a `TIMESTAMP`, which `AT TIME ZONE` shifts the other way.
 
-Test: tests/times/test_stored_local_days.py.
+**Fix.** The statement is `unsupported`, unless it casts the column or writes its type.
+
+**Cost.** A statement that stores `now()` or a local day in a new table needs a cast.
+
+**Tests.** `tests/times/test_stored_local_days.py`.
