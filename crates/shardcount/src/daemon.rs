@@ -12,12 +12,12 @@ use anyhow::{Context, ensure};
 use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::{Founding, Peer};
+use store::{OwnedDisk, Owner, Starts};
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator;
 use crate::config::PeerFile;
 use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
-use crate::starts::Starts;
 use crate::stopping::{Ports, StopSignals, stop_in_order};
 
 /// Set by a supervisor to its own pid, for a peer that must not outlive it.
@@ -129,16 +129,12 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
-    let starts = Starts::read(&**host.disk(), &format!("{}-of-{}", file.peer.id, file.peer.cluster));
-    ensure!(
-        !starts.are_mixed(),
-        "a backup was copied over later files in {}; empty that directory, and put the backup there again",
-        file.dir.display()
-    );
+    let disk = OwnedDisk::new(host.disk().clone(), Owner { cluster: file.peer.cluster, peer: file.peer.id.0 });
+    let starts = Starts::check(&disk).with_context(|| format!("cannot use {}", file.dir.display()))?;
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     // Only now, since a peer that refuses its files changes none.
-    let disk = host.disk().clone();
-    if let Err(error) = host.blocking(move || starts.add_one(&*disk)).await {
+    let id = host.random();
+    if let Err(error) = host.blocking(move || starts.add(&disk, id)).await {
         tracing::warn!(%error, "cannot count this start, so a backup that is copied over `dir` may go unnoticed");
     }
     // Caught before the ports open, so that no record is taken and then lost to the signal.

@@ -29,7 +29,6 @@ mod queries;
 mod recover;
 mod schema;
 mod shell;
-mod starts;
 mod status;
 mod stopping;
 mod supervisor;

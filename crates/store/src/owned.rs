@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::register::Register;
 
-const SET_ASIDE: &str = "set-aside";
+pub(crate) const SET_ASIDE: &str = "set-aside";
 const MAGIC: [u8; 4] = *b"shc1";
 /// `MAGIC, peer u32, cluster u64, checksum u64`.
 const STAMP_BYTES: u64 = 24;
@@ -62,9 +62,13 @@ pub struct OwnedDisk {
 }
 
 impl OwnedDisk {
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner) -> OwnedDisk {
+        OwnedDisk { disk, owner }
+    }
+
     /// Moves others' files to `set-aside/OWNER/`. They are never deleted, since their owner may need them. It blocks.
     pub fn claim(disk: Arc<dyn Disk>, owner: Owner) -> io::Result<OwnedDisk> {
-        let (owned, mut moved) = (OwnedDisk { disk, owner }, BTreeMap::<Owner, usize>::new());
+        let (owned, mut moved) = (OwnedDisk::new(disk, owner), BTreeMap::<Owner, usize>::new());
         let register = Register::load(&owned);
         for name in owned.names()?.into_iter().filter(|name| !register.knows(&owned, name)) {
             if let Ok(Some(other)) = owned.disk.open(&name).and_then(|file| owned.other_owner(&*file)) {
