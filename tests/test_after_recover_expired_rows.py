@@ -79,7 +79,7 @@ class Expiry:
         notes = [Path(cluster.peers[peer]["dir"], "recovery/note") for peer in others + voters]
         floors = [encoded(horizon) for horizon in self.horizons.values()]
         has_floors = lambda note: all(note.count(floor) >= floors.count(floor) for floor in floors)
-        eventually(lambda: notes[0].exists() and has_floors(notes[0].read_bytes()), "a peer to note the floors")
+        eventually(lambda: all(note.exists() and has_floors(note.read_bytes()) for note in notes[:keep_notes]), "the peers to note the floors")
         cluster.freeze(*voters)
         cluster.kill(*others)
         for note in notes[keep_notes:]:
@@ -105,14 +105,15 @@ def test_rows_that_were_deleted_in_the_lost_end_stay_expired(start_cluster):
     expiry.check()
 
 
-def test_one_peers_note_of_the_floors_is_enough(start_cluster):
+def test_five_peers_notes_of_the_floors_are_enough(start_cluster):
+    """It takes five deletions to make a stripe unreadable."""
     expiry = Expiry(start_cluster)
-    expiry.restart_the_others(keep_notes=1)
+    expiry.restart_the_others(keep_notes=5)
     expiry.lapse.recover()
     expiry.check()
 
 
-def test_so_is_one_that_could_not_be_written_at_first(start_cluster):
+def test_so_they_are_if_the_fifth_could_not_be_written_at_first(start_cluster):
     def start_with_an_obstacle(**options):
         cluster = start_cluster(**options)
         [bystander] = cluster.most_dispensable(1)
@@ -123,7 +124,7 @@ def test_so_is_one_that_could_not_be_written_at_first(start_cluster):
     notes = Path(expiry.cluster.peers[expiry.lapse.bystander]["dir"], "recovery")
     assert not (notes / "note").exists()
     (notes / "note.new").rmdir()
-    expiry.restart_the_others(keep_notes=1)
+    expiry.restart_the_others(keep_notes=5)
     expiry.lapse.recover()
     expiry.check()
 

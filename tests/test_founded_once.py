@@ -108,6 +108,19 @@ def test_found_refuses_to_found_again_on_an_empty_disk(plan):
     assert not data.exists()
 
 
+@open_bug(1023)
+def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan):
+    data, log = plan.directory / "data", plan.directory / "logs/p0.log"
+    image = shutil.copytree(data, plan.directory / "image")
+    plan.restart(*SEEDS)
+    plan.kill(*SEEDS)
+    shutil.rmtree(data)
+    shutil.copytree(image, data)
+    log.unlink()
+    plan.restart(*SEEDS, wait=False)
+    assert decides_to_wait(log)
+
+
 def test_found_lets_p0_found_once(plan):
     assert start_elsewhere(plan)
     assert "not the first seed" in found(plan, 1).stderr

@@ -42,4 +42,4 @@ def test_a_forgotten_newcomer_with_the_tenth_fragment_is_not_removed(install):
     eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS u (a INT, b INT)", peer=newcomer), "the newcomer to have called")
 
     remove = lambda: cluster.request(f"/v1/peers/p{newcomer}/remove", "", peer=keeper) or True
-    assert "is not listed, but holds fragments" in refused(eventually, remove, "an answer").message
+    assert "is not listed, but may hold fragments" in refused(eventually, remove, "an answer").message

@@ -3,11 +3,12 @@ import time
 from pathlib import Path
 
 from cluster import eventually
+from recovery.lost_end import put_log_back, start_without_its_log
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import recover, voters_of, wipe_catalogs
 
 
-def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluster):
+def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluster, tmp_path):
     cluster = start_cluster(peers=22, flags=["--stripe-rows", 10, *PATIENT])
     cluster.ask("CREATE TABLE t (a INT, b INT, c INT)")
     cluster.deliver("t", "a,b,c\n" + "1,1,1\n" * 10)
@@ -26,13 +27,15 @@ def test_a_second_recovery_keeps_no_rows_that_the_first_had_deleted(start_cluste
     lapse.recover()
     count = lambda: cluster.rows("SELECT count(*) FROM t")
     assert eventually(count, "an answer") == [[10]]
+    start_without_its_log(cluster, away, tmp_path)
     eventually(lambda: cluster.ask("PURGE TRASH"), "a purge")
     eventually(lambda: max(fragments()) == 1, "the members to delete what was given up")
     eventually(lambda: len(voters_of(cluster)) == 13 and cluster.status()["catalog"]["complete"], "new voters")
 
     # The new voters lose their logs too. The operator starts every peer that there is.
-    voters = voters_of(cluster)
-    cluster.kill(*voters)
+    voters = [voter for voter in voters_of(cluster) if voter != away]
+    cluster.kill(away, *voters)
+    put_log_back(cluster, away, tmp_path)
     wipe_catalogs(cluster, voters)
     cluster.restart(away, *voters, wait=False)
     recover(cluster, [away, *voters])

@@ -1,8 +1,6 @@
 # 1017. `remove` vouches for a silent peer that a recovery has forgotten
 
-**Fixed.**
-
-**How it showed.** Found by a review of the project's documents. It succeeded for a paused peer with the tenth fragment of a stripe.
+**Fixed.** Found by a review of the project's documents. It succeeded for a paused peer with the tenth fragment of a stripe.
 
 **Cause.** The silence of an unlisted peer counted as holding nothing.
 

@@ -1,8 +1,6 @@
 # 1018. One later disk makes `recover` delete restored rows
 
-**Fixed.**
-
-**How it showed.** Found by a review of the project's documents. Rows that a backup had brought back were purged again.
+**Fixed.** Found by a review of the project's documents. Rows that a backup had brought back were purged again.
 
 **Cause.** A recovery believed one peer's note of a purge, though it was of the abandoned history.
 
@@ -10,4 +8,4 @@
 
 **Cost.** If under five peers with the note answer, purged rows count as unreadable until they are purged again. Five later disks are still believed.
 
-**Tests.** The last of `recovery/test_what_recover_leaves.py`.
+**Tests.** The last of `recovery/test_what_recover_leaves.py`. Two tests in `test_after_recover_expired_rows.py` demanded that one note be enough, and now leave five.

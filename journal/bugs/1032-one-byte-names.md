@@ -1,8 +1,6 @@
 # 1032. A fragment of an abandoned history passes for a folded stripe
 
-**Partly fixed.**
-
-**How it showed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
+**Partly fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
 
 **Cause.** A restored catalog gives out its ids again, and a folded stripe kept one byte of its digest.
 
@@ -10,6 +8,6 @@
 
 **Cost.** Four more bytes for each folded stripe, which about doubles their memory.
 
-**What is left.** A stripe that is folded before the upgrade is finalized keeps one byte. The catalog no longer has the rest.
+**What is left.** A stripe that was folded before the upgrade to version 3 was finalized keeps a short name, so a disk from a history that a restore abandoned can pass for it. **Meanwhile.** Empty the directory of every peer that a restore leaves out, and discard later backups.
 
 **Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

@@ -1,8 +1,6 @@
 # 1083. The cluster stays down if the client of `recover` hangs up
 
-**Fixed.**
-
-**How it showed.** Found by a review of the design. Nothing was answered, though every peer was back.
+**Fixed.** Found by a review of the design. Nothing was answered, though every peer was back.
 
 **Cause.** The recovery ran in the request's handler, which was dropped between the claim and the new log.
 

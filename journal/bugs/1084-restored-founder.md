@@ -1,8 +1,6 @@
 # 1084. A restored founder gives out the ids of a living machine
 
-**Fixed.**
-
-**How it showed.** Found by an independent tester of the operator's tools. The living machine's peers ended.
+**Fixed.** Found by an independent tester of the operator's tools. The living machine's peers ended.
 
 **Cause.** The founder asked which ids were taken only as it started, before the later machine had joined again.
 

@@ -1,8 +1,6 @@
 # 1101. `recover` brings a revoked token back
 
-**Partly fixed.**
-
-**How it showed.** Found by a review of the project's documents. An administrator who was revoked in the lost end purged a table.
+**Partly fixed.** Found by a review of the project's documents. An administrator who was revoked in the lost end purged a table.
 
 **Cause.** A recovery looked only at the list of its own peer.
 
@@ -11,6 +9,6 @@ That first failed after a blackout that cost the one peer who knew its `catalog/
 
 **Cost.** A stolen peer can have tokens revoked, or stop a recovery, until it is switched off.
 
-**What is left.** A peer that starts only after the recovery, or after a restore, does not repeat what it knows.
+**What is left.** A peer that starts only after a `recover` or a restore does not repeat the revocations of tokens that it knows. **Meanwhile.** Check `shardcount token list` afterwards, and revoke them again.
 
 **Tests.** `recovery/test_what_recover_leaves.py` and `recovery/test_revoked_tokens.py`.

@@ -21,7 +21,9 @@ A list from a later `recover` is never held back or forgotten. It overrules vote
 
 An entry of the voters' own would not do as proof, whatever its term or index. Voters commit elections and joins without the arbiters. And a list does not say which entries came before it.
 
-**What is left.** The peer still stops the cluster:
+**What is left.** A peer that was left out of a restore can stop the cluster. **Meanwhile.** Empty its directory before it starts. Afterwards, do that and run `recover`.
+
+That happens:
 
 - if it starts while the voters have no leader and none runs Raft, as in a blackout, or they get none in 8 s;
 - if `recover` was run between the backup and the restore;

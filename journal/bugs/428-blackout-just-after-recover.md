@@ -11,4 +11,6 @@ Nothing was lost, and status had called the catalog neither complete nor robust.
 
 **Why it is open.** No fix was tried. The second could be mended by taking no silent newcomer at the cost of the reserve, but each change to that rule has brought a new way to get stuck. The first would stay.
 
+**What is left.** A blackout within seconds of `recover` stops the cluster again, if a few peers stay away. **Meanwhile.** Start those peers, or run `recover` again.
+
 **Tests.** `test_blackout_after_recover.py`, which is expected to fail.

@@ -38,6 +38,18 @@ def recover_without_logs(cluster: Cluster, lost: list[int], restarted: list[int]
     return str(cluster.command("recover", "--accept-loss", "--peer", cluster.peers[restarted[0]]["http"]))
 
 
+def start_without_its_log(cluster: Cluster, peer: int, shelf: Path) -> None:
+    """A purge ends the search for given-up rows only when no peer is silent. The log stays as it is, for `put_log_back`."""
+    Path(cluster.peers[peer]["dir"], "catalog").rename(shelf / "catalog")
+    cluster.restart(peer)
+    await_search(cluster)
+
+
+def put_log_back(cluster: Cluster, peer: int, shelf: Path) -> None:
+    shutil.rmtree(catalog := Path(cluster.peers[peer]["dir"], "catalog"))
+    (shelf / "catalog").rename(catalog)
+
+
 class LostEnd:
     """Everything that is committed from now on will be given up."""
 

@@ -1,7 +1,6 @@
-"""Files of the history that a restore abandons are refused, or else do no harm."""
+"""Files of the history that a restore abandons are set aside, or else do no harm."""
 import re
 import shutil
-import subprocess
 from pathlib import Path
 
 from cluster import eventually
@@ -34,17 +33,19 @@ def go_on_after_a_backup(start_cluster, folder):
     return cluster
 
 
-def test_a_peer_refuses_a_backup_among_later_files_and_says_what_to_do(start_cluster, tmp_path):
+def test_peers_start_from_backups_among_later_files_and_set_those_aside(start_cluster, tmp_path):
     cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
-    shutil.copytree(tmp_path / "backup/p3", cluster.peers[3]["dir"], dirs_exist_ok=True)
-
-    ended = subprocess.run(cluster.peers[3]["argv"], capture_output=True, text=True, timeout=60, check=False)
-
-    assert ended.returncode == 1
-    assert "empty that directory" in ended.stderr
-    put_back(cluster, tmp_path / "backup", ALL)
     cluster.restart(*ALL)
-    assert outcome(cluster, TOTALS) == [[30, 1]]
+    append(cluster, 5, 1000)
+    cluster.kill(*ALL)
+    for peer in ALL:
+        shutil.copytree(tmp_path / f"backup/p{peer}", cluster.peers[peer]["dir"], dirs_exist_ok=True)
+
+    cluster.restart(*ALL)
+
+    assert all(any(Path(peer["dir"]).glob("set-aside/later/log/*")) for peer in cluster.peers)
+    append(cluster, 5, 2)
+    assert outcome(cluster, TOTALS) == [[35, 2]]
 
 
 def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path):

@@ -3,10 +3,11 @@ import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, files, given_up, recover_without_logs, voters_now
 
 from cluster import eventually
+from recovery.lost_end import put_log_back, start_without_its_log
 
 
 @pytest.mark.parametrize("purged", [False, True], ids=["in_the_trash", "purged"])
-def test_it_keeps_what_the_first_kept(start_cluster, purged):
+def test_it_keeps_what_the_first_kept(start_cluster, tmp_path, purged):
     cluster = start_cluster(peers=22, flags=["--stripe-rows", 10, *PATIENT])
     append = lambda value, rows: eventually(lambda: cluster.append("t", "a,b,c\n" + f"{value},1,1\n" * rows, producer="p", sequence=value), "a reply")
     census = lambda table: by_every_route(cluster, f"SELECT a, count(*) FROM {table} GROUP BY 1 ORDER BY 1")
@@ -23,13 +24,17 @@ def test_it_keeps_what_the_first_kept(start_cluster, purged):
     cluster.kill(away)
     end.recover()
     if purged:
+        start_without_its_log(cluster, away, tmp_path)
         ask(cluster, "PURGE TRASH")
         left = lambda peer: len(files(cluster, peer, "fragments/*") + files(cluster, peer, "log/*"))
         eventually(lambda: max(map(left, cluster.healthy())) == 1, "the members to delete what was given up")
     eventually(lambda: len(voters_now(cluster)) == 13 and cluster.status()["catalog"]["complete"], "new voters")
 
-    voters = voters_now(cluster)
+    voters = [voter for voter in voters_now(cluster) if voter != away]
     cluster.kill(*voters)
+    if purged:
+        cluster.kill(away)
+        put_log_back(cluster, away, tmp_path)
     recover_without_logs(cluster, voters, [away, *voters])
     await_search(cluster)
     cluster.await_whole()

@@ -2,6 +2,8 @@
 import json
 
 from cluster import eventually, refused
+from installation import within
+from known_issues import open_bug
 from recovery.lost_end import PATIENT, LostEnd, files
 
 
@@ -17,3 +19,19 @@ def test_only_the_revoked_token_is_lost_with_the_end_of_the_log(start_cluster):
 
     assert eventually(lambda: cluster.ask("SELECT 1", token=stayer), "a reply")["rows"] == [[1]]
     assert refused(eventually, lambda: cluster.ask("SELECT 1", token=leaver), "a reply").code == "unauthorized"
+
+
+@open_bug(1101)
+def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluster):
+    cluster = start_cluster(flags=PATIENT)
+    cluster.request("/v1/tokens", json.dumps({"name": "leaver", "role": "read"}))
+    end = LostEnd(cluster)
+    cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
+    cluster.request("/v1/tokens", json.dumps({"name": "later", "role": "read"}))
+    eventually(lambda: any(b"later" in file.read_bytes() for file in files(cluster, end.others[0], "catalog/tokens")), "the list to be saved")
+    cluster.kill(*end.others)
+
+    end.recover()
+    cluster.restart(*end.others)
+
+    assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))
