@@ -4,11 +4,13 @@ There are backups of Monday and of Tuesday. The cluster goes back to Monday's, a
 Each test takes about two minutes. With 1,500 stripes, about one run in 130 misses the fault.
 """
 import concurrent.futures
+import os
 
 import pytest
 
-from cluster import eventually
+from cluster import Cluster, eventually
 from installation import within
+from known_issues import open_bug
 from operator_tools import PATIENT, await_calm, copy_out, put_back, run
 from recovery.lost_end import files, voters_now
 
@@ -75,3 +77,23 @@ def test_one_peer_was_off_during_the_restore(start_cluster, tmp_path, emptied):
     assert within(300, lambda: cluster.status()["groups"] == 1), "the detours are folded back"
 
     check(cluster)
+
+
+@open_bug(1032, every_time=False)
+@pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
+def test_one_disk_is_put_back_to_a_history_that_was_abandoned_before_the_upgrade(binary, tmp_path):
+    with Cluster(os.environ["SHARDCOUNT_VERSION_2"], tmp_path / "cluster", flags=FLAGS) as cluster:
+        peers, _ = live_until_tuesday(cluster, tmp_path)
+        copy_out(cluster, tmp_path / "tuesday", [3])
+        put_back(cluster, tmp_path / "monday", peers)
+        cluster.restart(*peers)
+        await_calm(cluster)
+        load(cluster, 1)
+
+        cluster.kill(*peers)
+        put_back(cluster, tmp_path / "tuesday", [3])
+        for peer in cluster.peers:
+            peer["argv"][0] = str(binary)
+        cluster.restart(*peers)
+
+        check(cluster)

@@ -15,7 +15,7 @@ def rows(days_ago):
     return "ts,n\n" + f"{then:%F %T},1\n" * 10
 
 
-@pytest.mark.parametrize("dropped", [pytest.param(True, id="in-the-trash", marks=open_bug(1085)), pytest.param(False, id="control")])
+@pytest.mark.parametrize("dropped", [pytest.param(True, id="in-the-trash"), pytest.param(False, id="control")])
 def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
     cluster = start_cluster(flags=[*PATIENT, "--stripe-rows", 10])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")

@@ -2,8 +2,9 @@
 import pytest
 
 from cluster import eventually
+from known_issues import open_bug
 from operator_tools import PATIENT, LostEnd, await_search, outcome, replace, run
-from recovery.lost_end import recover_without_logs, voters_now
+from recovery.lost_end import await_sealed, cells_now, files, recover_without_logs, voters_now
 
 
 @pytest.mark.parametrize("checkpoint", [pytest.param(True, id="from-a-checkpoint"), pytest.param(False, id="control-from-a-log")])
@@ -38,3 +39,29 @@ def test_it_keeps_what_the_first_recovery_kept(start_cluster, checkpoint):
 
     print(cluster.status()["trash"])
     assert answers() == [[["kept"]], "unknown_table"]
+
+
+@open_bug(1059, every_time=False)
+def test_it_gives_the_same_appends_up_in_a_cell_that_has_no_note_of_the_first(start_cluster):
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--cell-size", 14, "--stripe-rows", 10])
+    cell = cells_now(cluster)[1]
+    run(cluster, "CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n" + "1,1\n" * 4, peer=cell[0])
+    end = LostEnd(cluster)
+    cluster.deliver("t", "a,b\n" + "2,2\n" * 6, peer=cell[0])
+    await_sealed(cluster)
+    cluster.kill(end.voters[-1])
+    [away] = eventually(lambda: set(voters_now(cluster)) - set(end.voters), "a new voter")
+    cluster.restart(end.voters[-1])
+    cluster.kill(away)
+    end.recover()
+    eventually(lambda: len(voters_now(cluster)) == 13 and cluster.status()["catalog"]["complete"], "new voters")
+
+    stopped = sorted({*voters_now(cluster), *cell} - {away})
+    cluster.kill(*stopped)
+    for note in [note for peer in cell for note in files(cluster, peer, "recovery/note")]:
+        note.unlink()
+    recover_without_logs(cluster, stopped, [away, *stopped])
+    await_search(cluster)
+
+    assert outcome(cluster, "SELECT count(*) FROM t") == [[4]]

@@ -129,7 +129,8 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
-    let disk = OwnedDisk::new(host.disk().clone(), Owner { cluster: file.peer.cluster, peer: file.peer.id.0 });
+    let disk =
+        OwnedDisk::new(host.disk().clone(), Owner { cluster: file.peer.cluster, peer: file.peer.id.0 });
     let starts = Starts::check(&disk).with_context(|| format!("cannot use {}", file.dir.display()))?;
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     // Only now, since a peer that refuses its files changes none.

@@ -46,10 +46,10 @@ pub use definitions::Definition;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
 pub use owned::{OwnedDisk, Owner};
-pub use starts::Starts;
 pub use room::{check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
+pub use starts::Starts;
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;

@@ -38,10 +38,12 @@ impl Starts {
     /// Comes before any other file is read. It moves the later files to `set-aside/later/`, and fails if it cannot tell them.
     pub fn check(disk: &dyn Disk) -> io::Result<Starts> {
         let listed = files::read(disk, LIST).unwrap_or_default().pop().unwrap_or_default();
-        let names_in = |dir| disk.list(dir).unwrap_or_default().into_iter().map(move |it| format!("{dir}/{it}"));
+        let names_in =
+            |dir| disk.list(dir).unwrap_or_default().into_iter().map(move |it| format!("{dir}/{it}"));
         let mut this =
             Start { after: listed.last().copied(), found: WATCHED.into_iter().flat_map(names_in).collect() };
-        let later = Vec::from_iter(named(disk).filter(|id| !listed.contains(id)).filter_map(|id| read(disk, id)));
+        let later =
+            Vec::from_iter(named(disk).filter(|id| !listed.contains(id)).filter_map(|id| read(disk, id)));
         if listed.is_empty() || later.is_empty() {
             return Ok(Starts { listed, this });
         }
@@ -53,7 +55,9 @@ impl Starts {
             disk.rename(name, &format!("{SET_ASIDE}/later/{name}"))?;
             disk.sync_dir(name.split('/').next().unwrap_or_default())?;
         }
-        tracing::warn!("a backup was copied over later files; those are in {SET_ASIDE}/later, and may be deleted");
+        tracing::warn!(
+            "a backup was copied over later files; those are in {SET_ASIDE}/later, and may be deleted"
+        );
         this.found.retain(|name| next.found.contains(name));
         Ok(Starts { listed, this })
     }
@@ -109,7 +113,8 @@ mod tests {
     fn just_the_files_that_came_after_a_backup_are_set_aside() -> io::Result<()> {
         let root = tempfile::tempdir()?;
         let (disk, list) = (host::LocalDisk::new(root.path()), root.path().join(LIST.name));
-        let run = |id: u64| Starts::check(&disk)?.add(&disk, id).and_then(|()| disk.create(&format!("log/{id}")));
+        let run =
+            |id: u64| Starts::check(&disk)?.add(&disk, id).and_then(|()| disk.create(&format!("log/{id}")));
         run(1)?;
         let backup = fs::read(&list)?;
         run(2)?;

@@ -72,10 +72,8 @@ impl Deleted {
         }
     }
 
-    /// Makes the recovered `state` forget the same. A floor holds only for a table that still has its time column.
-    pub fn repeat_in(mut self, state: &mut State) {
-        self.floors
-            .retain(|(table, _)| state.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
+    /// Makes the recovered `state` forget the same.
+    pub fn repeat_in(self, state: &mut State) {
         self.floors.into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
         self.purged.into_iter().for_each(|table| state.keep_purged(table));
     }
@@ -226,7 +224,9 @@ impl Recovery {
         kept: EntryId,
         peers: impl Iterator<Item = PeerId>,
     ) -> Deleted {
-        let trash = state.common.trash.keys().chain(state.common.tables.keys()).copied().collect();
+        // A look-up table's id also goes when a replaced version is purged, and its views must then stay.
+        let logs = state.common.tables.values().filter(|it| !it.schema.is_lookup()).map(|it| it.id);
+        let trash = state.common.trash.keys().copied().chain(logs).collect();
         Deleted::beyond_repair(self.ask_all(peers, TellDeleted { kept, trash }).await)
     }
 }

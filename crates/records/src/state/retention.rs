@@ -123,13 +123,23 @@ impl State {
     }
 
     /// Follows [`Self::skip`], for a floor that a lost entry had set. The stripes under it are forgotten later, as usual.
+    /// It holds only for a table that still has its time column.
     pub fn keep_floor(&mut self, table: TableId, floor: Floor) {
-        let Ok(mut retention) = self.retention(table) else { return };
+        let trashed = self.common.trash.get(&table);
+        let definition = self.common.tables.get(&table).or(trashed.map(|it| &it.table));
+        if definition.is_none_or(|it| it.schema.time().is_none()) {
+            return;
+        }
+        let kept = trashed.map_or(self.common.retentions.get(&table), |it| it.retention.as_ref());
+        let mut retention = kept.cloned().unwrap_or_default();
         if floor.time > retention.horizon() {
             self.move_horizon(table, &mut retention, floor.expired_by, floor.time);
         }
         retention.raise_floor(floor.time);
-        self.common.retentions.insert(table, retention);
+        match self.common.trash.get_mut(&table) {
+            Some(trashed) => trashed.retention = Some(retention),
+            None => drop(self.common.retentions.insert(table, retention)),
+        }
     }
 
     pub(super) fn delete_expired(
