@@ -24,6 +24,7 @@ mod sealed;
 mod segment;
 mod spent;
 mod staging;
+mod starts;
 mod strays;
 mod verify;
 mod whole;
@@ -48,6 +49,7 @@ pub use owned::{OwnedDisk, Owner};
 pub use room::{check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
+pub use starts::Starts;
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;
