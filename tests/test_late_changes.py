@@ -136,7 +136,7 @@ def test_nor_does_an_order_whose_body_ends_well_after_a_pause(start_cluster):
     cluster = start_cluster(peers=18)
     paused, = cluster.most_dispensable(1)
     cluster.ask(TABLE.format("t"), peer=paused)
-    path, body = "/v1/tables/t/producers/forget", json.dumps({"prefix": "sender"}).encode()
+    path, body = "/v1/tables/t/producers/forget", json.dumps({"prefix": "sender", "as_of": cluster.ask("SELECT 1")["snapshot"]}).encode()
     append = lambda: cluster.append("t", "ts,n\n2027-01-01 00:00:00,5\n", producer="sender", sequence=1)
     with contextlib.closing(http.client.HTTPConnection(cluster.peers[paused]["http"], timeout=PATIENCE)) as link:
         link.request("POST", path, None, {"Authorization": f"Bearer {cluster.token}", "Content-Length": len(body), "Expect": "100-continue"})

@@ -14,7 +14,7 @@ def test_long_commands_leave_the_log_and_a_voter_that_missed_them_catches_up(sta
     cluster.await_whole()
     catalog = cluster.status()["catalog"]
     paused = next(int(voter[1:]) for voter in catalog["voters"] if voter != catalog["leader"])
-    body, asked = json.dumps({"prefix": "x" * 500_000}), (paused + 1) % 14
+    body, asked = json.dumps({"prefix": "x" * 500_000, "as_of": 1}), (paused + 1) % 14
 
     def forget(_):
         eventually(lambda: cluster.request("/v1/tables/t/producers/forget", body, peer=asked), "a reply")

@@ -1,8 +1,6 @@
 # 1002. `ignore=*` dropped the values of a column that was just added
 
-**Fixed.**
-
-**How it showed.** An independent tester of the listeners added a column at one peer, and sent a row with it to another. The row was acknowledged, and the column was NULL.
+**Fixed.** An independent tester of the listeners added a column at one peer, and sent a row with it to another. The row was acknowledged, and the column was NULL.
 
 **Cause.** A small body is read by the table that its peer last heard of, and the catalog is asked only if that fails. With `*` an unknown name is no failure.
 

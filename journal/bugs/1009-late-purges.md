@@ -1,14 +1,13 @@
 # 1009. A late purge or shorter retention destroyed later rows
 
-**Partly fixed.** No late purge destroys later rows. A late shorter retention without a date can still pass.
-
-**How it showed.** Reviews of the project's documents and of its journal sent `DROP TABLE ... PURGE` on a proxy's used connection, twice, or after a minute. The next table of the name was gone. An independent tester of the clients did the same to a table that `load --replace` had filled.
+**Partly fixed.** No late purge destroys later rows. A late shorter retention without a date can still pass. Reviews of the project's documents and of its journal sent `DROP TABLE ... PURGE` on a proxy's used connection, twice, or after a minute. The next table of the name was gone. An independent tester of the clients did the same to a table that `load --replace` had filled.
 
 **Cause.** The age of a request was guessed from its connection. A late request has the bytes of a new one.
 
 **Fix.** Purges and `RESUME EXPIRY` [must name a snapshot](../naming-a-snapshot.md). Over HTTP a query's reply no longer dates a later change, and a connection's first shorter retention counts as of any age. From version 3, a replacement guards its table against a late plain drop.
+No more is possible: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes.
 
-**What is left.** The interface offers `DROP TABLE` and a retention without a date, so those can be refused only once. A second late copy passes, and so does one on a connection that has just carried another change. The trash keeps the rows for a day.
+**What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
 
 **Cost.** A purge by curl or psql takes two requests. So does shortening a retention by curl, however old the longer one is.
 

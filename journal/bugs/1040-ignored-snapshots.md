@@ -1,8 +1,6 @@
 # 1040. A snapshot or a table's id that was asked for was ignored
 
-**Fixed.**
-
-**How it showed.** Independent testers of the clients and of the promises pinned a snapshot by `set_config`, by `/v1/sql?snapshot=N`, and before `CREATE TABLE AS`. Each read the latest. A fence ignored `table_id` in its URL.
+**Fixed.** Independent testers of the clients and of the promises pinned a snapshot by `set_config`, by `/v1/sql?snapshot=N`, and before `CREATE TABLE AS`. Each read the latest. A fence ignored `table_id` in its URL.
 
 **Cause.** Only appends read their URL's parameters. `set_config` accepted the value that `SHOW` gave. The PostgreSQL port passed its pin on only with queries.
 

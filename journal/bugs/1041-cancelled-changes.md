@@ -1,8 +1,6 @@
 # 1041. A change that was called cancelled or killed took effect
 
-**Fixed.**
-
-**How it showed.** Independent testers of the clients and of the core stopped statements while their commits were on the way. About a third of the `INSERT`s were stored.
+**Fixed.** Independent testers of the clients and of the core stopped statements while their commits were on the way. About a third of the `INSERT`s were stored.
 
 **Cause.** Stopping dropped the statement's future at any point.
 

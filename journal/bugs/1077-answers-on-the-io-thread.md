@@ -1,8 +1,6 @@
 # 1077. One statement froze its root, and the shell took it to more peers
 
-**Fixed.**
-
-**How it showed.** An independent tester of overload asked for 99 percentiles of 400,000 groups. A ping took 13 s. A million long numerics took 980 MiB.
+**Fixed.** An independent tester of overload asked for 99 percentiles of 400,000 groups. A ping took 13 s. A million long numerics took 980 MiB.
 
 **Cause.** A page's columns and an answer's types were made on the I/O thread, where no checkpoint fails. The client counted only broken connections against a statement.
 

@@ -1,4 +1,4 @@
-"""A table is dropped, made again, and given the same rows. Only what looks just like a late copy must be sent twice."""
+"""A table is dropped, made again, and given the same rows. Only what may be a late copy must be sent twice."""
 import contextlib
 import http.client
 import json
@@ -6,6 +6,7 @@ import json
 import pytest
 
 from cluster import CSV, PATIENCE, refused
+from core_tools import attempt
 
 CREATE = "CREATE TABLE {} (ts TIMESTAMP, v INT)"
 
@@ -18,8 +19,24 @@ def twice(cluster, table, load):
     return cluster.rows(f"SELECT sum(v) FROM {table}")
 
 
-def test_a_producer_sends_all_its_appends_again(cluster):
-    assert twice(cluster, "several", lambda: [cluster.append("several", f"v\n{n}\n", producer="p", sequence=n) for n in (1, 2, 3)]) == [[6]]
+def test_a_producer_sends_all_its_appends_again_and_only_the_first_twice(cluster):
+    doubted = []
+
+    def load():
+        for n in 1, 2, 3:
+            if attempt(cluster.append, "several", f"v\n{n}\n", producer="p", sequence=n, peer=0) == "overloaded":
+                doubted.append(n)
+                cluster.append("several", f"v\n{n}\n", producer="p", sequence=n, peer=0)
+
+    assert (twice(cluster, "several", load), doubted) == ([[6]], [1])
+
+
+def test_late_copies_of_all_appends_are_refused(cluster):
+    def load():
+        for n in 3, 1, 5, 2:
+            attempt(cluster.append, "each", f"v\n{n}\n", producer="p", sequence=n, peer=0)
+
+    assert twice(cluster, "each", load) == [[None]]
 
 
 def test_an_append_without_a_producer_is_stored_at_once(cluster):

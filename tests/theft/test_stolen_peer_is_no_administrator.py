@@ -36,7 +36,7 @@ def test_a_root_token_that_only_one_peer_knows_changes_nothing(start_cluster):
                   "UNDROP TABLE dropped", "CREATE TABLE more (a INT, b INT)", "CREATE VIEW v AS SELECT count(*) FROM kept"]
     requests = [("/v1/sql", {"sql": sql}) for sql in statements] + [
         ("/v1/tokens", {"name": "thief", "role": "admin"}), ("/v1/tokens/revoke", {"name": "analyst"}), ("/v1/peers/p1/revoke", {}),
-        ("/v1/peers/p1/drain", {}), ("/v1/tables/kept/producers/forget", {"prefix": "a"}), ("/v1/upgrade/finalize", {"version": 2})]
+        ("/v1/peers/p1/drain", {}), ("/v1/tables/kept/producers/forget", {"prefix": "a", "as_of": 1}), ("/v1/upgrade/finalize", {"version": 2})]
     for path, body in requests:
         def final_code(path=path, body=body):
             code = refused(cluster.request, path, json.dumps(body), **thief).code

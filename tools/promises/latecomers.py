@@ -270,11 +270,11 @@ def late_orders(n):
         table, (name, _) = next(NAMES), n.token("read")
         sql(n, CREATE.format(t=table))
         path = f"/v1/tables/{table}/rows?producer=sender&sequence="
-        n.settle(path + "1", row(1))
+        forget = {"prefix": "sender", "as_of": n.settle(path + "1", row(1))["body"]["snapshot"]}
         n.rest(1.2, 1.5)
         peers, sent = hinder(n, way)
         kept, = n.some(1, but=peers)
-        orders = {"/v1/tokens/revoke": {"name": name}, f"/v1/peers/{kept}/drain": {}, f"/v1/tables/{table}/producers/forget": {"prefix": "sender"}}
+        orders = {"/v1/tokens/revoke": {"name": name}, f"/v1/peers/{kept}/drain": {}, f"/v1/tables/{table}/producers/forget": forget}
         if sent != "all":  # a drain has no body to wait for
             del orders[f"/v1/peers/{kept}/drain"]
         held = [Held(n, peer, *order, sent) for peer, order in zip(peers, orders.items())]

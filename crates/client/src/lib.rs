@@ -235,7 +235,14 @@ impl Client {
     /// Returns how many were forgotten.
     pub async fn forget_producers(&self, table: &str, prefix: &str) -> Result<u64, Failure> {
         let path = format!("/v1/tables/{}/producers/forget", escape(table));
-        field(self.post_once(&path, &json!({ "prefix": prefix })).await?, "forgotten")
+        // Peers of version 2 do not know `as_of`, so it is sent only when asked for.
+        let reply = match self.post_once(&path, &json!({ "prefix": prefix })).await {
+            Err(Failure::Refused { latest: Some(as_of), .. }) => {
+                self.post_once(&path, &json!({"prefix": prefix, "as_of": as_of})).await
+            }
+            reply => reply,
+        };
+        field(reply?, "forgotten")
     }
 
     async fn send<T: DeserializeOwned>(&self, request: &Request) -> (Result<T, Failure>, Attempts) {

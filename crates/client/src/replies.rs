@@ -113,7 +113,7 @@ pub enum Failure {
         status: u16,
         code: String,
         message: String,
-        /// With `stale_sequence`, the producer's latest.
+        /// With `stale_sequence`, the producer's latest. For a request that must name a snapshot, the latest of those.
         latest: Option<u64>,
         /// With `range_unavailable`, whether the rows are gone for good.
         expired: bool,
@@ -146,7 +146,13 @@ impl Failure {
         let message = ranges.fold(message, |message, range| message + "\n  " + &range);
         let code = field("code").unwrap_or_else(|| format!("HTTP {status}"));
         let expired = error["ranges"][0]["expired"] == true;
-        Failure::Refused { status, code, message, latest: error["latest"].as_u64(), expired }
+        Failure::Refused {
+            status,
+            code,
+            message,
+            latest: error["latest"].as_u64().or(error["as_of"].as_u64()),
+            expired,
+        }
     }
 
     /// For a statement that changes something.

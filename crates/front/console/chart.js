@@ -67,7 +67,7 @@ function bars(rows, keys, measure) {
 function lines(rows, keys, time, measure) {
   const series = new Map();
   const others = keys.filter((place) => place !== time);
-  for (const row of rows.slice(0, MAX_POINTS)) {
+  for (const row of rows) {
     const [name, point] = [nameOf(row, others), { x: Date.parse(row[time]), y: height(row[measure]) }];
     if (Number.isNaN(point.x)) continue;
     if (!series.has(name)) series.set(name, { label: clipped(name, MAX_LABEL_LENGTH), data: [], peak: 0 });
@@ -77,11 +77,18 @@ function lines(rows, keys, time, measure) {
   }
   const datasets = [...series.values()].sort((a, b) => b.peak - a.peak).slice(0, COLORS.length);
   for (const line of datasets) {
-    line.data.sort((a, b) => a.x - b.x);
+    line.data = thinned(line.data.sort((a, b) => a.x - b.x), MAX_POINTS / datasets.length);
     line.pointRadius = line.data.length > 40 ? 0 : 2;
   }
   const times = datasets.flatMap(({ data }) => data.map(({ x }) => x));
   return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times)) };
+}
+
+/** At most `most` of the points: the highest of each run, so that no peak is lost. */
+function thinned(points, most) {
+  const length = Math.ceil(points.length / most);
+  const highest = (run) => run.reduce((a, b) => (Math.abs(b.y) > Math.abs(a.y) ? b : a));
+  return Array.from({ length: Math.ceil(points.length / length) }, (_, run) => highest(points.slice(run * length, (run + 1) * length)));
 }
 
 const inUtc = (time) => new Date(time).toISOString().replace("T", " ");

@@ -75,7 +75,7 @@ pub(crate) struct Asked {
     pub secret: Secret,
 }
 
-/// Who asks for a change of members, tokens or producers, and when that request began to arrive.
+/// Who asks for a change of members, tokens or drafts, and when that request began to arrive.
 #[derive(Clone, Copy, Debug)]
 pub struct Order {
     pub permit: Permit,
@@ -166,9 +166,14 @@ impl Peer {
 
     /// Like [`Self::administer`], and gives what [`Self::change`] needs.
     pub(crate) async fn begin_change(&self, Order { permit, arrival }: Order) -> Result<Asked, Error> {
+        Ok(permit.asked_at(self.asked_at(arrival, self.begin_dated_change(permit).await?)))
+    }
+
+    /// For a change that says when it was asked for. Gives the latest snapshot.
+    pub(crate) async fn begin_dated_change(&self, permit: Permit) -> Result<Snapshot, Error> {
         permit.require(Role::Admin)?;
-        let asked = self.asked_at(arrival, self.catch_up().await?);
-        self.confirm(permit).map(|()| permit.asked_at(asked))
+        let latest = self.catch_up().await?;
+        self.confirm(permit).map(|()| latest)
     }
 
     /// Checks the token again, in a view that has every revocation answered so far.

@@ -96,13 +96,13 @@ pub enum Error {
     )]
     MayBeLate,
     #[error(
-        "nothing was stored, since a table of this name that was just dropped had this very append; send it again, or add table_id, if it is meant for the new table"
+        "nothing was stored, since a table of this name that was just dropped may have had this very append; send it again, or add table_id, if it is meant for the new table"
     )]
     MayBeForDroppedTable,
     #[error(
-        "this cannot be undone, so it must name what it is meant for, and nothing was done; to mean what there is now, end the statement with AS OF {latest}"
+        "this cannot be undone, so it must name what it is meant for, and nothing was done; to mean what there is now, {how} {latest}"
     )]
-    NeedsDate { latest: u64 },
+    NeedsDate { latest: u64, how: &'static str },
 }
 
 impl Error {

@@ -61,8 +61,14 @@ impl Told {
     /// When one of its tables next got a column.
     fn next_column(&self, view: &View, after: Snapshot) -> Option<Snapshot> {
         let tables = self.tables.iter().filter_map(|(_, table)| table.as_deref());
-        tables.filter_map(|table| view.columns_added_after(table, after).first().copied()).min()
+        tables.filter_map(|table| added_after(view, table, after).next()).min()
     }
+}
+
+/// When the table, and then the versions that have replaced it, got each column that `snapshot` lacks.
+fn added_after(view: &View, table: &Table, snapshot: Snapshot) -> impl Iterator<Item = Snapshot> {
+    let later = view.dates_of_later_columns(table).into_iter().filter(move |&added| added > snapshot);
+    view.columns_added_after(table, snapshot).iter().copied().chain(later)
 }
 
 /// A view as the planner sees it.
@@ -96,7 +102,11 @@ impl Tables for Noting {
     }
 
     fn hidden_columns(&self, table: &Table) -> usize {
-        self.view.columns_added_after(table, self.columns_of).len()
+        added_after(&self.view, table, self.columns_of).count()
+    }
+
+    fn later_columns(&self, table: &Table) -> &[layout::Column] {
+        self.view.later_columns(table)
     }
 
     fn id_in_views(&self, table: &Table) -> layout::TableId {

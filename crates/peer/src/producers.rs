@@ -1,10 +1,10 @@
 //! Fencing a producer's earlier runs, and freeing the catalog's room for producers.
 
 use catalog::{Command, Fenced, Outcome};
-use layout::TableId;
+use layout::{Snapshot, Table, TableId};
 
 use crate::append::{error_of, is_of_a_listener};
-use crate::{Error, Order, Peer, Permit, Role};
+use crate::{Error, Peer, Permit, Role};
 
 impl Peer {
     /// From now on no append of this producer commits under a lower generation. Returns what has been committed by then.
@@ -24,20 +24,42 @@ impl Peer {
         if is_of_a_listener(&producer) {
             return Err(Error::ForeignProducer);
         }
-        let fence =
-            Command::Fence { table: table.id, producer, generation, author: self.author_of(Some(permit)) };
+        self.raise_generation(&table, producer, generation, Some(permit)).await
+    }
+
+    /// With the generation 0, it only reads the producer's record.
+    pub(crate) async fn raise_generation(
+        &self,
+        table: &Table,
+        producer: String,
+        generation: u64,
+        permit: Option<Permit>,
+    ) -> Result<Fenced, Error> {
+        let fence = Command::Fence { table: table.id, producer, generation, author: self.author_of(permit) };
         match self.0.catalog.propose(fence).await? {
             (_, Outcome::Fenced(fenced)) => Ok(fenced),
-            (_, Outcome::Refused(refusal)) => Err(error_of(refusal, &table).unwrap_or(Error::NoQuorum)),
+            (_, Outcome::Refused(refusal)) => Err(error_of(refusal, table).unwrap_or(Error::NoQuorum)),
             (_, other) => unreachable!("a fence gave {other:?}"),
         }
     }
 
     /// Forgets the table's producers whose names begin with `prefix`, and says how many there were. A retry by one of
-    /// them would be stored a second time, so only an administrator may ask for this.
-    pub async fn forget_producers(&self, order: Order, table: &str, prefix: String) -> Result<u64, Error> {
-        let asked = self.begin_change(order).await?;
+    /// them would be stored a second time, so only an administrator may ask for this, and must name a snapshot. Producers
+    /// that have appended since `as_of` are spared.
+    pub async fn forget_producers(
+        &self,
+        permit: Permit,
+        table: &str,
+        prefix: String,
+        as_of: Option<Snapshot>,
+    ) -> Result<u64, Error> {
+        let latest = self.begin_dated_change(permit).await?;
         let id = self.table(table).await?.id;
+        let asked = match as_of {
+            None => return Err(Error::NeedsDate { latest: latest.0, how: "give the key as_of, with" }),
+            Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at.0, latest: latest.0 }),
+            Some(at) => permit.asked_at(at),
+        };
         match self.change(asked, Command::ForgetProducers { table: id, prefix }).await? {
             (_, Outcome::Forgot(count)) => Ok(count),
             _ => Err(Error::UnknownTable(table.into())),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Cause, Command, Outcome, Refusal, View, draft_name};
+use catalog::{Command, Outcome, Refusal, draft_name};
 use layout::{Snapshot, Table, TableId};
 use sql::Mistake;
 
@@ -11,15 +11,6 @@ use crate::{Error, Order, Peer};
 
 fn read_by_a_view(table: &Table) -> Error {
     Error::Mistaken(Mistake::HasDependents, format!("a view reads {}; drop it first", draft_name(table.id)))
-}
-
-/// When a draft took the place of the table with this name, if it has.
-fn replaced_at(view: &View, name: &str, draft: TableId) -> Option<Snapshot> {
-    let (table, since) = (view.table(name)?.id, view.defined_since(draft));
-    // A table that was made under its name never was a draft, and has sent no version to the trash.
-    let mut versions =
-        view.trash().filter(|it| it.cause == Cause::Replaced && view.heir_of(it.table.id) == table);
-    (view.heir_of(draft) == table && versions.any(|version| version.at == since)).then_some(since)
 }
 
 impl Peer {
@@ -66,7 +57,7 @@ impl Peer {
             self.change(asked, Command::Replace { table: table.id, draft, rows }).await?;
         let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
         if refusal == Refusal::UnknownTable
-            && let Some(earlier) = replaced_at(&*self.0.catalog.view_at(snapshot, None).await?, name, draft)
+            && let Some(earlier) = self.0.catalog.view_at(snapshot, None).await?.replaced_at(name, draft)
         {
             return Ok(earlier);
         }

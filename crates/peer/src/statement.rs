@@ -231,9 +231,17 @@ impl Peer {
             return Err(Error::LostSnapshot(snapshot.0));
         }
         told.check_dates(&view, snapshot)?;
-        let statement = statement?;
-        let date = as_of.map(Snapshot).into_iter().chain(options.once.map(|ticket| ticket.after)).min();
         let may_change = permit.require(Role::Admin).is_ok() && at.is_none();
+        let request =
+            |asked| store::Request { permit, text: &text, options, start, asked, snapshot, view: &view };
+        let statement = match statement {
+            Err(error) if may_change => {
+                let first = Box::pin(self.recall_insert(request(permit.asked_at(told_first)))).await?;
+                return first.ok_or(error.into());
+            }
+            statement => statement?,
+        };
+        let date = as_of.map(Snapshot).into_iter().chain(options.once.map(|ticket| ticket.after)).min();
         // A snapshot that is still to come would name whatever there is by then.
         if let Some(date) =
             date.filter(|&date| date > latest && (as_of.is_some() || late::is_final(&statement)))
@@ -241,7 +249,7 @@ impl Peer {
             return Err(Error::UnknownSnapshot { asked: date.0, latest: latest.0 });
         }
         if may_change && date.is_none() && late::is_final(&statement) {
-            return Err(Error::NeedsDate { latest: latest.0 });
+            return Err(Error::NeedsDate { latest: latest.0, how: "end the statement with AS OF" });
         }
         let undated = late::undated(&statement, &view).filter(|_| date.is_none());
         let (asked, sent_after) = match (date, &undated) {
@@ -282,11 +290,7 @@ impl Peer {
             Statement::Store(store) if options.is_pinned && store.reads_tables() => Err(Error::Unsupported(
                 "only the latest snapshot's answer can be stored; RESET shardcount.snapshot, or end the transaction".into(),
             )),
-            Statement::Store(store) => {
-                let request =
-                    store::Request { permit, text: &text, options, start, asked, snapshot, view: &view };
-                Box::pin(self.store(store, request)).await
-            }
+            Statement::Store(store) => Box::pin(self.store(store, request(asked))).await,
             _ if let Err(error) = self.check_still_wanted(options, start, true).await => Err(error),
             Statement::CreateTable { name, schema, plain, if_not_exists } => Ok(Answer::done(
                 self.create_table(asked, name, schema, plain, if_not_exists).await?,

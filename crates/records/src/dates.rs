@@ -161,6 +161,12 @@ impl Past {
         }
     }
 
+    /// The names that a table has had and given up, each with the first snapshot at which it no longer had it.
+    pub fn names_of(&self, id: TableId) -> impl Iterator<Item = (&Table, Snapshot)> {
+        let tables = self.only_listed.iter().filter_map(|former| Some((&**former.table()?, former.until)));
+        tables.filter(move |(table, _)| table.id == id)
+    }
+
     fn ended_after(&self, snapshot: Snapshot) -> impl Iterator<Item = &Former> {
         self.readable.iter().chain(&self.only_listed).filter(move |former| former.until > snapshot)
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use layout::{Snapshot, SqlView, Table, TableId};
+use layout::{Column, Snapshot, SqlView, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::dates::Dates;
@@ -73,6 +73,20 @@ impl View {
         self.trashed(table).and_then(|it| it.version.as_ref()).map_or(table, |version| version.heir)
     }
 
+    /// When `draft` took the place of the table with this name, if it has. No purge changes the answer.
+    pub fn replaced_at(&self, name: &str, draft: TableId) -> Option<Snapshot> {
+        let (table, past) = (self.table(name)?.id, &self.common.past);
+        let is_version = self.heir_of(draft) == table;
+        if let Some((_, until)) = past.names_of(draft).find(|(former, _)| is_draft(former)) {
+            return (is_version || past.names_of(draft).any(|(it, _)| it.name == name)).then_some(until);
+        }
+        // Its former name may have been forgotten. A slip takes a table's id for that of a draft that is waiting.
+        let since = self.defined_since(draft);
+        let is_no_slip = self.table(&draft_name(table)).is_none()
+            || self.common.versions_of(table).any(|version| version.at == since);
+        (is_version && since <= self.listed_since() && is_no_slip).then_some(since)
+    }
+
     /// A table that some snapshot may be asked about: one in use, or one that was replaced.
     pub fn readable_table(&self, id: TableId) -> Option<&Arc<Table>> {
         self.table_by_id(id).or_else(|| Some(&self.trashed(id).filter(|it| it.version.is_some())?.table))
@@ -88,6 +102,24 @@ impl View {
             it.table.name == table.name && (self.defined_since(it.table.id)..it.at).contains(&snapshot)
         };
         self.common.versions_of(table.id).find(had).map(|it| &it.table)
+    }
+
+    /// The columns that a replaced table's heir has beyond the table's own.
+    pub fn later_columns(&self, table: &Table) -> &[Column] {
+        let heir = self.table_by_id(self.heir_of(table.id)).filter(|heir| heir.id != table.id);
+        heir.and_then(|heir| heir.schema.columns().get(table.schema.columns().len()..)).unwrap_or_default()
+    }
+
+    /// When each of the [`Self::later_columns`] was added. A date that was purged with its version counts as the earliest possible.
+    pub fn dates_of_later_columns(&self, table: &Table) -> Vec<Snapshot> {
+        let Some(&Trashed { at: replaced, .. }) = self.trashed(table.id) else { return Vec::new() };
+        let heir = self.heir_of(table.id);
+        let versions = self.common.versions_of(heir).map(|it| &it.table).chain(self.table_by_id(heir));
+        let mut dates =
+            Vec::from_iter(versions.flat_map(|it| self.columns_added_after(it, replaced)).copied());
+        dates.resize(self.later_columns(table).len(), replaced);
+        dates.sort_unstable();
+        dates
     }
 
     /// Whether it is one of the latest versions of a table that is in use or can be brought back. Age alone does not purge those.

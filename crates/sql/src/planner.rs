@@ -15,6 +15,7 @@ use crate::above::Above;
 use crate::algebra::Names;
 use crate::bind::{Binder, Nesting, Unbound};
 use crate::context::Context;
+use crate::store::Destination;
 use crate::syntax::times_with_offsets;
 use crate::syntax::{Parsed, parse};
 use crate::typing::{Budget, is_address};
@@ -24,7 +25,12 @@ use crate::{Description, Output, Query, Session, SqlError, cut, output};
 pub trait Tables {
     fn table(&self, name: &str) -> Option<Arc<Table>>;
 
-    /// How many of a table's last columns the statement's own text does not see.
+    /// The columns that a look-up table has got since this version of it was replaced. They follow its own, and are NULL.
+    fn later_columns(&self, _table: &Table) -> &[layout::Column] {
+        &[]
+    }
+
+    /// How many of a table's last columns, the later ones counted, the statement's own text does not see.
     fn hidden_columns(&self, _table: &Table) -> usize {
         0
     }
@@ -201,6 +207,19 @@ impl Planner {
         })
     }
 
+    /// The table and the producer of an `INSERT`, even if its query can no longer be planned. They tell a retry.
+    pub fn target_of_insert(
+        &self,
+        session: &Session,
+        text: &str,
+        tables: &dyn Tables,
+    ) -> Result<Option<crate::Target>, SqlError> {
+        match parse(text, tables, session)?.0 {
+            Parsed::Store { into: Destination::Old(insertion), .. } => insertion.target(tables).map(Some),
+            _ => Ok(None),
+        }
+    }
+
     /// Binds a statement whose parameters have no values yet. It may still be refused once they have.
     pub fn describe(
         &self,
@@ -218,6 +237,8 @@ impl Planner {
         }
         let is_explained = matches!(parsed, Parsed::Explain { .. });
         let filling = if let Parsed::Store { into, .. } = &parsed { into.types(tables) } else { Vec::new() };
+        let may_be_a_retry =
+            matches!(&parsed, Parsed::Store { into: Destination::Old(it), .. } if it.producer.is_some());
         let gives_rows = !matches!(parsed, Parsed::Store { .. });
         let (Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. }) = parsed
         else {
@@ -228,7 +249,11 @@ impl Planner {
             self.binder(session, tables, now, &budget, &names, Some(unbound)).statement(query, &filling)
         };
         let mut unbound = Unbound::default();
-        let mut plan = bind(*query, &unbound)?;
+        let mut plan = match bind(*query, &unbound) {
+            // Only its run tells whether it gets this error or its first reply.
+            Err(_) if may_be_a_retry => return Ok(Description::default()),
+            plan => plan?,
+        };
         // Parsing it again is rare, where a copy would always take as much memory again.
         if let Some(corrected) = unbound.corrected()
             && let Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } =

@@ -78,7 +78,8 @@ pub async fn append(
     permit.require(Role::Append)?;
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
     let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
-    let (epoch, ignored) = (parsed(&parameters.epoch)?, parsed(&parameters.ignore)?.unwrap_or_default());
+    let (epoch, ignored) =
+        (parsed(&parameters.epoch)?, parsed::<Ignored>(&parameters.ignore)?.unwrap_or_default());
     // The same bytes are other rows if they are read otherwise.
     let how_read = [&parameters.epoch, &parameters.ignore]
         .into_iter()
@@ -115,6 +116,7 @@ pub async fn append(
             creates: None,
             last_recovery: recovered_at,
             sent_after: table_id.is_none().then_some(sent_after),
+            ignores_unknown: ignored.all_unknown,
         };
         Append { permit, format, epoch, ignored, bytes, envelope }
             .deliver(&front, admission, table, sender)
@@ -192,7 +194,7 @@ impl Append {
             && !self.ignored.all_unknown
             && sender.check(front, &known, &known).is_ok()
         {
-            match self.clone().attempt(front, &admission, &known).await {
+            match self.clone().store(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::TooLarge(_) | Error::UnknownTable(_))) => {
                     refusal = Some(error)
                 }
@@ -201,17 +203,14 @@ impl Append {
         }
         let table = front.peer.table_now(&known.name).await?;
         sender.check(front, &known, &table)?;
-        match refusal {
-            Some(error) if table.id == known.id && table.schema == known.schema => Err(error),
-            _ => self.attempt(front, &admission, &table).await,
-        }
-    }
-
-    async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let envelope = self.envelope.clone();
-        match self.store(front, admission, table).await {
+        let outcome = match refusal {
+            Some(error) if table.id == known.id && table.schema == known.schema => Err(error),
+            _ => self.store(front, &admission, &table).await,
+        };
+        match outcome {
             Err(refusal @ (Error::BadRows(_) | Error::TooLarge(_))) => {
-                front.peer.first_reply(table, &envelope).await?.ok_or(refusal)
+                front.peer.first_reply(&table, &envelope).await?.ok_or(refusal)
             }
             settled => settled,
         }

@@ -49,7 +49,7 @@ impl IntoResponse for Refusal {
         if let Error::StaleSequence { latest } = error {
             body["latest"] = latest.into();
         }
-        if let Error::NeedsDate { latest } = error {
+        if let Error::NeedsDate { latest, .. } = error {
             body["as_of"] = latest.into();
         }
         let mut response = (status(&error), Json(json!({"error": body}))).into_response();

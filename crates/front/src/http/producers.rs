@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::{MAX_PRODUCER_BYTES, TableId};
+use layout::{MAX_PRODUCER_BYTES, Snapshot, TableId};
 use peer::{Fenced, Role};
 use serde::Deserialize;
 use serde_json::json;
@@ -13,7 +13,7 @@ use serde_json::json;
 use super::access::{Reply, read, read_as};
 use super::error::Refusal;
 use super::tables::Name;
-use super::{Bearer, Front, Ordered};
+use super::{Bearer, Front};
 
 pub fn checked_name(name: String) -> Result<String, Refusal> {
     // Bytes that are not UTF-8 have all become this one character by now, which would merge names.
@@ -45,7 +45,7 @@ pub async fn fence(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name
 
 pub async fn forget(
     State(front): State<Arc<Front>>,
-    Ordered(order): Ordered,
+    Bearer(permit): Bearer,
     name: Name,
     body: Body,
 ) -> Reply {
@@ -53,9 +53,11 @@ pub async fn forget(
     #[serde(deny_unknown_fields)]
     struct Which {
         prefix: String,
+        as_of: Option<u64>,
     }
-    order.permit.require(Role::Admin)?;
-    let (table, Which { prefix }) =
-        (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
-    Ok(Json(json!({"forgotten": front.peer.forget_producers(order, &table, prefix).await?})))
+    permit.require(Role::Admin)?;
+    let (table, Which { prefix, as_of }) =
+        (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
+    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of.map(Snapshot)).await?;
+    Ok(Json(json!({"forgotten": forgotten})))
 }

@@ -14,7 +14,6 @@ const MAX_MESSAGE_CHARS: usize = 2000;
 
 /// The SQLSTATEs that this port itself gives, under PostgreSQL's names for them.
 pub mod state {
-    pub const SUCCESSFUL_COMPLETION: &str = "00000";
     pub const WARNING: &str = "01000";
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const FEATURE_NOT_SUPPORTED: &str = "0A000";

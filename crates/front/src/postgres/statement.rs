@@ -236,7 +236,7 @@ impl Session<'_> {
         let horizons =
             answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
         for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
-            self.notify(notice, "NOTICE");
+            self.notify(notice, "WARNING");
         }
         if let Some(ack) = answer.stored.filter(|ack| ack.expired > 0) {
             let message =
@@ -261,7 +261,7 @@ fn bounds_by_name(columns: &[OutputColumn]) -> Value {
 fn notice_of_horizon(table: &str, time: i64) -> Complaint {
     let time = Cell::Timestamp(time).text(Dialect::Postgres);
     let message = format!("rows of {table} are retained from {time}; earlier ones have expired");
-    Complaint::new(state::SUCCESSFUL_COMPLETION, message)
+    Complaint::new(state::WARNING, message)
 }
 
 fn notice_of_bound(column: &OutputColumn) -> Option<Complaint> {
@@ -274,5 +274,5 @@ fn notice_of_bound(column: &OutputColumn) -> Option<Complaint> {
         "{} is approximate: within {error} of the truth, at confidence {}",
         column.name, bound.confidence
     );
-    Some(Complaint::new(state::SUCCESSFUL_COMPLETION, message))
+    Some(Complaint::new(state::WARNING, message))
 }

@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use catalog::{AppendRequest, Command, Commit, Outcome, Refusal};
+use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
 use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
 use super::times::Times;
@@ -31,6 +31,11 @@ pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
     })
 }
 
+fn is_renamed(view: &View, table: &Table) -> bool {
+    let now = view.table_by_id(table.id).or_else(|| Some(&view.trashed(table.id)?.table));
+    now.is_some_and(|now| now.name != table.name)
+}
+
 impl Peer {
     /// The inner error is the snapshot at which the group would not take the append. There are no `times` if the rows
     /// could not be read.
@@ -40,11 +45,7 @@ impl Peer {
         commit: Commit,
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
-        // The table may have come back from the trash under another name than the one that these rows were sent to.
-        if self.0.catalog.view().table_by_id(table.id).is_some_and(|now| now.name != table.name) {
-            return Err(Error::UnknownTable(table.name.clone()));
-        }
-        match self.0.catalog.propose(Command::Commit(commit)).await? {
+        match self.propose_by_name(table, commit).await? {
             (_, Outcome::Committed { snapshot, rows, behind }) => {
                 let expired =
                     behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
@@ -58,6 +59,33 @@ impl Peer {
             (snapshot, Outcome::Refused(refusal)) => error_of(refusal, table).map_or(Ok(Err(snapshot)), Err),
             (_, other) => unreachable!("a commit gave {other:?}"),
         }
+    }
+
+    /// A commit names its table by id, and the table may have come back from the trash under another name than the one
+    /// that the rows were sent to. The catalog takes no rows that were born before that, but it does answer from the table's
+    /// producers. So such an answer counts only once this peer has seen that the table still had the name.
+    async fn propose_by_name(&self, table: &Table, commit: Commit) -> Result<(Snapshot, Outcome), Error> {
+        let (catalog, born) = (&self.0.catalog, commit.born);
+        if is_renamed(&catalog.view(), table) {
+            return Err(Error::UnknownTable(table.name.clone()));
+        }
+        let (decided_at, outcome) = catalog.propose(Command::Commit(commit)).await?;
+        let if_renamed = match outcome {
+            Outcome::Committed { snapshot, .. } if snapshot <= born => {
+                Error::UnknownTable(table.name.clone())
+            }
+            // An earlier delivery of this very commit may have been stored, so the error must not be final.
+            Outcome::Committed { snapshot, .. } if snapshot < decided_at => Error::NoQuorum,
+            Outcome::Refused(
+                Refusal::StaleSequence { .. }
+                | Refusal::StaleGeneration
+                | Refusal::ForeignProducer
+                | Refusal::TooMany,
+            ) => Error::UnknownTable(table.name.clone()),
+            _ => return Ok((decided_at, outcome)),
+        };
+        let view = catalog.view_at(decided_at, None).await?;
+        if is_renamed(&view, table) { Err(if_renamed) } else { Ok((decided_at, outcome)) }
     }
 
     /// Gets a producer's sequence checked and, if there are no rows, noted.

@@ -8,14 +8,22 @@
 
 use std::borrow::Cow;
 
-use arrow::array::{Array, AsArray, RecordBatch, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::buffer::BooleanBuffer;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(super) fn of(rows: RecordBatch) -> u64 {
-    let mut digest = rows.num_rows() as u64;
+/// One digest for each column: that of the rows without the later columns. So the last is that of all their values.
+pub(super) fn by_column(rows: RecordBatch) -> Vec<u64> {
+    let add = |digest: &mut u64, (number, column)| {
+        *digest = with_column(*digest, number, column);
+        Some(*digest)
+    };
+    (0..).zip(rows.columns()).scan(rows.num_rows() as u64, add).collect()
+}
+
+fn with_column(mut digest: u64, number: u32, column: &ArrayRef) -> u64 {
     let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-    for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len()) {
+    if column.null_count() < column.len() {
         mix(&number.to_le_bytes());
         let valid = column.nulls().filter(|nulls| nulls.null_count() > 0).map(|nulls| nulls.inner());
         let missing = valid.map(|valid| !valid);
@@ -55,14 +63,15 @@ mod tests {
     use std::ops::Range;
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, BooleanArray, Int32Array, new_null_array};
+    use arrow::array::{BooleanArray, Int32Array, new_null_array};
     use arrow::compute::nullif;
     use arrow::datatypes::DataType;
 
     use super::*;
 
     fn digest(columns: impl IntoIterator<Item = ArrayRef>) -> u64 {
-        of(RecordBatch::try_from_iter(columns.into_iter().map(|column| ("c", column))).unwrap())
+        let rows = RecordBatch::try_from_iter(columns.into_iter().map(|column| ("c", column))).unwrap();
+        by_column(rows).pop().unwrap()
     }
 
     fn columns(rows: Range<i32>, is_null: fn(i32) -> bool) -> [ArrayRef; 3] {

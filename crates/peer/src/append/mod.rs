@@ -58,6 +58,8 @@ pub struct Envelope {
     pub body: Option<u64>,
     /// See [`AppendRequest::sent_after`].
     pub sent_after: Option<Snapshot>,
+    /// Whether names that the table lacks were passed over in reading the rows.
+    pub ignores_unknown: bool,
 }
 
 /// What a peer's appends share.
@@ -155,7 +157,19 @@ impl Peer {
         if permit.is_some() && producer.as_ref().is_some_and(|(name, _)| is_of_a_listener(name)) {
             return Err(Error::ForeignProducer);
         }
-        let (ack, metrics) = (self.write(table, rows, envelope).await, &self.0.metrics);
+        let (count, metrics) = (rows.num_rows() as u64, &self.0.metrics);
+        self.room_for_append(rows.get_array_memory_size()).await;
+        let digests =
+            if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
+        let ack = match (self.write(table, rows, &digests, envelope).await, producer) {
+            (Err(Error::StaleSequence { latest }), Some((name, sequence)))
+                if latest == *sequence && envelope.ignores_unknown =>
+            {
+                Box::pin(self.recall_without_new_columns(table, (count, &digests), (name, latest), envelope))
+                    .await
+            }
+            (ack, _) => ack,
+        };
         metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| {
             metrics.rows_appended.inc_by(ack.rows);
@@ -183,17 +197,48 @@ impl Peer {
         permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
     }
 
-    async fn write(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<Ack, Error> {
+    /// For a sender whose unknown names are passed over. Its first copy was stored without the columns that were added
+    /// later, so its retry is compared without them. The `digests` are those of [`digest::by_column`].
+    async fn recall_without_new_columns(
+        &self,
+        table: &Table,
+        (rows, digests): (u64, &[u64]),
+        (name, latest): (&str, u64),
+        envelope: &Envelope,
+    ) -> Result<Ack, Error> {
+        let first = self.raise_generation(table, name.into(), 0, envelope.permit).await?.snapshot;
+        let added = self
+            .0
+            .catalog
+            .view()
+            .columns_added_after(table, first)
+            .iter()
+            .filter(|&&added| added <= table.schema.altered())
+            .count();
+        match digests.iter().rev().nth(added).filter(|_| added > 0) {
+            Some(&digest) => self.commit_nowhere(table, rows, digest, envelope, None).await,
+            None => Err(Error::StaleSequence { latest }),
+        }
+    }
+
+    async fn write(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        digests: &[u64],
+        envelope: &Envelope,
+    ) -> Result<Ack, Error> {
         let &Envelope { ref producer, last_recovery, body, sent_after, generation, creates, .. } = envelope;
         if rows.num_rows() == 0 {
+            // The catalog would note the sequence even in a table that has got another name.
+            self.fresh_view().await?;
             return self.commit_nowhere(table, 0, 0, envelope, None).await;
         }
         let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
-        self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
         let runs = self.runs_of_times(table, &rows).await;
-        let digest = if producer.is_some() { self.work_on(rows.clone(), digest::of).await } else { 0 };
+        let digest = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         let provenance = self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at)));
 

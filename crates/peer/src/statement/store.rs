@@ -10,14 +10,16 @@ use catalog::{Command, Creation, Outcome, Purged, View};
 use futures::TryFutureExt;
 use layout::{Labels, Snapshot, Table, TableId};
 use query::Report;
-use sql::{Mistake, Output, Store, Target, Value};
+use sql::{Mistake, Output, Planner, Store, Tables, Target, Value};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Answer, Options, halt};
 use crate::access::Asked;
 use crate::define::{name_taken, too_many_columns};
-use crate::{Ack, Envelope, Error, Peer, Permit, Sent};
+use crate::{Ack, Envelope, Error, Peer, Permit, Sent, names};
+
+const INSERT: &str = "INSERT 0";
 
 /// The request that brought the statement.
 pub(super) struct Request<'a> {
@@ -28,7 +30,7 @@ pub(super) struct Request<'a> {
     pub asked: Asked,
     /// What the query reads.
     pub snapshot: Snapshot,
-    pub view: &'a View,
+    pub view: &'a Arc<View>,
 }
 
 impl Request<'_> {
@@ -68,7 +70,7 @@ impl Peer {
         match store.target.clone() {
             Target::Old { table, producer } => {
                 match self.insert(&store, table.clone(), producer, &request).await {
-                    Ok((ack, report)) => Ok(Answer::stored("INSERT 0", ack, report)),
+                    Ok((ack, report)) => Ok(Answer::stored(INSERT, ack, report)),
                     Err(Error::UnknownTable(name)) if name == table.name => Err(self.why_gone(&table).await),
                     Err(error) => Err(error),
                 }
@@ -92,6 +94,20 @@ impl Peer {
                     Err(error) => Err(error),
                 }
             }
+        }
+    }
+
+    /// The first reply, if this is the retry of an `INSERT` whose query can no longer be planned.
+    pub(super) async fn recall_insert(&self, request: Request<'_>) -> Result<Option<Answer>, Error> {
+        let (session, text) =
+            (request.options.session.clone(), script::split_as_of(request.text).0.to_owned());
+        let read = move |tables: &dyn Tables| Planner::shared().target_of_insert(&session, &text, tables);
+        let (target, _) = names::read_at(&self.0.host, request.view, request.snapshot, read).await;
+        let Ok(Some(Target::Old { table, producer })) = target else { return Ok(None) };
+        let envelope = Envelope { producer, body: Some(request.digest()), ..request.envelope() };
+        match self.recall(&table, &envelope).await {
+            Err(Error::StaleSequence { .. }) => Ok(None),
+            first => Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
         }
     }
 

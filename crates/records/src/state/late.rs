@@ -155,7 +155,7 @@ impl State {
         found
     }
 
-    /// Refuses, once, a copy of its producer's last append to a table of the same name that has been dropped since.
+    /// Refuses, once, what may be a copy of its producer's append to a table of the same name that has been dropped since.
     pub(super) fn vet_append(&mut self, commit: &Commit) -> Result<(), Refusal> {
         let sent_after = commit.request.and_then(|request| request.sent_after);
         let Some(((name, sequence), sent_after)) = commit.producer.as_ref().zip(sent_after) else {
@@ -169,8 +169,8 @@ impl State {
         {
             return Ok(());
         }
-        let original = self.last_appends.original_of(&self.common.tables[&commit.table].name, commit);
-        let Some(original) = original.filter(|original| original.dropped > sent_after) else {
+        let table = &self.common.tables[&commit.table].name;
+        let Some(original) = self.last_appends.original_of(table, commit, sent_after) else {
             return Ok(());
         };
         let refused = *original.copy_refused.get_or_insert(self.snapshot);

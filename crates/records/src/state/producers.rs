@@ -139,6 +139,19 @@ impl Producers {
         }
     }
 
+    /// Gives a replaced table's producers to its heir, which keeps its own record of any that it has. The table, which got
+    /// its name at `named_at`, keeps only those that have appended since, or each version would hold all of them again.
+    pub fn hand_on(&mut self, table: TableId, heir: TableId, named_at: Snapshot) {
+        for (name, producer) in self.0.get(&table).map(|it| it.by_name.clone()).unwrap_or_default() {
+            if producer.snapshot < named_at {
+                self.0[&table].remove(&name);
+            }
+            if self.get(heir, &name).is_none() {
+                self.record(heir, &name, producer);
+            }
+        }
+    }
+
     /// Forgets those whose names begin with `prefix`, and returns how many. It spares any that has committed since this
     /// was `asked` for: nobody has said that no retry of that commit will come.
     pub fn forget(&mut self, table: TableId, prefix: &str, asked: Snapshot, now: Snapshot) -> u64 {

@@ -28,7 +28,7 @@ impl State {
         self.restored.remove(&id);
         // A log of version 22 has neither a trash nor a digest of a body, and must leave no note.
         let producers = self.producers.of(id).filter(|(_, last)| to_trash || last.body.is_some());
-        self.last_appends.note_drop(&table.name, producers, self.snapshot);
+        self.last_appends.note_drop(&table.name, producers, self.snapshot, self.common.gate);
         if to_trash {
             self.put_in_trash(trashed);
             self.close_stripes_of(id)?;

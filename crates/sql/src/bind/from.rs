@@ -1,7 +1,7 @@
 //! The `FROM` clause: tables, subqueries and joins.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, TableReference};
+use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::planner::object_name_to_table_reference;
@@ -122,11 +122,20 @@ impl Binder<'_> {
         let qualifier = TableReference::bare(self.names.fresh(name.table()));
         let source = self.context.get_table_source(name.clone())?;
         let table = &source.downcast_ref::<Source>().expect("every table is a Source").table;
-        let names = table.schema.columns().iter().map(|column| &column.name);
         let tables = self.context.tables;
+        let (own, later) = (table.schema.columns(), tables.later_columns(table));
+        let names = Vec::from_iter(own.iter().chain(later).map(|column| &column.name)).into_iter();
         let names = self.nesting.visible(tables.id_in_views(table), names, tables.hidden_columns(table));
-        let scan = LogicalPlanBuilder::scan(qualifier, source, None)?;
-        Ok(Relation::new(self.typed(scan.build()?)?, Some(name.table()), names))
+        let scan = LogicalPlanBuilder::scan(qualifier, source.clone(), None)?;
+        let mut plan = self.typed(scan.build()?)?;
+        if names.len() > own.len() {
+            let mut columns = outputs(&plan);
+            for column in later {
+                columns.push((column.name.clone(), lit(ScalarValue::try_from(column.ty.arrow())?)));
+            }
+            plan = self.project(plan, columns)?;
+        }
+        Ok(Relation::new(plan, Some(name.table()), names))
     }
 
     /// Each reading of a CTE is a copy of its plan, under fresh names.

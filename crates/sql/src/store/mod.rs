@@ -74,6 +74,13 @@ impl Destination {
     }
 }
 
+impl Insertion {
+    pub fn target(&self, tables: &dyn Tables) -> Result<Target, SqlError> {
+        let producer = self.producer.clone().map(checked_producer).transpose()?;
+        Ok(Target::Old { table: find(self.table.clone(), tables)?, producer })
+    }
+}
+
 impl Target {
     fn schema(&self) -> &Schema {
         match self {
@@ -92,10 +99,7 @@ impl Store {
     pub(crate) fn new(into: Destination, query: Query, tables: &dyn Tables) -> Result<Self, SqlError> {
         refuse_approximate(&query, &query.known_bounds())?;
         let (target, names) = match into {
-            Destination::Old(Insertion { table, columns, producer }) => {
-                let producer = producer.map(checked_producer).transpose()?;
-                (Target::Old { table: find(table, tables)?, producer }, columns)
-            }
+            Destination::Old(insertion) => (insertion.target(tables)?, insertion.columns),
             Destination::New(table, retention) => (define(table, retention, &query)?, None),
         };
         let (schema, fields) = (target.schema(), query.fields());

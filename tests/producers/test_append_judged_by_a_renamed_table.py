@@ -6,9 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cells_tools import attempt
 
 from cluster import eventually
+from core_tools import attempt
 
 FIRST = "a,b\n1,1\n"
 

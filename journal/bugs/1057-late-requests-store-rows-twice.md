@@ -1,0 +1,14 @@
+# 1057. Late requests and retries stored rows twice, or in the next table of their name
+
+**Partly fixed.** Reviews of the project's documents and of its journal showed three ways. A retry was stored again after its look-up table was replaced. A late order to forget producers forgot a newer one. A late copy of an append that was not its producer's last went into the next table of the name.
+
+**Cause.** A replacement left the producers with the old version. The order had no date. Only a producer's last append to a dropped table was noted.
+
+**Fix.** From version 3, a replacement hands the producers on, and an append under any sequence below the dropped table's last is refused once. The order to forget [must name a snapshot](../naming-a-snapshot.md), and spares producers that have appended since.
+No more is possible for appends without `table_id`. The interface has a new table take a producer's sequence 1, and has a sender repeat what got `overloaded`. So a second late copy is, byte for byte, a request that must be stored.
+
+**What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer, follows another copy, or was held up for over a minute or behind another request. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
+
+**Cost.** A producer that begins again within a minute of its table's drop sends its first append twice. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do.
+
+**Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`.
