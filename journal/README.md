@@ -38,6 +38,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The small appends of a cell: few homes, and a postman](small-appends-of-a-cell.md)
 - [Telling a retry from other rows](telling-a-retry.md)
 - [Requests that may be late](late-requests.md)
+- [What cannot be undone names a snapshot](naming-a-snapshot.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Reading files as people save them](saved-files.md)
 - [Listeners, and what operators watch](listeners.md)

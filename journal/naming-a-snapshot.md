@@ -1,6 +1,6 @@
 # What cannot be undone names a snapshot
 
-A late request has the bytes of a new one, so no guess of its age is safe. Purges and `RESUME EXPIRY` are now refused unless they have a ticket or end in `AS OF n`.
+A late request has the bytes of a new one, so no guess of its age is safe. Purges and `RESUME EXPIRY` are now refused unless they have a ticket or end in `AS OF n`. An order to forget producers needs the key `as_of`.
 
 - **Why a snapshot, and not a table's id.** A table keeps its id through `UNDROP`, more rows and another drop. The trash as a whole and a hold have no id.
 - **Why in the text.** The PostgreSQL port has no place for a ticket, and a pooler may send a setting and its statement on different connections.

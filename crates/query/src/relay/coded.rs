@@ -174,8 +174,8 @@ impl Relay<'_> {
     }
 
     fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {
-        let untimed = stripe.summary.untimed && self.bounds.time.is_none();
-        let spans = stripe.summary.time.map(Some).into_iter().chain(untimed.then_some(None));
+        let spans =
+            self.times.spans_of(&stripe.summary).filter(|span| span.is_some() || self.bounds.time.is_none());
         spans.map(move |time| LostRange {
             table: self.table.name.clone(),
             time,

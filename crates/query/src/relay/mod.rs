@@ -14,6 +14,7 @@ mod rolled;
 mod scan;
 mod sought;
 mod tasks;
+mod times;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ use self::deleted::Deleted;
 pub(crate) use self::doubts::{Doubts, Followed};
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::{Sought, Stretch};
+use self::times::TimeFilters;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
@@ -135,8 +137,8 @@ impl Round {
             (Gathered::default(), BTreeSet::new(), Traffic::default());
         let (began, mut uncounted, mut has_scans) = (Instant::now(), BTreeSet::new(), false);
         for part in self.retained(view, table)? {
-            let relay = Relay::new(node, &part.round, view, table);
-            let sought = Sought::new(view, self, relay.bounds.time, part.untimed).await;
+            let relay = Relay::new(node, &part, view, table);
+            let sought = Sought::new(view, self, relay.bounds.time, &relay.times).await;
             groups.extend(sought.lists.iter().map(|list| list.group));
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             has_scans |= relay.has_scans.into_inner();
@@ -181,6 +183,7 @@ pub(crate) struct Relay<'a> {
     pub round: &'a Round,
     pub table: &'a Arc<Table>,
     pub bounds: Bounds,
+    times: TimeFilters<'a>,
     /// The rollups that could serve the job.
     pub rollups: Vec<Candidate>,
     /// Without and with [`Needs::hourly`].
@@ -203,6 +206,7 @@ impl<'a> Relay<'a> {
             round,
             table,
             bounds: round.bounds(table),
+            times: TimeFilters::of(&round.job, table.schema.time()),
             rollups: Candidate::all(view, table, round),
             steps: [false, true]
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),

@@ -29,19 +29,13 @@ fn window(job: &Job, table: &Table) -> Option<Span> {
         .map(|range| (range.lo, range.hi))
 }
 
-pub(super) struct Part {
-    pub round: Round,
-    /// Whether it asks only about rows with no time.
-    pub untimed: bool,
-}
-
 impl Round {
     /// Parts that together ask this one's question of just the retained rows.
-    pub(super) fn retained(&self, view: &View, table: &Table) -> Result<Vec<Part>, Failure> {
+    pub(super) fn retained(&self, view: &View, table: &Table) -> Result<Vec<Round>, Failure> {
         let horizon = horizon(view, &self.job, self.snapshot).map_err(|_| Failure::Dropped)?;
-        let mut timed = Part { round: self.clone(), untimed: false };
+        let mut timed = self.clone();
         let Some((lo, column)) = horizon.zip(table.schema.time()) else { return Ok(vec![timed]) };
-        Arc::make_mut(&mut timed.round.job).narrow(Between { column, lo, hi: i64::MAX });
+        Arc::make_mut(&mut timed.job).narrow(Between { column, lo, hi: i64::MAX });
         if window(&self.job, table).is_some() || view.untimed_stripes(table.id).next().is_none() {
             return Ok(vec![timed]);
         }
@@ -50,6 +44,6 @@ impl Round {
         let has_no_time = Expr::apply(ValueType::Boolean, Op::IsNull, vec![Expr::column(table, column)]);
         Arc::make_mut(&mut untimed.job).filters.insert(0, has_no_time);
         untimed.origin.options.no_rollups = true;
-        Ok(vec![timed, Part { round: untimed, untimed: true }])
+        Ok(vec![timed, untimed])
     }
 }

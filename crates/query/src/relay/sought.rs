@@ -10,7 +10,7 @@ use catalog::{Run, Stripe, View};
 use layout::{GroupId, Snapshot, TableId, hull};
 use rebuild::Encoded;
 
-use super::Wanted;
+use super::{TimeFilters, Wanted};
 use crate::plan::{Span, overlaps};
 use crate::protocol::{Round, StripeList};
 
@@ -27,7 +27,7 @@ pub(crate) struct Sought<'a> {
     snapshot: Snapshot,
     pub wave: usize,
     window: Option<Span>,
-    only_untimed: bool,
+    times: &'a TimeFilters<'a>,
     /// One in every `stride` of them, which is all if they are no more than a wave.
     sample: Vec<Wanted>,
     stride: usize,
@@ -44,12 +44,17 @@ pub(crate) struct Stretch {
 }
 
 impl<'a> Sought<'a> {
-    pub async fn new(view: &'a View, round: &Round, window: Option<Span>, only_untimed: bool) -> Self {
+    pub async fn new(
+        view: &'a View,
+        round: &Round,
+        window: Option<Span>,
+        times: &'a TimeFilters<'a>,
+    ) -> Self {
         let (table, snapshot) = (round.job.table, round.snapshot);
         let wave = round.origin.options.wave.map_or(WAVE, |wave| wave.get().into());
         let (mut sample, mut stride, mut stretches) = (Vec::new(), 1, Vec::<Stretch>::new());
         let mut lists = Lists::default();
-        let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, only_untimed));
+        let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, times));
         for (place, stripe) in (Box::new(all) as Stripes<Wanted>).enumerate() {
             if place % STRETCH.min(wave) == 0 {
                 stretches.push(Stretch { run: stripe.name.id.into(), time: None });
@@ -68,7 +73,7 @@ impl<'a> Sought<'a> {
             }
         }
         let lists = lists.finish();
-        Sought { view, table, snapshot, wave, window, only_untimed, sample, stride, stretches, lists }
+        Sought { view, table, snapshot, wave, window, times, sample, stride, stretches, lists }
     }
 
     /// The sum of `amount` over all of them, or a guess at it if they are many.
@@ -91,7 +96,7 @@ impl<'a> Sought<'a> {
         let within = stripes.filter(|stripe| {
             self.window.is_none_or(|window| stripe.summary.time.is_some_and(|time| overlaps(window, time)))
         });
-        Box::new(within.filter_map(|it| wanted(&it, self.snapshot, self.only_untimed)).map(Cow::Owned))
+        Box::new(within.filter_map(|it| wanted(&it, self.snapshot, self.times)).map(Cow::Owned))
     }
 
     /// There is at least one.
@@ -100,8 +105,8 @@ impl<'a> Sought<'a> {
     }
 }
 
-fn wanted(stripe: &Stripe, snapshot: Snapshot, only_untimed: bool) -> Option<Wanted> {
-    Wanted::at(stripe, snapshot).filter(|_| stripe.summary.untimed || !only_untimed)
+fn wanted(stripe: &Stripe, snapshot: Snapshot, times: &TimeFilters) -> Option<Wanted> {
+    Wanted::at(stripe, snapshot).filter(|_| !times.rule_out(&stripe.summary))
 }
 
 /// Stripes' ids by group.

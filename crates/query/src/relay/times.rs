@@ -1,0 +1,127 @@
+//! Which times a job's filters rule out, beyond its one range of time.
+//!
+//! A stripe that has only such times is not sought, so a query can leave a lost range out of the middle of a table. Whatever
+//! is not understood here may be true, and rules nothing out.
+
+use aggregate::Job;
+use expr::{Comparison, DAY, Expr, Literal, Node, Op, ValueType};
+use layout::{ColumnId, Summary};
+
+use crate::plan::Span;
+
+/// The filters are tried on every stripe, on the I/O thread, so longer ones are passed over.
+const MOST_BYTES: usize = 64 << 10;
+
+pub(crate) struct TimeFilters<'a> {
+    time: Option<ColumnId>,
+    filters: Vec<&'a Expr>,
+}
+
+/// What is known of an expression in all of some rows. False is 0, and true is 1.
+#[derive(Clone, Copy, PartialEq)]
+enum Known {
+    Null,
+    /// It is never NULL, and within these ends.
+    Within(i128, i128),
+    Nothing,
+}
+
+const FALSE: Known = Known::Within(0, 0);
+const TRUE: Known = Known::Within(1, 1);
+
+impl<'a> TimeFilters<'a> {
+    pub fn of(job: &'a Job, time: Option<ColumnId>) -> Self {
+        let may_tell = |filter: &&Expr| {
+            filter.bytes() <= MOST_BYTES && time.is_some_and(|time| filter.columns().contains(&time))
+        };
+        Self { time, filters: job.filters.iter().filter(may_tell).collect() }
+    }
+
+    /// A stripe's span of time, and `None` for its rows with no time, unless they are ruled out.
+    pub fn spans_of(&self, stripe: &Summary) -> impl Iterator<Item = Option<Span>> + use<'_> {
+        let spans = stripe.time.map(Some).into_iter().chain(stripe.untimed.then_some(None));
+        spans
+            .filter(|&span| self.filters.iter().all(|it| !matches!(self.know(it, span), FALSE | Known::Null)))
+    }
+
+    pub fn rule_out(&self, stripe: &Summary) -> bool {
+        !self.filters.is_empty() && self.spans_of(stripe).next().is_none()
+    }
+
+    fn know(&self, expr: &Expr, span: Option<Span>) -> Known {
+        let (op, operands) = match &expr.node {
+            Node::Column(column) if Some(*column) == self.time => {
+                return span.map_or(Known::Null, |(lo, hi)| Known::Within(lo.into(), hi.into()));
+            }
+            Node::Literal(Literal::Null) => return Known::Null,
+            &Node::Literal(Literal::Number(value))
+                if matches!(expr.ty, ValueType::Timestamp | ValueType::Date | ValueType::Boolean) =>
+            {
+                return Known::Within(value, value);
+            }
+            Node::Apply(op, operands) => (op, &operands[..]),
+            _ => return Known::Nothing,
+        };
+        let know = |operand| self.know(operand, span);
+        let are_alike = operands.iter().all(|operand| operand.ty == operands[0].ty);
+        match (op, operands) {
+            (Op::Or, _) => Known::any(operands.iter().map(know)),
+            (Op::And, _) => Known::any(operands.iter().map(|it| know(it).negated())).negated(),
+            (Op::Not, [test]) => know(test).negated(),
+            (Op::IsNull, [value]) => match know(value) {
+                Known::Null => TRUE,
+                Known::Within(..) => FALSE,
+                Known::Nothing => Known::Nothing,
+            },
+            (&Op::Compare(how), [left, right]) if are_alike => know(left).compared(how, know(right)),
+            (Op::In, [value, list @ ..]) if are_alike => {
+                let value = know(value);
+                Known::any(list.iter().map(|it| value.compared(Comparison::Equal, know(it))))
+            }
+            (Op::Cast { .. }, [time]) if (time.ty, expr.ty) == (ValueType::Timestamp, ValueType::Date) => {
+                know(time).map(|time| time.div_euclid(DAY.into()))
+            }
+            _ => Known::Nothing,
+        }
+    }
+}
+
+impl Known {
+    /// The function must never fall.
+    fn map(self, rising: impl Fn(i128) -> i128) -> Self {
+        if let Self::Within(lo, hi) = self { Self::Within(rising(lo), rising(hi)) } else { self }
+    }
+
+    fn negated(self) -> Self {
+        if let Self::Within(lo, hi) = self { Self::Within(1 - hi, 1 - lo) } else { self }
+    }
+
+    fn any(tests: impl Iterator<Item = Self>) -> Self {
+        tests.fold(FALSE, |so_far, test| match (so_far, test) {
+            (TRUE, _) | (_, TRUE) => TRUE,
+            (FALSE, other) | (other, FALSE) => other,
+            (Self::Null, Self::Null) => Self::Null,
+            _ => Self::Nothing,
+        })
+    }
+
+    fn compared(self, how: Comparison, other: Self) -> Self {
+        let less = |left, right| match (left, right) {
+            (Self::Null, _) | (_, Self::Null) => Self::Null,
+            (Self::Within(_, hi), Self::Within(lo, _)) if hi < lo => TRUE,
+            (Self::Within(lo, _), Self::Within(_, hi)) if lo >= hi => FALSE,
+            _ => Self::Nothing,
+        };
+        let (less, greater) = (less(self, other), less(other, self));
+        let differs = Self::any([less, greater].into_iter());
+        match how {
+            Comparison::Less => less,
+            Comparison::AtLeast => less.negated(),
+            Comparison::Greater => greater,
+            Comparison::AtMost => greater.negated(),
+            Comparison::NotEqual => differs,
+            Comparison::Equal => differs.negated(),
+            Comparison::Distinct | Comparison::NotDistinct => Self::Nothing,
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# 1060. An answer looked whole or exact in tools that hide notices
+
+**Partly fixed.** A review of the project's documents noted that Grafana, and any client with `client_min_messages = warning`, shows neither a bound nor `retained_from`.
+
+**Cause.** PostgreSQL's answers have no place for either, so both went as notices.
+
+**Fix.** They are warnings. A tool that shows none could only be told by an error. But the interface has approximate functions and queries over expired times answered, and every dashboard as wide as its retention would fail.
+
+**What is left.** A tool that shows no warnings, such as Grafana, does not say that a column is approximate, or that earlier rows have expired. **Meanwhile.** Say so in the panel's title, or read `SHOW shardcount.bounds`.
+
+**Cost.** Their SQLSTATE is 01000, and only `client_min_messages = error` hides them.
+
+**Tests.** `clients/test_tools_that_hide_notices.py`.
