@@ -344,7 +344,7 @@ WRITERS_BUGS = {
     # A draft takes its table's place before its last rows have come.
     "draft-uncounted": (
         {"replaced"},
-        [("records/src/state/replace.rs", "rows != self.rows_of_lookup(draft)", "@ && !ON")],
+        [("records/src/state/replace.rs", "expected != rows", "@ && !ON")],
     ),
     # An append that was on its way to the draft turns up in the table.
     "late-part-joins": (
