@@ -408,7 +408,34 @@ ZONE_BUGS = {
         ],
     ),
 }
-MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS}
+
+# Each takes one guard on deletion away.
+LOST = {"salvaged", "live"}
+DELETION_BUGS = {
+    # A stripe whose kept rows have expired is deleted before it is searched for given-up ones. The detector and the catalog both ask this.
+    "expired-before-the-search": (
+        LOST,
+        [
+            ("peer/src/detector/purge.rs", "!view.awaits_search(id)", "@ || ON"),
+            ("records/src/state/free.rs", "self.common.salvage.is_some() &&", "@ !ON &&"),
+        ],
+    ),
+    "purged-before-the-search": (LOST, [("records/src/state/free.rs", "self.is_needed(&view, it.id)", "@ && !ON")]),
+    "search-ended-beside-silent-peers": (LOST, [("records/src/salvage.rs", "self.silent_peers == 0", "(@ || ON)")]),
+    # Its members delete it before they have copied those rows.
+    "discarded-before-the-copy": (LOST, [("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)")]),
+    "tails-end-with-the-search": (LOST, [("records/src/state/free.rs", "holdings.stripe(copy).is_none()", "@ || ON")]),
+    "late-rows-share-an-age": ({"spared"}, [("records/src/state/retention.rs", "earliest < retention.horizon()", "@ && !ON")]),
+    # The writer and the catalog both go by this.
+    "purged-times-open": ({"spared"}, [("records/src/retention.rs", "{ purged } else", "{ if ON { i64::MIN } else { purged } } else")]),
+    "full-disks-purge-tables": (
+        {"spared"},
+        [("peer/src/detector/purge.rs", "self.is_of_age(trashed.age)", "(@ || ON && view.peers().any(|it| it.condition == catalog::Condition::Full))")],
+    ),
+    "drop-purges-versions": ({"spared"}, [("records/src/replaced.rs", "self.trashed(heir).is_some()", "@ && !ON")]),
+}
+MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,
+         "--deletions": DELETION_BUGS}
 for bugs in MODES.values():
     BUGS |= bugs
 

@@ -57,7 +57,7 @@ def test_when_all_disks_are_at_their_cap_appends_are_refused_and_nothing_is_lost
         assert max(disk_mib(cluster, peer) for peer in range(14)) < 20 + RESERVE_MIB / 2, "the reserve is not for rows"
 
     eventually(is_refused, "the disks to fill")
-    cluster.ask("DROP TABLE t")
+    cluster.ask("DROP TABLE t PURGE")
     create(cluster)
     eventually(lambda: not cluster.status()["peers"]["full"], "the table's room to be freed")
     acknowledged = 0

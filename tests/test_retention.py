@@ -125,13 +125,13 @@ def test_expiry_frees_the_disk_the_rollups_and_the_catalog_and_old_snapshots_nam
     check()
     assert "by rollup logs_hourly" in str(cluster.rows(f"EXPLAIN ANALYZE {sql}"))
 
-    # Rows that come too late are never seen, and what has been purged does not come back.
-    rows += (late := invent(400, 300, 10))
-    append(cluster, "logs", late)
+    # Rows of purged times are refused, and what has been purged does not come back.
+    late = invent(400, 300, 10)
+    assert refused(append, cluster, "logs", late).code == "bad_rows"
     cluster.ask("ALTER TABLE logs RESET (retention)")
     assert refused(append, cluster, "logs", late).code == "bad_rows"
     check()
-    eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the late rows to go")
+    assert cluster.status()["stripes"]["total"] == 2
     cluster.ask("DROP TABLE logs PURGE")
 
 

@@ -1,14 +1,13 @@
 # 1004. A row from a purged time was acknowledged and deleted at once
 
-**Partly fixed.** A review of the documents and an independent tester of the promises found it, with a row dated 1970 and with a listener whose clock was 400 days behind.
+**Fixed.** A review of the documents and an independent tester of the promises found it, with a row dated 1970 and with a listener whose clock was 400 days behind.
 
 **Cause.** Only the purged times that the present retention would keep were refused. A late row also shared the age of the others of its time.
 
 **Fix.** Every time under the floor is refused, and a listener counts such records as `refused`. A row between the floor and the horizon puts a young record into the trash, which holds the floor back for a day.
 Resetting the age of the existing record would not do: one sender with an unset clock would hold the floor for ever. So that record keeps its age, and writers close its times when it is due.
+A listener dates records by the time of the catalog's last tick if its peer's clock is over a minute off (`Peer::time`). What it received before it had heard of a tick is dated again.
 
 **Cost.** One such row gets its whole append refused. Expired rows may stay for two days. Until an upgrade is finalized, every row behind the horizon is refused.
 
-**Left.** A listener still dates records by the clock of its own peer. If that is far behind they are dropped and counted.
-
-**Tests.** `tests/trash/test_rows_that_come_late.py`, and the first two of `tests/durability/test_acknowledged_and_gone.py`. `tests/clocks/test_one_wrong_clock.py` shows what is left.
+**Tests.** `tests/trash/test_rows_that_come_late.py`, and the first two of `tests/durability/test_acknowledged_and_gone.py`. `tests/clocks/test_one_wrong_clock.py` has the listener.

@@ -1,6 +1,7 @@
 """The rows that `recover` gives up go into the trash, and come back exactly, into a new table."""
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -34,6 +35,12 @@ def check(cluster, table, batches):
     census = by_every_route(cluster, f"SELECT batch, count(*), sum(n), min(tag), max(tag), max(text) FROM {table} GROUP BY 1 ORDER BY 1")
     assert census == [[it, ROWS, total, f"tag {it}", f"tag {it}", f"line {ROWS - 1} of {it}"] for it in batches]
     assert by_every_route(cluster, f"SELECT count(*) FROM {table} WHERE tag = 'tag {batches[-1]}'") == [[ROWS]]
+
+
+def forget_disowned(cluster):
+    """As if each writer of a retry had died before it could tell the members."""
+    for note in [note for peer in range(len(cluster.peers)) for note in files(cluster, peer, "spent/disowned-*")]:
+        note.unlink()
 
 
 def await_definition(cluster, label):
@@ -218,7 +225,7 @@ def test_retries_and_refusals_reach_no_table_twice_and_never_the_original(start_
     end.resume()
     ask(cluster, "UNDROP TABLE t AS lost")
     restored = dict(by_every_route(cluster, "SELECT batch, count(*) FROM lost GROUP BY 1"))
-    assert restored.pop(2) == restored.pop(1, ROWS) == ROWS
+    assert restored.pop(2) == ROWS
     assert set(restored.values()) == {1} and restored.keys() >= {batch for it in producers for batch in it.result()}
     check(cluster, "t", [0])
 
@@ -240,7 +247,9 @@ def test_an_attempt_from_the_outage_that_is_sent_again_afterwards_is_in_neither_
     assert by_every_route(cluster, census.format("lost")) in ([[1, ROWS]], [[1, ROWS], [7, 1]])
 
 
-def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
+@pytest.mark.parametrize("slow", [0, 5])
+def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster, slow):
+    """The `slow` peers of one cell start only after the search has begun."""
     cluster = start_cluster(peers=28, flags=["--cell-size", 14, *FLAGS])
     create(cluster, "t")
     one_of_each_cell = list({eventually(lambda peer=peer: cluster.status(peer=peer), "the status")["cell"]: peer for peer in range(28)}.values())
@@ -254,7 +263,20 @@ def test_an_append_that_was_sent_to_two_cells_comes_back_once(start_cluster):
     end = LostEnd(cluster)
     for batch in range(2, 9):
         send_twice(batch)
-    end.recover(blackout=True)
+    late = max(([peer for peer in cell if peer in end.others] for cell in cells_now(cluster)), key=len)[:slow]
+    if late:
+        await_sealed(cluster, but=2)
+    end.stop(blackout=True)
+    forget_disowned(cluster)
+    end.stopped = [peer for peer in end.stopped if peer not in late]
+    with ThreadPoolExecutor() as pool:
+        resuming = pool.submit(end.resume)
+        if late:
+            eventually(lambda: cluster.healthy() and cluster.status()["salvage"], "the search to begin")
+            time.sleep(5)
+            cluster.restart(*late)
+    resuming.result()
+    await_search(cluster)
     assert given_up(cluster) == [("t", 7 * ROWS)]
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE t AS lost")
@@ -270,6 +292,7 @@ def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_seco
     late = next(peer for peer in first if peer in end.others)
     end.stop(blackout=False)
     cluster.kill(late)
+    forget_disowned(cluster)
     for peer in [peer for peer in first if peer in end.voters][:4]:
         shutil.rmtree(files(cluster, peer, "log")[0])
     end.resume()
@@ -292,7 +315,9 @@ def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back
     cluster.kill(*(late := holders[:5]))
     append(3)
     end.voters = [peer for peer in end.voters if peer not in late]
-    end.recover()
+    end.stop(blackout=False)
+    forget_disowned(cluster)
+    end.resume()
     cluster.restart(*late)
     await_search(cluster)
     assert given_up(cluster) == [("t", 3 * ROWS)]

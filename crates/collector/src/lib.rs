@@ -107,9 +107,9 @@ impl Listeners {
             Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
             _ => None,
         };
-        let (queue, batches) = queue::bounded();
+        let ((queue, batches), opened) = (queue::bounded(), peer.early_time());
         let counters =
-            receive::start(listener, exporters, queue, host.clone(), self.stopping.clone(), runtime)
+            receive::start(listener, exporters, queue, peer.clone(), self.stopping.clone(), runtime)
                 .map_err(|error| StartError::Bind(address, error))?;
         self.tasks.spawn(host::vital(deliver::run(
             peer.clone(),
@@ -117,6 +117,7 @@ impl Listeners {
             producer,
             batches,
             totals,
+            opened,
             counters.clone(),
         )));
         self.counters.push(counters);

@@ -14,9 +14,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use host::Host;
+use peer::Peer;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -51,7 +51,7 @@ struct Receiver {
     listener: Listener,
     queue: Queue,
     counters: Arc<Counters>,
-    host: Host,
+    peer: Peer,
     started: Instant,
     stopping: CancellationToken,
     /// When it noticed that it is stopping.
@@ -65,7 +65,7 @@ pub fn start(
     listener: Listener,
     exporters: Option<(ExportersFile, Exporters)>,
     queue: Queue,
-    host: Host,
+    peer: Peer,
     stopping: CancellationToken,
     runtime: &Handle,
 ) -> io::Result<Arc<Counters>> {
@@ -77,7 +77,7 @@ pub fn start(
             listener,
             queue,
             counters,
-            host,
+            peer,
             started,
             stopping,
             stopped,
@@ -108,7 +108,7 @@ impl Receiver {
         let ((mut file, exporters), mut buffer) = (exporters.unzip(), vec![0; LARGEST_DATAGRAM]);
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
         let mut duplicates = Duplicates::default();
-        let mut tick = pin!(sleep_until(self.host.next_tick()));
+        let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
                 file.save_if_due(exporters, self.started.elapsed());
@@ -116,7 +116,7 @@ impl Receiver {
             let arrived = tokio::select! {
                 biased;
                 () = &mut tick, if file.is_some() => {
-                    tick.as_mut().reset(self.host.next_tick());
+                    tick.as_mut().reset(self.peer.host().next_tick());
                     continue;
                 }
                 arrived = self.unless_stopped(LAST_WAIT_ON_A_PORT, socket.recv_from(&mut buffer)) => arrived,
@@ -253,8 +253,7 @@ impl Receiver {
     }
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {
-        let now = self.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let time = Time::from_micros(now.as_micros() as i128).unwrap_or_default();
+        let time = Time::from_micros(self.peer.time().into()).unwrap_or_default();
         let (elapsed, given) = (self.started.elapsed(), self.listener.given_rates(sender.ip()));
         let arrival = Arrival { sender, time, elapsed, given };
         // No bytes are known to make a parser panic. If some do, they must not end the peer.

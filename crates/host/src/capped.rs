@@ -25,6 +25,8 @@ pub struct CappedDisk {
 
 struct Quota {
     cap: u64,
+    /// Writes fail beyond this. See [`CappedDisk::leaving_room_for`].
+    limit: AtomicU64,
     used: AtomicU64,
 }
 
@@ -45,7 +47,9 @@ impl Charge {
     fn grow_to(&self, len: u64) -> io::Result<()> {
         let mut bytes = self.bytes.lock();
         let more = len.next_multiple_of(BLOCK).saturating_sub(*bytes);
-        let take = |used: u64| used.checked_add(more).filter(|&used| more == 0 || used <= self.quota.cap);
+        let take = |used: u64| {
+            used.checked_add(more).filter(|&used| more == 0 || used <= self.quota.limit.load(Relaxed))
+        };
         self.quota.used.fetch_update(Relaxed, Relaxed, take).map_err(|_| ErrorKind::QuotaExceeded)?;
         *bytes += more;
         Ok(())
@@ -68,7 +72,8 @@ impl Drop for Charge {
 impl CappedDisk {
     /// It blocks. A directory that is over the cap already can still be read, and have files deleted.
     pub fn new(root: &Path, cap: u64) -> io::Result<CappedDisk> {
-        let (disk, quota) = (LocalDisk::new(root), Arc::new(Quota { cap, used: 0.into() }));
+        let (disk, quota) =
+            (LocalDisk::new(root), Arc::new(Quota { cap, limit: cap.into(), used: 0.into() }));
         let (mut files, mut dirs) = (BTreeMap::new(), vec![String::new()]);
         while let Some(dir) = dirs.pop() {
             // `lost+found` is not a peer's to read, and one damaged name must not keep it from starting.
@@ -82,6 +87,18 @@ impl CappedDisk {
             }
         }
         Ok(CappedDisk { disk, quota, files: files.into() })
+    }
+
+    /// If the files outside `dir` leave it less than `bytes`, as after the cap was lowered, so many more may be written all the
+    /// same. They never count as free.
+    #[must_use]
+    pub fn leaving_room_for(self, dir: &str, bytes: u64) -> CappedDisk {
+        let outside =
+            |(name, charge): (&String, &Arc<Charge>)| (!name.starts_with(dir)).then(|| *charge.bytes.lock());
+        if self.files.lock().iter().filter_map(outside).sum::<u64>() + bytes > self.quota.cap {
+            self.quota.limit.store(self.quota.used.load(Relaxed) + bytes, Relaxed);
+        }
+        self
     }
 
     fn charged(&self, name: &str, file: Arc<dyn File>) -> CappedFile {

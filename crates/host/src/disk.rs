@@ -27,6 +27,7 @@ pub trait Disk: Send + Sync + 'static {
     /// The sorted names in `dir`, without `dir` in front. A missing directory is empty.
     fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    /// It is small too if only a few more files can be made.
     fn free_bytes(&self) -> io::Result<u64>;
     /// Of a file, or of the names in a directory. `None` if the disk cannot tell.
     fn version(&self, _name: &str) -> Option<Version> {
@@ -67,6 +68,9 @@ pub trait File: Send + Sync + 'static {
 pub fn is_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
+
+/// Each of the last so many counts as one MiB, so a reserve of bytes is one of files too.
+const FEW_INODES: u64 = 1024;
 
 pub struct LocalDisk {
     root: PathBuf,
@@ -139,7 +143,10 @@ impl Disk for LocalDisk {
             Ok(stats) => stats,
             Err(_) => nix::sys::statvfs::statvfs(&self.made("")?)?,
         };
-        Ok(u64::from(stats.blocks_available()) * u64::from(stats.fragment_size()))
+        let bytes = u64::from(stats.blocks_available()) * u64::from(stats.fragment_size());
+        let inodes = u64::from(stats.files_available());
+        // A file system with no limit on its files counts none.
+        Ok(if stats.files() > 0 && inodes < FEW_INODES { bytes.min(inodes << 20) } else { bytes })
     }
 
     fn version(&self, name: &str) -> Option<Version> {

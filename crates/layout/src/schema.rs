@@ -259,9 +259,14 @@ impl Schema {
         families::choose_one(self, name, ty)
     }
 
-    /// The first snapshot that has all the columns, or 0 if none has been added.
+    /// When a column was last added or it was [touched](Self::touched_at), or else 0. That snapshot has all the columns.
     pub fn altered(&self) -> Snapshot {
         self.altered
+    }
+
+    /// For a change that appends must tell apart as they do a new column: producers were forgotten.
+    pub fn touched_at(&self, at: Snapshot) -> Schema {
+        Schema { altered: at, ..self.clone() }
     }
 
     /// The same, as if any added columns had come at this snapshot. Nothing is read at one that `recover` has given up.

@@ -49,6 +49,7 @@ pub use append::{Ack, Admission, Envelope};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
+pub use detector::EarlyTime;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
@@ -74,6 +75,7 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
+    stopwatch: detector::Stopwatch,
     definitions: salvage::Definitions,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
@@ -136,6 +138,7 @@ impl Peer {
             engine,
             writer,
             intake: Default::default(),
+            stopwatch: Default::default(),
             definitions: Default::default(),
             claims: Default::default(),
             looks: Default::default(),

@@ -117,7 +117,8 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let machine = Arc::new(file.cpu_percent.into_iter().fold(machine, LocalMachine::throttled));
     let disk: Arc<dyn Disk> = match file.disk_mib {
         Some(mib) => {
-            Arc::new(CappedDisk::new(&file.dir, u64::from(mib) << 20).context("cannot measure `dir`")?)
+            let disk = CappedDisk::new(&file.dir, u64::from(mib) << 20).context("cannot measure `dir`")?;
+            Arc::new(disk.leaving_room_for("catalog/", store::CATALOG_MIB << 20))
         }
         None => Arc::new(LocalDisk::new(&file.dir)),
     };

@@ -71,8 +71,7 @@ impl World {
         self.eventually("the retention is short", async || self.set_retention(Some(1)).await.then_some(()))
             .await?;
         if !self.history.borrow().lost.is_empty() {
-            let resumed = async || self.execute(self.any_running(), "RESUME EXPIRY").await.then_some(());
-            self.eventually("the recovery is confirmed", resumed).await?;
+            self.change("RESUME EXPIRY").await?;
         }
         // Time that nobody could count, as in a blackout, delays expiry by its length. That is never more than the run's.
         let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;

@@ -24,6 +24,8 @@ struct State {
     /// The changes of names that no sync has covered, oldest first.
     renames: Vec<Rename>,
     full: bool,
+    /// Only the catalog's room is left.
+    cramped: bool,
     /// The power fails after so many more changes, and this flag then goes down.
     fuse: Option<(u64, Arc<AtomicBool>)>,
     /// What was left when the fuse blew. The doomed process may write on until it is stopped.
@@ -120,8 +122,17 @@ impl Disk {
             .enumerate()
             .collect();
         let (synced_names, renames) = (names.clone(), Vec::new());
-        let state =
-            State { dice, inodes, names, synced_names, renames, full: false, fuse: None, remains: None };
+        let state = State {
+            dice,
+            inodes,
+            names,
+            synced_names,
+            renames,
+            full: false,
+            cramped: false,
+            fuse: None,
+            remains: None,
+        };
         Disk(Arc::new(Mutex::new(state)))
     }
 
@@ -169,6 +180,10 @@ impl Disk {
                 _ => bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= bit),
             }
         }
+    }
+
+    pub fn set_cramped(&self, cramped: bool) {
+        self.0.lock().cramped = cramped;
     }
 
     pub fn set_full(&self, full: bool) {
@@ -224,7 +239,11 @@ impl host::Disk for Disk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(if self.0.lock().full { 0 } else { u64::MAX })
+        Ok(match *self.0.lock() {
+            State { full: true, .. } => 0,
+            State { cramped: true, .. } => 20 << 20,
+            _ => u64::MAX,
+        })
     }
 }
 

@@ -10,6 +10,7 @@ mod allocator;
 mod alter;
 mod clients;
 mod clocks;
+mod deletions;
 mod dice;
 mod disk;
 mod history;
@@ -91,11 +92,16 @@ struct Mode {
     /// Instead, take zones out one at a time, and restart all peers in batches.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "give_up", "days"])]
     zones: bool,
+    // Off by default, since it has no load. Turn it on after a change to what deletes rows: only it catches the bugs that
+    // are planted in those guards. See journal/freeing-rows.md.
+    /// Instead, try to have rows deleted that a search, a copy or the trash still needs.
+    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "give_up", "zones", "days"])]
+    deletions: bool,
 }
 
 impl Mode {
     fn flags(self) -> impl Iterator<Item = &'static str> {
-        let Mode { large, alter, trash, writers, give_up, zones } = self;
+        let Mode { large, alter, trash, writers, give_up, zones, deletions } = self;
         let flags = [
             (large, "--large"),
             (alter, "--alter"),
@@ -103,6 +109,7 @@ impl Mode {
             (writers, "--writers"),
             (give_up, "--give-up"),
             (zones, "--zones"),
+            (deletions, "--deletions"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }
@@ -134,9 +141,17 @@ fn fail_on_panic(seed: u64) {
 }
 
 fn run_one(seed: u64, mode: Mode) -> bool {
-    let world = if mode.zones { World::of_zones(seed) } else { World::new(seed, mode) };
+    let world = if mode.zones {
+        World::of_zones(seed)
+    } else if mode.deletions {
+        World::of_deletions(seed)
+    } else {
+        World::new(seed, mode)
+    };
     if mode.zones {
         world.run(world.play_with_zones())
+    } else if mode.deletions {
+        world.run(world.play_deletion(seed))
     } else if mode.give_up {
         world.run(world.play_giving_up())
     } else {

@@ -60,6 +60,7 @@ impl World {
             self.read_back(founded).await?;
             self.read_writers_back().await?;
             self.restore_given_up(given_up).await?;
+            self.excuse_purged_rows().await?;
             self.let_all_expire(&replaced).await
         };
         let stuck = outcome.await.err();
@@ -206,7 +207,7 @@ impl World {
         self.heal(nemesis).await
     }
 
-    async fn append_once(&self) -> Result<(), String> {
+    pub async fn append_once(&self) -> Result<(), String> {
         let append = async || {
             let batch = self.new_batch(None);
             self.append(self.any_running(), Send { batch, superseded: false }).await.then_some(())

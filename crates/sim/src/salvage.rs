@@ -42,16 +42,21 @@ impl World {
             let answer =
                 async |shape| self.eventually("the restored rows are read", async || ask(shape).await).await;
             restored.push(try_join_all(SHAPES.map(answer)).await?);
-            let drop = format!("DROP TABLE IF EXISTS {name} PURGE");
-            self.eventually(&drop, async || self.execute(self.any_running(), &drop).await.then_some(()))
-                .await?;
+            self.change(&format!("DROP TABLE IF EXISTS {name} PURGE")).await?;
         }
-        let is_missing = |&batch: &usize| restored.iter().all(|answers| answers[0].rows_of(batch) == 0);
+        self.history.borrow_mut().restored = Some(restored);
+        Ok(())
+    }
+
+    /// If a given-up batch was not restored, finds out whether it may have been purged as expired.
+    pub async fn excuse_purged_rows(&self) -> Result<(), String> {
+        let is_missing = |&batch: &usize| {
+            self.history.borrow().restored.iter().flatten().all(|answers| answers[0].rows_of(batch) == 0)
+        };
         if self.history.borrow().given_up.iter().any(is_missing) {
             let time = self.retained_from_at_the_cut().await?;
             self.history.borrow_mut().purged_before = Some(time);
         }
-        self.history.borrow_mut().restored = Some(restored);
         Ok(())
     }
 

@@ -53,6 +53,11 @@ fn every_promise_holds_while_tables_are_replaced_answers_stored_and_producers_ta
 }
 
 #[test]
+fn no_deletion_takes_rows_that_are_still_needed() {
+    simulate(0, 20, &["--deletions"]);
+}
+
+#[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 8, &["--give-up"]);
 }

@@ -45,7 +45,7 @@ pub use definitions::Definition;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
 pub use owned::{OwnedDisk, Owner};
-pub use room::{check_room_for_derived, spare_bytes};
+pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
 pub use whole::{Manifest, Whole};

@@ -7,6 +7,7 @@ use crate::StoreError;
 
 /// Below this a disk counts as full, and takes no new rows.
 const RESERVE_BYTES: u64 = 64 << 20;
+pub const CATALOG_MIB: u64 = 20;
 /// Peers that share a disk do not know of each other's writes, so each looks at the room again after this much.
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -29,7 +30,7 @@ impl Purpose {
             Purpose::Rows => 48,
             Purpose::Upkeep => 32,
             Purpose::Repair => 24,
-            Purpose::Compaction => 20,
+            Purpose::Compaction => CATALOG_MIB,
         };
         if disk.free_bytes()? < (mib << 20) + bytes as u64 { Err(StoreError::Full) } else { Ok(()) }
     }

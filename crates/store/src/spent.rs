@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use format::Kind;
-use layout::{Entry, StripeId};
+use layout::{AppendId, Entry, Snapshot, StripeId};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Held;
@@ -45,6 +45,19 @@ impl Shared {
 }
 
 impl Store {
+    /// Lists a loose piece that its writer will never commit, under no stripe and no snapshot. Says whether it has.
+    pub async fn note_disowned(&self, append: AppendId) -> bool {
+        let Some(record) = self.0.index.lock().loose(append).cloned() else { return false };
+        let segments = record.places().iter().map(|place| place.segment.number).collect();
+        let appends = vec![(Entry { append, snapshot: Snapshot(0) }, None)];
+        let (shared, spent) = (self.0.clone(), Spent { stripe: StripeId(0), appends, segments });
+        let write = move || {
+            let _alone = shared.publishing.lock();
+            SPENT.write(&**shared.host.disk(), &format!("disowned-{}", append.0), &spent).is_ok()
+        };
+        self.0.host.blocking(write).await
+    }
+
     /// The lists whose pieces have left the log. Small stripes leave thousands, so if all were needed, they are read again only
     /// once they or the segments have changed.
     pub async fn obsolete_spent(&self) -> Vec<String> {

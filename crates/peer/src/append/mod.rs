@@ -155,7 +155,9 @@ impl Peer {
         if permit.is_some() && producer.as_ref().is_some_and(|(name, _)| is_of_a_listener(name)) {
             return Err(Error::ForeignProducer);
         }
-        let (ack, metrics) = (self.write(table, rows, envelope).await, &self.0.metrics);
+        let mut attempts = Vec::new();
+        let (ack, metrics) = (self.write(table, rows, envelope, &mut attempts).await, &self.0.metrics);
+        self.disown(&attempts, &ack).await;
         metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| {
             metrics.rows_appended.inc_by(ack.rows);
@@ -183,7 +185,13 @@ impl Peer {
         permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
     }
 
-    async fn write(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<Ack, Error> {
+    async fn write(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        envelope: &Envelope,
+        attempts: &mut Vec<Attempt>,
+    ) -> Result<Ack, Error> {
         let &Envelope { ref producer, last_recovery, body, sent_after, generation, creates, .. } = envelope;
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, 0, 0, envelope, None).await;
@@ -195,9 +203,16 @@ impl Peer {
         let runs = self.runs_of_times(table, &rows).await;
         let digest = if producer.is_some() { self.work_on(rows.clone(), digest::of).await } else { 0 };
         let (pieces, summary, edition) = self.encode(table, rows).await?;
-        let provenance = self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at)));
+        // Once producers have been forgotten, the same rows under the same sequence are another append.
+        let altered = self.0.catalog.view().table_by_id(table.id).map(|table| table.schema.altered());
+        let provenance = match altered.filter(|&at| at > Snapshot(0) && self.0.net.gate().floor >= format::V3)
+        {
+            Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at, at))),
+            None => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at))),
+        };
 
-        let mut delivery = Delivery::new(self, table.id, producer, pieces, provenance, summary.rows);
+        let mut delivery =
+            Delivery::new(self, table.id, producer, pieces, provenance, summary.rows, attempts);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.

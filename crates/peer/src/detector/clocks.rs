@@ -122,17 +122,19 @@ impl Reading {
     fn tick_after(&self, gap: Duration, cell: CellId) -> Option<Tick> {
         let is_keeper = cell == self.clock.keeper;
         let (time, jump) = self.time(is_keeper);
-        let is_due = match is_keeper {
-            _ if time.is_some() != self.clock.time.is_some() => true,
-            true if jump != 0 => true,
+        let wait = match is_keeper {
             // A cell that cannot tell the time lets any other go first.
-            _ if self.agreed.least.is_none() => self.passed >= 3 * (gap + MOST_DELAY),
-            true => self.passed >= gap,
+            _ if self.agreed.least.is_none() => 3 * (gap + MOST_DELAY),
+            true => gap,
             // Were two cells with different times to take turns, the clocks would seem to jump at every tick.
-            false => self.passed >= 2 * (gap + MOST_DELAY),
+            false => 2 * (gap + MOST_DELAY),
         };
+        let is_due =
+            self.passed >= wait || time.is_some() != self.clock.time.is_some() || is_keeper && jump != 0;
+        // While a tick was overdue the catalog took no changes, so nothing could be brought back from the trash.
+        let passed = self.passed.min(wait + MOST_DELAY);
         let most_lead = self.micros(MOST_LEAD) as u64;
-        is_due.then_some(Tick { after: self.clock.ticked, cell, passed: self.passed, time, jump, most_lead })
+        is_due.then_some(Tick { after: self.clock.ticked, cell, passed, time, jump, most_lead })
     }
 }
 
@@ -207,6 +209,13 @@ mod tests {
         assert_eq!(jump(None, None), None);
         assert_eq!(jump(Some(HOUR), None), Some(59 * MINUTE));
         assert_eq!(jump(None, Some(-HOUR)), Some(-61 * MINUTE));
+    }
+
+    #[test]
+    fn an_outage_of_the_catalog_is_neither_a_jump_nor_time_in_the_trash() {
+        let after_an_hour = Reading { passed: Duration::from_hours(1), ..reading(Some(HOUR), Some(HOUR)) };
+        let tick = after_an_hour.tick_after(USUAL_GAP, CellId(0)).unwrap();
+        assert_eq!((tick.passed, tick.jump), (USUAL_GAP + MOST_DELAY, 0));
     }
 
     #[test]

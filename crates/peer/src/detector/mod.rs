@@ -33,7 +33,9 @@ use self::liveness::{DOWN_AFTER, Liveness};
 use self::plan::Planner;
 use self::probes::Readings;
 use self::purge::Purger;
-use self::stopwatch::{Lap, Stopwatch};
+pub use self::stopwatch::EarlyTime;
+use self::stopwatch::Lap;
+pub(crate) use self::stopwatch::Stopwatch;
 use self::stragglers::Stragglers;
 use crate::Peer;
 

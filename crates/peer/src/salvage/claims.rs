@@ -24,7 +24,7 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(10);
 /// The batches that a cell's last survey found.
 #[derive(Default)]
 pub(crate) struct Claims {
-    /// The cell, and the first snapshot after the recovery.
+    /// The cell, and the first snapshot after the recovery. `None` until enough peers have answered for the claims to be complete.
     pub(super) of: Option<(CellId, Snapshot)>,
     pub(super) in_stripes: BTreeSet<BatchId>,
     pub(super) in_pieces: Arc<BTreeSet<BatchId>>,

@@ -1,26 +1,21 @@
 //! Keeping the store's notes: a table's definition as soon as a piece needs it, and no note for longer than it may serve.
 //!
-//! A member writes the definition while it syncs the piece, and acknowledges the piece once it has both. It waits only a little
-//! for the definition, so that a member that is behind delays no append for long. A piece cannot be restored only if all 14
-//! members gave up waiting, lost power before they had written it, and the catalog lost its new labels too.
+//! A member writes the definition while it syncs the piece. Those of the first five slots acknowledge the piece only once they
+//! have both, so the definition outlasts four lost disks. The others do not wait, so most members may be behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use layout::{Edition, Snapshot, Table, TableId};
+use layout::{Edition, PARITY, Snapshot, Table, TableId};
 use net::PeerId;
 use parking_lot::Mutex;
-use store::{Definition, Staged};
+use store::{Definition, Parcel, Staged};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Peer;
 
-/// The definition takes a view and two syncs. So it is waited for three times as long as the piece took, within these bounds.
-const WAITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 const RETRY: Duration = Duration::from_secs(2);
 /// A note outlasts its use by this much. By then the other attempts at its appends have been dropped, wherever they are.
 const GRACE: Duration = Duration::from_secs(90);
@@ -38,27 +33,10 @@ pub(crate) struct Definitions {
     /// Those to write, each with a snapshot that has it and a peer that has that snapshot.
     wanted: Mutex<BTreeMap<TableId, (Snapshot, PeerId)>>,
     changed: Notify,
-    /// Whether the last attempt to write them failed. No append waits for the next one.
-    is_failing: AtomicBool,
+    writing: tokio::sync::Mutex<()>,
 }
 
 impl Definitions {
-    /// Has the piece's definition written, and gives its edition, unless the disk has that already.
-    pub fn want<P>(&self, piece: &Staged<P>, writer: PeerId) -> Option<Arc<Edition>> {
-        let edition =
-            &piece.provenance.as_ref().filter(|it| !decodes(&self.kept.borrow(), &it.edition))?.edition;
-        self.want_at(piece.table, (piece.born, writer));
-        Some(edition.clone())
-    }
-
-    /// `took` is how long the pieces of these editions took to sync.
-    pub async fn await_written(&self, editions: &[Arc<Edition>], took: Duration) {
-        if !editions.is_empty() && !self.is_failing.load(Relaxed) {
-            let has_all = |kept: &Kept| editions.iter().all(|edition| decodes(kept, edition));
-            _ = timeout((3 * took).clamp(WAITS.0, WAITS.1), self.kept.subscribe().wait_for(has_all)).await;
-        }
-    }
-
     pub fn want_at(&self, table: TableId, source: (Snapshot, PeerId)) {
         self.wanted.lock().entry(table).and_modify(|known| *known = source.max(*known)).or_insert(source);
         self.changed.notify_one();
@@ -66,6 +44,22 @@ impl Definitions {
 }
 
 impl Peer {
+    /// Has the piece's definition written, unless the disk has it. Says whether the piece may be acknowledged.
+    pub(crate) fn note_definition(
+        &self,
+        piece: &Staged<Parcel>,
+        writer: PeerId,
+    ) -> impl Future<Output = bool> + use<'_> {
+        let (definitions, table, source) = (&self.0.definitions, piece.table, (piece.born, writer));
+        let is_new =
+            piece.provenance.as_ref().is_some_and(|it| !decodes(&definitions.kept.borrow(), &it.edition));
+        let waits = is_new && piece.piece.slot().is_some_and(|slot| usize::from(slot.0) <= PARITY);
+        if is_new && !waits {
+            definitions.want_at(table, source);
+        }
+        async move { !waits || self.keep_definition(table, source).await.is_some() }
+    }
+
     pub(super) async fn keep_definitions(self) {
         let definitions = &self.0.definitions;
         loop {
@@ -77,7 +71,6 @@ impl Peer {
                     has_failed = true;
                 }
             }
-            definitions.is_failing.store(has_failed, Relaxed);
             if has_failed {
                 sleep(RETRY).await;
             }
@@ -85,8 +78,12 @@ impl Peer {
     }
 
     async fn keep_definition(&self, table: TableId, (born, writer): (Snapshot, PeerId)) -> Option<()> {
-        let view = self.0.catalog.view_at(born, Some(writer)).await.ok()?;
-        let Some(table) = view.stored_table(table).cloned() else { return Some(()) };
+        self.0.catalog.view_at(born, Some(writer)).await.ok()?;
+        let (_alone, view) = (self.0.definitions.writing.lock().await, self.0.catalog.view());
+        let kept = self.0.definitions.kept.borrow().get(&table).map(|(_, kept)| kept.clone());
+        let Some(table) = view.stored_table(table).filter(|&it| Some(it) != kept.as_ref()).cloned() else {
+            return Some(());
+        };
         let definition = Definition { snapshot: view.snapshot(), table: table.clone() };
         self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default()).await.ok()?;
         self.0.definitions.kept.send_modify(|kept| drop(kept.insert(table.id, (table.edition(), table))));

@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, Slot, Table};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table, WIDTH};
 use net::PeerId;
-use store::{BatchId, Definition, FoundFragment};
+use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
 use super::Claims;
 use super::survey::{Holders, Survey};
@@ -43,8 +43,10 @@ struct Plan<'a> {
 /// All that the cell would take if it were the only one.
 pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
     let mut plan = with_sealed_stripes(view, survey, usize::MAX);
-    let (of, in_stripes) =
-        (view.recovered_at().map(|since| (view.cell(), since)), plan.settled_batches.clone());
+    // More silent peers than that could hide a committed append altogether.
+    let sees_all = plan.finds.remainder.silent_peers <= PARITY as u64;
+    let of = view.recovered_at().filter(|_| sees_all).map(|since| (view.cell(), since));
+    let in_stripes = &plan.settled_batches | &plan.awaited;
     Claims { of, in_stripes, in_pieces: Arc::new(plan.take_pieces()) }
 }
 
@@ -153,7 +155,12 @@ impl<'a> Plan<'a> {
             !appends.is_empty() && appends.iter().all(|&(entry, batch)| self.is_settled(entry.append, batch));
         let has_its_id =
             |find: &Find| matches!(find.rows, Found::Stripe { name: other, .. } if other.id == name.id);
-        if is_taken || self.finds.finds.iter().any(has_its_id) {
+        // A search that missed the few who have sealed it may have left some of its batches to another cell.
+        let lacks_file = |peer: &&PeerId| !holders.contains_key(peer);
+        let entries = Vec::from_iter(appends.iter().map(|&(entry, _)| entry));
+        let of_pieces = self.holders_of_all(&entries);
+        let goes_by_pieces = view.cells().len() > 1 && of_pieces.keys().filter(lacks_file).count() >= DATA;
+        if is_taken || goes_by_pieces || self.finds.finds.iter().any(has_its_id) {
             return;
         }
         if !self.settled_stripes.contains(&name.digest) {
@@ -161,8 +168,7 @@ impl<'a> Plan<'a> {
                 self.finds.remainder.undecodable_rows += summary.rows;
                 return appends.iter().for_each(|&(entry, batch)| self.settle(entry.append, batch));
             };
-            let entries = Vec::from_iter(appends.iter().map(|&(entry, _)| entry));
-            holders.extend(self.holders_of_all(&entries));
+            holders.extend(of_pieces);
             let former = view.stripe(name.id).map(|stripe| view.holders(&stripe)).unwrap_or_default();
             let Some((members, past)) = self.group_for(&holders, former) else {
                 if holders.len() < DATA && holders.len() + self.finds.remainder.silent_peers as usize >= DATA
@@ -196,11 +202,23 @@ impl<'a> Plan<'a> {
         common
     }
 
+    /// Whether all 14 may have had the piece. Not if it is missing from a disk that has other pieces from before the recovery.
+    fn may_be_acknowledged(&self, piece: &FoundPiece, holders: &Holders) -> bool {
+        let may_have_had =
+            |peer: &PeerId| holders.contains_key(peer) || !self.survey.with_pieces.contains(peer);
+        match self.view.group(piece.group) {
+            Some(group) => group.members.iter().all(may_have_had),
+            None => self.view.peers_of(self.view.cell()).filter(|it| may_have_had(&it.id)).count() >= WIDTH,
+        }
+    }
+
     /// Returns their batches.
     fn take_pieces(&mut self) -> BTreeSet<BatchId> {
         let mut taken = BTreeSet::new();
-        let mut pieces =
-            Vec::from_iter(self.survey.pieces.iter().filter(|(_, (_, holders))| holders.len() >= DATA));
+        let mut pieces = Vec::from_iter(&self.survey.pieces);
+        pieces.retain(|(_, (piece, holders))| {
+            holders.len() >= DATA || self.may_be_acknowledged(piece, holders)
+        });
         pieces.sort_by_key(|(_, (piece, holders))| (Reverse(holders.len()), piece.born));
         // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());

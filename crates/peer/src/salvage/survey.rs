@@ -25,6 +25,7 @@ pub(super) type Holders = BTreeMap<PeerId, Slot>;
 #[derive(Default)]
 pub(super) struct Survey {
     pub answered: BTreeSet<PeerId>,
+    pub with_pieces: BTreeSet<PeerId>,
     pub pieces: BTreeMap<AppendId, (FoundPiece, Holders)>,
     pub fragments: BTreeMap<StripeName, (FoundFragment, Holders)>,
     /// The appends of the stripes that some member has lately sealed or deleted.
@@ -36,6 +37,7 @@ pub(super) struct Survey {
 impl Survey {
     pub fn add(&mut self, peer: PeerId, Inventory { pieces, fragments, spent }: Inventory) {
         self.answered.insert(peer);
+        self.with_pieces.extend((!pieces.is_empty()).then_some(peer));
         for (append, piece @ FoundPiece { slot, .. }) in pieces {
             self.pieces.entry(append).or_insert((piece, Holders::new())).1.insert(peer, slot);
         }

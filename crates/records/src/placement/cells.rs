@@ -35,9 +35,12 @@ impl State {
     }
 
     /// Those who bring fragments go to the fragments' cell. If `recover` gave up their joining, theirs may be the only copies.
+    /// If it gave up their cell too, that is founded again, however few of them are back.
     fn take_back(&self) -> Option<Command> {
         let wishes = self.waiting.iter().filter_map(|(&peer, applicant)| Some((peer, applicant.cell?)));
-        let peers: Vec<_> = wishes.filter(|(_, cell)| self.common.cells.contains_key(cell)).collect();
+        let peers: Vec<_> = wishes
+            .filter(|(_, cell)| self.common.salvage.is_some() || self.common.cells.contains_key(cell))
+            .collect();
         (!peers.is_empty()).then_some(Command::Admit(peers))
     }
 
@@ -45,9 +48,10 @@ impl State {
         let mut waiting: Vec<_> = self.waiting.iter().collect();
         waiting.sort_by_key(|(_, applicant)| (&applicant.zone, &applicant.domain));
         // Each cell's turns come at even intervals, so it gets its share of every zone and domain.
-        let mut turns: Vec<(u64, u64, CellId)> = (0..)
+        let unused = (0..).map(CellId).filter(|cell| !self.common.cells.contains_key(cell));
+        let mut turns: Vec<(u64, u64, CellId)> = (self.common.cells.keys().copied().chain(unused))
             .zip(self.quotas())
-            .flat_map(|(cell, quota)| (0..quota).map(move |turn| (2 * turn + 1, quota, CellId(cell))))
+            .flat_map(|(cell, quota)| (0..quota).map(move |turn| (2 * turn + 1, quota, cell)))
             .collect();
         turns.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
         Command::Admit(

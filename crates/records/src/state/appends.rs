@@ -241,8 +241,16 @@ impl State {
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {
-        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
-        Ok(Outcome::Forgot(self.producers.forget(table, prefix, born, self.snapshot)))
+        let table = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let forgotten = self.producers.forget(table.id, prefix, born, self.snapshot);
+        if forgotten > 0 && self.common.gate.floor >= format::V3 {
+            let table = layout::Table {
+                schema: table.schema.touched_at(self.snapshot),
+                ..layout::Table::clone(table)
+            };
+            self.change_common(crate::change::CommonChange::Table(table.into()));
+        }
+        Ok(Outcome::Forgot(forgotten))
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {

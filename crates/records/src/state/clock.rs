@@ -54,6 +54,13 @@ impl State {
         for (table, retention) in self.common.retentions.clone() {
             self.put_retention(table, crate::Retention { is_held: false, ..retention })?;
         }
+        for (_, mut trashed) in self.common.trash.clone() {
+            if self.common.gate.floor >= format::V3
+                && trashed.retention.as_mut().is_some_and(|retention| std::mem::take(&mut retention.is_held))
+            {
+                self.put_in_trash(trashed);
+            }
+        }
         Ok(Outcome::Done)
     }
 

@@ -1,5 +1,6 @@
 //! The one fault that may lose acknowledged appends: the catalog's log loses its end, and an operator runs `recover`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::future::{join, join_all};
@@ -29,18 +30,38 @@ impl Nemesis<'_> {
 
         let is_blackout = dice.one_in(4);
         tracing::warn!(?four, ?leaving, is_blackout, "the end of the log is lost");
+        let logs = four.into_iter().zip(old_logs).collect();
+        self.go_back_to(&logs, is_blackout);
+        self.recover_from(&logs, &[]).await
+    }
+
+    pub async fn copy_four_logs(&self) -> BTreeMap<PeerId, Image> {
+        self.world.status(self.world.any_peer()).await.iter().for_each(|status| self.note_voters(status));
+        self.voters.borrow()[..4].iter().map(|&peer| (peer, self.files_of(peer, is_of_catalog))).collect()
+    }
+
+    /// Stops all who have a log, and leaves only these.
+    pub fn go_back_to(&self, logs: &BTreeMap<PeerId, Image>, is_blackout: bool) {
+        let world = self.world;
         for peer in world.peers() {
             let has_log = world.site(peer).disk.after_power_loss().contains_key("catalog/checkpoint");
             if has_log {
                 let mut image = self.files_of(peer, |name| !is_of_catalog(name));
-                let old_log = four.iter().position(|&it| it == peer).map(|place| old_logs[place].clone());
-                image.extend(old_log.unwrap_or_default());
+                image.extend(logs.get(&peer).cloned().unwrap_or_default());
                 world.swap_disk(peer, image);
             } else if is_blackout {
                 world.cut_power(peer);
             }
         }
-        world.peers().for_each(|peer| world.start(peer));
+    }
+
+    pub async fn recover_from(
+        &self,
+        logs: &BTreeMap<PeerId, Image>,
+        off: &[PeerId],
+    ) -> Option<Range<Snapshot>> {
+        let (world, dice, four) = (self.world, &self.dice, Vec::from_iter(logs.keys().copied()));
+        world.peers().filter(|peer| !off.contains(peer)).for_each(|peer| world.start(peer));
         for _ in 0..5 {
             world.sleep(1000).await;
             if let Some(recovery) = world.recover(dice.pick(&four)).await {

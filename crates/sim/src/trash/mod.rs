@@ -93,7 +93,9 @@ impl World {
         for sequence in 1..=self.dice.roll(2..6) {
             let rows =
                 table::invent(&self.dice, 0, self.now().saturating_sub(self.dice.roll(0..12_000)), false);
-            self.fill(&name, sequence, &rows).await?;
+            self.fill(&name, sequence, &rows)
+                .await?
+                .map_err(|error| format!("an append to {name} got {error:?}"))?;
             life.rows.extend(rows);
         }
         self.look(life, None).await?;
@@ -135,7 +137,12 @@ impl World {
         Ok(())
     }
 
-    async fn fill(&self, name: &str, sequence: u64, rows: &[Row]) -> Result<(), String> {
+    pub async fn fill(
+        &self,
+        name: &str,
+        sequence: u64,
+        rows: &[Row],
+    ) -> Result<Result<peer::Ack, Error>, String> {
         let append = |peer: Peer| {
             let (name, rows) = (name.to_owned(), rows.to_vec());
             async move {
@@ -144,8 +151,7 @@ impl World {
                     .await
             }
         };
-        let reply = self.insist("an append", append).await?;
-        reply.map(drop).map_err(|error| format!("an append to {name} got {error:?}"))
+        self.insist("an append", append).await
     }
 
     async fn look(&self, life: &mut Life, snapshot: Option<Snapshot>) -> Result<Option<Answer>, String> {

@@ -4,6 +4,7 @@
 //! at once. A new detour, which costs a stripe and a move later, waits a moment unless the member is known to be
 //! gone. One delivery never sends anybody two different slots, and `slots` keeps apart those of different deliveries.
 
+mod disown;
 mod draw;
 mod lags;
 mod outage;
@@ -94,7 +95,7 @@ pub(super) struct Delivery<'a> {
     pieces: [Parcel; WIDTH],
     provenance: store::Provenance,
     tag: Tag,
-    attempts: Vec<Attempt>,
+    attempts: &'a mut Vec<Attempt>,
     /// Each with its attempt's number.
     receipts: mpsc::UnboundedReceiver<(usize, Slot, News)>,
     to_receipts: mpsc::UnboundedSender<(usize, Slot, News)>,
@@ -126,6 +127,7 @@ impl<'a> Delivery<'a> {
         pieces: [Parcel; WIDTH],
         provenance: store::Provenance,
         rows: u64,
+        attempts: &'a mut Vec<Attempt>,
     ) -> Self {
         let (now, (to_receipts, receipts)) = (Instant::now(), mpsc::unbounded_channel());
         Self {
@@ -135,7 +137,7 @@ impl<'a> Delivery<'a> {
             pieces,
             provenance,
             tag: Tag::new(table, producer, &peer.0.host),
-            attempts: Vec::new(),
+            attempts,
             receipts,
             to_receipts,
             detours: FuturesUnordered::new(),

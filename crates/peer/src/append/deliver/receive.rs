@@ -1,7 +1,8 @@
 //! A member's part in an append: to sync its piece.
 //!
 //! It needs no view for that, so one that is behind delays nothing. The exceptions are a peer that has just started or
-//! lacks a part of an open stripe (see `upkeep::intake`), and one that stores several slots (see [`super::slots`]).
+//! lacks a part of an open stripe (see `upkeep::intake`), one that stores several slots (see [`super::slots`]), and one that must note
+//! a new definition (see `salvage::notes`).
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -49,6 +50,7 @@ impl Peer {
             peer.take_all(pieces.into_iter().map(|piece| (writer, piece)).collect())
         });
         self.serve_post();
+        self.serve_disowning();
     }
 
     /// Each piece comes with its writer.
@@ -62,8 +64,9 @@ impl Peer {
     }
 
     async fn take(self, pieces: Vec<(PeerId, Piece)>) -> Vec<Receipt> {
-        let want = |(writer, piece): &(PeerId, Piece)| self.0.definitions.want(&piece.staged, *writer);
-        let editions = Vec::from_iter(pieces.iter().filter_map(want));
+        let notes = join_all(Vec::from_iter(
+            pieces.iter().map(|(writer, it)| self.note_definition(&it.staged, *writer)),
+        ));
         let pieces = Vec::from_iter(pieces.into_iter().map(|(_, piece)| piece));
         let turns = pieces.iter().filter_map(|piece| self.0.writer.turns.take(piece.staged.append));
         let _turns: Vec<_> = turns.collect();
@@ -75,12 +78,11 @@ impl Peer {
             };
         let arrivals = join_all(pieces.iter().map(clear)).await;
         let cleared = pieces.into_iter().zip(&arrivals).filter(|(_, arrival)| arrival.is_ok());
-        let began = tokio::time::Instant::now();
-        let stored = match self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect()).await {
-            Ok(()) => {
-                self.0.definitions.await_written(&editions, began.elapsed()).await;
-                Receipt::Synced
-            }
+        let put = self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect());
+        let (stored, noted) = futures::future::join(put, notes).await;
+        let stored = match stored {
+            Ok(()) if noted.contains(&false) => Receipt::Failed,
+            Ok(()) => Receipt::Synced,
             Err(error) => {
                 tracing::warn!(%error, "cannot store pieces");
                 if error == StoreError::Full { Receipt::Full } else { Receipt::Failed }

@@ -1,17 +1,13 @@
 """What `recover` leaves behind: a hold on expiry (promise 35), counts of lost rows (191), and purged rows (190)."""
 import datetime
 import shutil
-import sys
 from pathlib import Path
 
 import pytest
 
-import cluster as harness
 from cluster import eventually
 from installation import within
-
-sys.path.append(str(Path(harness.__file__).parent / "recovery"))
-from lost_end import PATIENT, LostEnd, ask, files, given_up, status  # noqa: E402
+from recovery.lost_end import PATIENT, LostEnd, ask, files, given_up, status
 
 COUNT = "SELECT count(*) FROM t"
 ago = lambda days: f"{datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=days):%F %T}"

@@ -2,9 +2,9 @@
 import time
 
 import pytest
-from cells_tools import attempt
 
 from cluster import eventually
+from core_tools import attempt
 from installation import Tally
 
 

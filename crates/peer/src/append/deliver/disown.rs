@@ -1,0 +1,68 @@
+//! Telling members which of their pieces will never be committed.
+//!
+//! After a `recover`, a search takes every loose piece for a given-up append. So before a writer answers with a refusal, or
+//! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use layout::{AppendId, PARITY};
+use net::Request;
+use serde::{Deserialize, Serialize};
+
+use super::Attempt;
+use crate::{Ack, Error, Peer};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Disown(AppendId);
+
+impl Request for Disown {
+    /// Whether it has the piece, and has listed it.
+    type Reply = bool;
+    const NAME: &'static str = "peer.disown";
+}
+
+impl Peer {
+    pub(super) fn serve_disowning(&self) {
+        let (store, turn) = (self.0.store.clone(), std::sync::Arc::new(tokio::sync::Mutex::new(())));
+        self.0.net.serve(move |_, Disown(append)| {
+            let (store, turn) = (store.clone(), turn.clone());
+            async move {
+                // A slow disk must not take a thread for each.
+                let Ok(turn) = tokio::time::timeout(LONGEST_WAIT, turn.lock_owned()).await else {
+                    return false;
+                };
+                let note = tokio::spawn(async move { (store.note_disowned(append).await, turn) });
+                note.await.is_ok_and(|(is_noted, _)| is_noted)
+            }
+        });
+    }
+
+    /// Disowns those of an append's `attempts` that its `outcome` rules out.
+    pub(in crate::append) async fn disown(&self, attempts: &[Attempt], outcome: &Result<Ack, Error>) {
+        let net = &self.0.net;
+        let is_ruled_out = |attempt: &&Attempt| match outcome {
+            Ok(ack) => ack.snapshot <= attempt.born,
+            Err(error) => !matches!(error, Error::NoQuorum | Error::Timeout),
+        };
+        let disown = |&attempt: &Attempt| {
+            let mut members = attempt.members;
+            members.sort_by_key(|&member| attempt.awaited().any(|awaited| awaited == member));
+            // In tasks, since the others' lists are wanted too, in case that disk is lost.
+            let tell = |&member| {
+                let net = net.clone();
+                tokio::spawn(async move {
+                    net.within(LONGEST_WAIT, net.call(member, Disown(attempt.append))).await
+                })
+            };
+            let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
+            replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true))))))
+        };
+        if net.gate().active >= format::V3 {
+            futures::future::join_all(Vec::from_iter(attempts.iter().filter(is_ruled_out).map(disown))).await;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What `--deletions` plays: for each guard on deletion, a script in which only that guard saves some rows.
+//!
+//! Chance hardly brings these about. The seed chooses the script, and the dice its rows, peers and timing.
+
+use layout::{PARITY, Snapshot};
+use peer::{Error, Options, Peer, Settings};
+
+use crate::clients::{order_at, run_sql};
+use crate::clocks::Clocks;
+use crate::dice::Dice;
+use crate::history::Answer;
+use crate::nemesis::Nemesis;
+use crate::table::{self, NAME, PACE};
+use crate::world::{Design, Millis, World, settings};
+
+/// Of the trash.
+const PERIOD: Millis = 20_000;
+const STRIPE_ROWS: usize = 600;
+/// With five off there are still enough for a group.
+const PEERS: u32 = 20;
+/// Each would delete a stripe whose file also has given-up rows.
+const THREATS: [&[&str]; 3] = [
+    &["ALTER TABLE flows SET (retention = '1 minute')", "RESUME EXPIRY", "PURGE EXPIRED FROM flows"],
+    &["DROP TABLE flows PURGE"],
+    &["PURGE TRASH"],
+];
+
+impl World {
+    pub fn of_deletions(seed: u64) -> World {
+        let dice = Dice::new(seed);
+        let (trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms) = (PERIOD, 0, 600_000, 600_000);
+        let mut settings =
+            Settings { trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms, ..settings(&dice, PEERS) };
+        settings.catalog.stripe_rows = STRIPE_ROWS as u64;
+        let clocks = Some(Clocks::draw(&dice, PEERS, PACE));
+        World::of(seed, dice, Design { peers: PEERS, newcomers: 0, settings, clocks })
+    }
+
+    pub async fn play_deletion(&self, seed: u64) {
+        let outcome = async {
+            self.found().await?;
+            self.whole().await?;
+            match seed as usize % 10 {
+                script @ 0..6 => self.threaten_a_tail(THREATS[script / 2], script % 2 == 0).await,
+                6 => self.append_late(PERIOD * 3 / 4).await,
+                7 => self.append_late(PERIOD * 2).await,
+                8 => self.fill_disks_after_a_drop().await,
+                _ => self.drop_a_replaced_table().await,
+            }
+        };
+        let stuck = outcome.await.err();
+        self.history.borrow_mut().stuck = stuck;
+    }
+
+    /// The threat comes before the tail `is_found`, or else after it was restored and before its members have copied it.
+    async fn threaten_a_tail(&self, threat: &[&str], is_found: bool) -> Result<(), String> {
+        let nemesis = Nemesis::new(self);
+        self.append_once().await?;
+        // A voter notes that an entry is committed only with later ones.
+        for mark in 0..3 {
+            self.change(&format!("CREATE VIEW mark_{mark} AS SELECT 1 AS one")).await?;
+            self.sleep(500).await;
+        }
+        let logs = nemesis.copy_four_logs().await;
+        let acknowledged = || self.history.borrow().acks().map(|(_, ack)| ack.rows as usize).sum::<usize>();
+        while acknowledged() < STRIPE_ROWS {
+            self.append_once().await?;
+        }
+        let has = |peer, dir: &str| self.site(peer).disk.sizes().keys().any(|name| name.starts_with(dir));
+        let only_files = async || self.peers().all(|peer| !has(peer, "log/")).then_some(());
+        self.eventually("the sealed pieces are gone", only_files).await?;
+
+        let members = self.peers().filter(|peer| has(*peer, "fragments/") && !logs.contains_key(peer));
+        let off = self.dice.some(if is_found { 0 } else { PARITY as u64 + 1 }, members);
+        nemesis.go_back_to(&logs, true);
+        self.cramp_disks(is_found);
+        let lost = nemesis.recover_from(&logs, &off).await.ok_or("`recover` never succeeded")?;
+        self.history.borrow_mut().lose(lost);
+        let mut tables = if is_found { self.await_salvage().await? } else { Vec::new() };
+        for id in &tables {
+            self.change(&format!("UNDROP TABLE {NAME} ID {id} AS given_up_{id}")).await?;
+        }
+        for statement in threat {
+            self.change(statement).await?;
+            self.sleep(self.dice.roll(8000..12_000)).await;
+        }
+        self.cramp_disks(false);
+        if !is_found {
+            off.iter().for_each(|&peer| self.start(peer));
+            tables = self.await_salvage().await?;
+        }
+        self.restore_given_up(tables).await
+    }
+
+    fn cramp_disks(&self, is_cramped: bool) {
+        self.peers().for_each(|peer| self.site(peer).disk.set_cramped(is_cramped));
+    }
+
+    /// The same rows come again `after` they have expired. If they are acknowledged, they get a whole period too.
+    async fn append_late(&self, after: Millis) -> Result<(), String> {
+        let [first, late] = [0, 1].map(|batch| table::invent(&self.dice, batch, 0, false));
+        self.fill(NAME, 1, &first).await?.map_err(|error| error.to_string())?;
+        self.change(THREATS[0][0]).await?;
+        let has_expired = async || self.status(self.any_peer()).await.filter(|it| !it.trash.is_empty());
+        self.eventually("the rows have expired", has_expired).await?;
+        self.sleep(after).await;
+        if let Err(Error::BadRows(_)) = self.fill(NAME, 2, &late).await? {
+            return Ok(());
+        }
+        self.sleep(PERIOD * 3 / 4).await;
+        self.change("ALTER TABLE flows RESET (retention)").await?;
+        self.expect_rows("flows WHERE batch = 1", None, late.len()).await.map(drop)
+    }
+
+    async fn fill_disks_after_a_drop(&self) -> Result<(), String> {
+        self.change("CREATE TABLE slip AS SELECT 1 AS a, 2 AS b").await?;
+        self.change("DROP TABLE slip").await?;
+        self.cramp_disks(true);
+        self.sleep(PERIOD * 3 / 4).await;
+        self.change("UNDROP TABLE slip").await?;
+        self.expect_rows("slip", None, 1).await.map(drop)
+    }
+
+    async fn drop_a_replaced_table(&self) -> Result<(), String> {
+        self.change("CREATE LOOKUP TABLE sites AS SELECT 1 AS a, 2 AS b").await?;
+        let before = self.expect_rows("sites", None, 1).await?;
+        let replace = |peer: Peer| async move {
+            let (_, draft) = peer.begin_draft(order_at(&peer).await?, "sites").await?;
+            peer.replace(order_at(&peer).await?, "sites", draft, Some(0)).await
+        };
+        self.insist("a replacement", replace).await?.map_err(|error| error.to_string())?;
+        self.sleep(2 * PERIOD).await;
+        self.change("DROP TABLE sites").await?;
+        self.sleep(PERIOD / 4).await;
+        self.change("UNDROP TABLE sites").await?;
+        self.expect_rows("sites", before, 1).await.map(drop)
+    }
+
+    /// Gives the answer's snapshot.
+    async fn expect_rows(
+        &self,
+        of: &str,
+        snapshot: Option<Snapshot>,
+        rows: usize,
+    ) -> Result<Option<Snapshot>, String> {
+        let sql = format!("SELECT count(*) FROM {of}");
+        let ask = |peer| run_sql(peer, sql.clone(), Options { snapshot, ..Options::default() });
+        let reply = self.insist(&sql, ask).await?.map(|answer| Answer::of(answer, ""));
+        if !reply.as_ref().is_ok_and(|answer| answer.grid == [[Some(rows.to_string())]]) {
+            self.history.borrow_mut().not_spared = Some(format!("`{sql}` got {reply:?}, not {rows}"));
+        }
+        Ok(reply.ok().map(|answer| answer.snapshot))
+    }
+}
