@@ -161,7 +161,10 @@ impl Peer {
         self.room_for_append(rows.get_array_memory_size()).await;
         let digests =
             if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
-        let ack = match (self.write(table, rows, &digests, envelope).await, producer) {
+        let mut attempts = Vec::new();
+        let written = self.write(table, rows, &digests, envelope, &mut attempts).await;
+        self.disown(&attempts, &written).await;
+        let ack = match (written, producer) {
             (Err(Error::StaleSequence { latest }), Some((name, sequence)))
                 if latest == *sequence && envelope.ignores_unknown =>
             {
@@ -227,6 +230,7 @@ impl Peer {
         rows: RecordBatch,
         digests: &[u64],
         envelope: &Envelope,
+        attempts: &mut Vec<Attempt>,
     ) -> Result<Ack, Error> {
         let &Envelope { ref producer, last_recovery, body, sent_after, generation, creates, .. } = envelope;
         if rows.num_rows() == 0 {
@@ -240,9 +244,16 @@ impl Peer {
         let runs = self.runs_of_times(table, &rows).await;
         let digest = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
-        let provenance = self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at)));
+        // Once producers have been forgotten, the same rows under the same sequence are another append.
+        let altered = self.0.catalog.view().table_by_id(table.id).map(|table| table.schema.altered());
+        let provenance = match altered.filter(|&at| at > Snapshot(0) && self.0.net.gate().floor >= format::V3)
+        {
+            Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at, at))),
+            None => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at))),
+        };
 
-        let mut delivery = Delivery::new(self, table.id, producer, pieces, provenance, summary.rows);
+        let mut delivery =
+            Delivery::new(self, table.id, producer, pieces, provenance, summary.rows, attempts);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.
