@@ -261,7 +261,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1001](1001-resumed-load-counts-rows-set-aside.md) | A resumed load counted rows that it had set aside | Fixed |
 | [1002](1002-ignored-new-column.md) | `ignore=*` dropped the values of a column that was just added | Fixed |
 | [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
-| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Partly fixed |
+| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Fixed |
 | [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
 | [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Open |
 | [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
@@ -271,46 +271,61 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Partly fixed |
 | [1012](1012-deleted-before-the-search.md) | Given-up rows were deleted before the search had found them | Fixed |
 | [1013](1013-purge-destroys-a-restored-table.md) | A purge of the trash destroyed a table that was already restored | Fixed |
+| [1014](1014-cell-founded-in-the-lost-end.md) | The given-up rows of a cell that was founded in the lost end never reached the trash | Fixed |
+| [1015](1015-forgotten-producer-taken-for-a-retry.md) | A forgotten producer's given-up append was taken for a retry | Fixed |
+| [1016](1016-given-up-rows-without-a-definition.md) | Given-up rows could not be restored without a note of their definition | Partly fixed |
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
+| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Open |
 | [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Partly fixed |
 | [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Partly fixed |
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
-| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Partly fixed |
+| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
 | [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
+| [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Open |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
-| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
-| [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Partly fixed |
+| [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Fixed |
 | [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
 | [1041](1041-cancelled-changes.md) | A change that was called cancelled or killed took effect | Fixed |
 | [1042](1042-replaced-view-changes-a-type.md) | `CREATE OR REPLACE VIEW` changes a column's type | Fixed |
+| [1043](1043-shown-view-is-another.md) | `SHOW CREATE TABLE` gives a statement that makes another view | Fixed |
+| [1044](1044-hidden-division-by-zero.md) | A top-k over a join hides a division by zero | Fixed |
+| [1045](1045-logarithms-in-doubles.md) | `floor(ln(1000.0) / ln(10.0))` is 2 | Open |
+| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Open |
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
-| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Partly fixed |
+| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
+| [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
 | [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
 | [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Partly fixed |
-| [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Partly fixed |
+| [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
+| [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Partly fixed |
+| [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Partly fixed |
 | [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Partly fixed |
+| [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Partly fixed |
 | [1070](1070-clocks-in-1970.md) | A peer whose clock says 1970 could not connect | Fixed |
 | [1071](1071-deleting-floods-the-voters.md) | Deleting a few thousand stripes flooded the voters | Fixed |
+| [1072](1072-no-room-for-the-catalog.md) | Disks without inodes, or a lowered cap, stopped the catalog | Fixed |
 | [1073](1073-broken-links-at-the-leader.md) | Three broken links at the leader stopped a cell's appends | Fixed |
 | [1074](1074-slow-feeders.md) | Three slow or frozen feeders failed the queries of sound peers | Fixed |
-| [1075](1075-slow-learner.md) | A dead voter is never replaced once copying the catalog takes over 10 s | Open |
-| [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Open |
+| [1075](1075-slow-learner.md) | A dead voter is never replaced once copying the catalog takes over 10 s | Fixed |
+| [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Fixed |
 | [1077](1077-answers-on-the-io-thread.md) | One statement froze its root, and the shell took it to more peers | Fixed |
+| [1078](1078-means-hoard-buffers.md) | `mode()` of many means takes gigabytes | Fixed |
 | [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Open |
 | [1080](1080-one-full-disk-fails-queries.md) | One full disk failed large queries | Fixed |
-| [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Open |
-| [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Open |
+| [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Fixed |
+| [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Fixed |
 | [1083](1083-recover-whose-client-hangs-up.md) | The cluster stays down if the client of `recover` hangs up | Fixed |
 | [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
 | [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
@@ -319,13 +334,37 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Open |
 | [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
 | [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Open |
+| [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Open |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Partly fixed |
-| [1111](1111-expired-rows-not-told.md) | Senders were not told that their rows had expired | Partly fixed |
+| [1102](1102-token-sent-to-a-revoked-peer.md) | Commands send an administrator's token to a revoked peer | Open |
+| [1103](1103-labels-outlast-their-rows.md) | Common strings are on every disk, and outlast their rows | Open |
+| [1104](1104-raw-records-past-the-guard.md) | A cast or `+ 0` gets raw records past the guard | Open |
+| [1105](1105-smaller-holes.md) | Smaller holes | Open |
+| [1110](1110-functions-of-version-1.md) | Six functions of version 1 are gone, and its views that use them do not open | Fixed |
+| [1111](1111-expired-rows-not-told.md) | Senders were not told that their rows had expired | Fixed |
 | [1112](1112-parquet-during-a-stop.md) | A stopping peer called a sound Parquet file damaged | Fixed |
+| [1113](1113-added-column-before-a-replacement.md) | A look-up table's added column did not exist at snapshots from before a replacement | Fixed |
+| [1114](1114-retried-insert-of-a-changed-source.md) | The retry of a stored `INSERT` got an error once its source had changed | Fixed |
+| [1115](1115-lost-range-left-out.md) | A lost range in the middle of a table could not be left out | Fixed |
 | [1116](1116-sound-changes-refused-as-late.md) | Sound changes were refused as late | Partly fixed |
-| [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Partly fixed |
+| [1117](1117-offered-statements-refused.md) | Statements that the documents offer are refused | Partly fixed |
+| [1118](1118-chart-without-the-highest-series.md) | The console's chart left out the highest series | Fixed |
+| [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Fixed |
 | [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Open |
 | [1121](1121-documents-that-disagree.md) | The documents contradict each other | Open |
+| [1130](1130-planted-bugs-taken-out.md) | Two planted bugs that lose rows had been taken out | Fixed |
 | [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Open |
-| [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Open |
+| [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Partly fixed |
 | [1133](1133-unchecked-promises.md) | Many promises have no check on real processes | Open |
+| [1200](1200-append-judged-by-a-renamed-table.md) | An append to a new table was acknowledged by a renamed one | Fixed |
+| [1201](1201-negative-zero-by-ranges.md) | Ranges turn a look-up table's `-0` into `0` | Fixed |
+| [1202](1202-trash-ages-without-a-quorum.md) | The trash aged while there was no quorum | Fixed |
+| [1203](1203-good-rows-dropped-as-expired.md) | `load` dropped good rows, called them expired, and succeeded | Fixed |
+| [1204](1204-false-stale-sequence.md) | A peer that had missed a change of a table gave a false `stale_sequence` | Fixed |
+| [1205](1205-resume-overwrites-bad-rows.md) | `load --resume --bad-rows FILE` overwrote a file that was not its own | Fixed |
+| [1206](1206-closed-rows-counted-as-stored.md) | A resumed load counted rows as stored that it had set aside for their times | Fixed |
+| [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Fixed |
+| [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
+| [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
+| [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
+| [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |

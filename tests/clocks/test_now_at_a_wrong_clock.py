@@ -2,10 +2,10 @@
 import time
 
 import pytest
+from test_one_wrong_clock import ago, restart_with_clock
 
 from analyst import log_in
 from known_issues import open_bug
-from test_one_wrong_clock import ago, restart_with_clock
 
 
 @pytest.mark.parametrize("offset", [pytest.param("-400d", marks=open_bug(1035)), "+0"])
