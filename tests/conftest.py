@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster
+from disks import in_memory
 
 failures = []
 
@@ -53,3 +54,10 @@ def start_cluster(binary, tmp_path_factory):
     """Starts a cluster for one test: start_cluster(peers=28, flags=["--cell-size", 14])."""
     with contextlib.ExitStack() as stack:
         yield lambda **options: stack.enter_context(running(binary, tmp_path_factory.mktemp("cluster"), **options))
+
+
+@pytest.fixture
+def start_in_memory(binary, tmp_path):
+    """As `start_cluster`, for tens of thousands of fragments, whose syncs would take all of the one disk. `tmp_path` is in memory too."""
+    with in_memory(tmp_path), contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(running(binary, tmp_path / "cluster", **options))

@@ -48,8 +48,8 @@ def check(cluster):
 
 
 @pytest.mark.parametrize("copy", ["tuesday", "control-monday"])
-def test_one_disk_is_later_put_back_to_a_backup(start_cluster, tmp_path, copy):
-    cluster = start_cluster(flags=FLAGS)
+def test_one_disk_is_later_put_back_to_a_backup(start_in_memory, tmp_path, copy):
+    cluster = start_in_memory(flags=FLAGS)
     peers, _ = live_until_tuesday(cluster, tmp_path)
     copy_out(cluster, tmp_path / "tuesday", [3])
     put_back(cluster, tmp_path / "monday", peers)
@@ -65,8 +65,8 @@ def test_one_disk_is_later_put_back_to_a_backup(start_cluster, tmp_path, copy):
 
 
 @pytest.mark.parametrize("emptied", [pytest.param(False, id="with-its-disk"), pytest.param(True, id="control-emptied")])
-def test_one_peer_was_off_during_the_restore(start_cluster, tmp_path, emptied):
-    cluster = start_cluster(peers=16, flags=FLAGS)
+def test_one_peer_was_off_during_the_restore(start_in_memory, tmp_path, emptied):
+    cluster = start_in_memory(peers=16, flags=FLAGS)
     peers, off = live_until_tuesday(cluster, tmp_path)
     peers.remove(off)
     put_back(cluster, tmp_path / "monday", peers)
