@@ -7,6 +7,7 @@
 //! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
 
+mod bookmark;
 mod caches;
 mod definitions;
 pub mod envelope;
@@ -41,6 +42,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
+pub use bookmark::Bookmark;
 pub use definitions::Definition;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
@@ -185,6 +187,7 @@ impl Store {
                 let mut index = Index::default();
                 index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
+                bookmark::BOOKMARKS.check(&**host.disk())?;
                 spent::SPENT.check(&**host.disk())?;
                 definitions::DEFINITIONS.check(&**host.disk())?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;

@@ -1,6 +1,6 @@
-//! Small files beside the fragments, of one record each, which only a `recover` makes use of.
+//! Small files beside the fragments, of one record each: the scrub's bookmark, and what a `recover` makes use of.
 //!
-//! All members of a group keep the same notes, and one copy is enough. So a note that cannot be read counts as absent.
+//! All members of a group keep the latter, and one copy is enough. So a note that cannot be read counts as absent.
 
 use format::Kind;
 use host::Disk;

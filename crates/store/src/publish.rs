@@ -1,6 +1,6 @@
 //! Making and removing sealed files.
 //!
-//! A file gets its name only once it is synced, and enters the index only once its name is. Only then do its pieces
+//! A file gets its name only once it is synced and read back, and enters the index only once its name is. Only then do its pieces
 //! leave the log, so at every moment the disk has one or the other. Nothing is published unless it matches the digest
 //! that its encoder made: a fresh checksum over wrong symbols would hide them for ever.
 
@@ -160,7 +160,9 @@ impl Store {
                 let file = disk.create(UNFINISHED)?;
                 purpose.write(disk, &*file, &bytes, 0)?;
                 file.sync()?;
+                file.forget_cached();
                 let file = SealedFile::read(file).map_err(FragmentError::from)?;
+                file.verify()?;
                 shared.note_spent(stripe, appends as usize);
                 disk.rename(UNFINISHED, &name.path(stripe))?;
                 Ok::<_, StoreError>(file)

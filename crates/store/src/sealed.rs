@@ -279,6 +279,7 @@ mod tests {
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(crate::PIECE);
         format::shape::check(HEADER);
+        format::shape::check(crate::bookmark::BOOKMARKS.kind);
         format::shape::check(crate::spent::SPENT.kind);
         format::shape::check(crate::definitions::DEFINITIONS.kind);
         format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", store2::VERSION));

@@ -1,6 +1,6 @@
-//! A peer deletes a fragment that has moved away only once the slot's present member has said that it holds it.
+//! A peer deletes a fragment that has moved away only once the slot's present member has read its own from the device.
 //!
-//! As a rule that member does, since the move waited for it. But `recover` can undo a move after the old members
+//! As a rule that member has one, since the move waited for it. But `recover` can undo a move after the old members
 //! have deleted their copies, and then this peer's is the only one. So it is sent to a member that lacks it, which
 //! learns nothing that its slot may not see, and publishes it only if it matches the digest from when it was written.
 //! For the same reason a drain does not end before the peer has handed over all that it has.
@@ -72,6 +72,14 @@ impl Peer {
         let stripe = &view.stripe(offer.stripe)?;
         members_in(&view, stripe, offer.slot).find(|&member| member == self.0.config.id)?;
         if self.forgotten_slot(&view, stripe).is_some() {
+            return None;
+        }
+        // The asker may have been away for long, and its copy may be the only sound one. A failure that does
+        // not condemn this copy, such as a lack of descriptors, says nothing either way.
+        if self.holds(stripe, offer.slot)
+            && self.0.store.verify(stripe.id).await.is_err()
+            && self.holds(stripe, offer.slot)
+        {
             return None;
         }
         if let Some(whole) = offer.whole
