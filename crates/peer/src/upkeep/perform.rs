@@ -168,6 +168,9 @@ impl Peer {
             Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() }
         };
         let scan = scan_of(stripe.group);
+        if !is_replacement {
+            self.0.reader.erase([stripe.id].into()).await;
+        }
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         let whole = match (self.0.reader.rebuild_fragment(&scan, slot).await, stripe.moving_to) {
