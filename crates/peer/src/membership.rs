@@ -143,6 +143,13 @@ impl Peer {
         let own = self.0.catalog.view();
         let (kept, survey) = tokio::join!(self.stripes_kept_by(peer), self.survey_of(&own, info.cell));
         let Survey { silent, sought, stripes, .. } = survey?;
+        // One that does not answer must be free to go, since that is how a search ends without it.
+        if kept.is_some() && view.is_searching(info.cell) {
+            let cell = self.0.catalog.cell_view(info.cell, view.snapshot()).await?;
+            if let given_up @ 1.. = self.unsalvaged_at(&cell, peer).await.unwrap_or(1) {
+                return Ok((given_up, silent));
+            }
+        }
         // After a recovery the catalog does not know all that the peer has had, nor in which cells.
         let anywhere = async |count: fn(&StripeCounts) -> usize| match count(&stripes) {
             0 if own.recovered_at().is_some() => {

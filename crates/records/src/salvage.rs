@@ -175,8 +175,12 @@ impl View {
     /// Whether a search may yet find given-up appends in this stripe's files. They may be newer than its kept rows, and
     /// they are found only while the catalog lists it.
     pub fn awaits_search(&self, id: StripeId) -> bool {
-        let left = self.salvage().and_then(|salvage| salvage.remainder(self.cell));
-        self.salvages_after(id).is_some() && left.is_none_or(|left| !left.is_nothing())
+        self.salvages_after(id).is_some() && self.is_searching(self.cell)
+    }
+
+    /// Whether the cell's disks may have given-up rows that are not in the trash.
+    pub fn is_searching(&self, cell: CellId) -> bool {
+        self.salvage().is_some_and(|salvage| salvage.remainder(cell).is_none_or(|left| !left.is_nothing()))
     }
 
     /// Whether members make a salvaged stripe from this one's files, which they must then keep even if it has been deleted.

@@ -335,6 +335,14 @@ impl Store {
         matches!(self.0.index.lock().stripes.get(&name.id), Some(Held::Sealed(it)) if it.name.appends > name.appends)
     }
 
+    /// How many appends the stripe has here, in its file or as pieces.
+    pub fn appends_of(&self, stripe: StripeId) -> u32 {
+        match self.0.index.lock().stripes.get(&stripe) {
+            Some(Held::Sealed(sealed)) => sealed.name.appends,
+            held => held.and_then(Held::pieces).map_or(0, |open| open.name().appends),
+        }
+    }
+
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {
         match self.0.index.lock().stripes.get(&stripe)? {
             Held::Sealed(sealed) => Some(sealed.slot),

@@ -104,6 +104,13 @@ impl Peer {
         Some(self.0.store.inventory(until, move |stripe| view.salvages_after(stripe)).await)
     }
 
+    /// How many fragments and pieces a peer has that the search of its cell may still need. `None` if it cannot tell.
+    pub(crate) async fn unsalvaged_at(&self, view: &View, peer: PeerId) -> Option<usize> {
+        let call = self.0.net.call(peer, TakeInventory(view.cell(), view.snapshot()));
+        let Inventory { pieces, fragments, .. } = timeout(LONGEST_ANSWER, call).await.ok()?.ok()??;
+        Some(fragments.len() + pieces.values().filter(|it| view.salvages_piece(it.group, it.born)).count())
+    }
+
     pub(super) async fn survey_disks(&self, view: &View) -> Survey {
         let mut survey = Survey::default();
         let mut inventories = self.ask_cell(view, TakeInventory(view.cell(), view.snapshot()));

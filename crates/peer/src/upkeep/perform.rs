@@ -104,13 +104,15 @@ impl Peer {
             true if store.is_sealed(id) => Holding::Sealed,
             true => Holding::Pieces,
         };
+        // A move need copy only the appends that were kept.
+        let has_given_up_rows = || view.awaits_search(id) && store.appends_of(id) > stripe.appends;
         chore(
             stripe.closed,
             seat(Some(stripe.group), stripe.sealed),
             seat(stripe.moving_to, stripe.arrived),
             holding,
         )
-        .filter(|&chore| chore != Chore::Discard || store.has_any_of(id))
+        .filter(|&chore| chore != Chore::Discard || store.has_any_of(id) && !has_given_up_rows())
     }
 
     /// `chore` must be what `view` asks for.
