@@ -31,8 +31,12 @@ impl View {
     /// Whether the loss of four machines could lose its stripes, though the cell has machines enough to prevent that. Those that
     /// are down count, and those that are being drained do not. Such a group takes no append, and its stripes are degraded.
     pub fn is_fragile(&self, group: &Group) -> bool {
+        self.shares_domain(group) && self.has_machines_enough()
+    }
+
+    pub(super) fn has_machines_enough(&self) -> bool {
         let staying = self.peers_of(self.cell).filter(|peer| !peer.draining);
-        self.shares_domain(group) && BTreeSet::from_iter(staying.map(|peer| &peer.domain)).len() >= WIDTH
+        BTreeSet::from_iter(staying.map(|peer| &peer.domain)).len() >= WIDTH
     }
 
     pub(crate) fn excess(&self, members: &Members) -> Excess {
@@ -69,7 +73,7 @@ impl View {
     fn fewest_sharing_pairs(&self) -> usize {
         // A domain's first peer adds no pair, its second one, its third two.
         let mut sizes = BTreeMap::<&str, usize>::new();
-        let eligible = self.peers_of(self.cell).filter(|peer| peer.is_eligible());
+        let eligible = self.peers_of(self.cell).filter(|peer| self.is_eligible(peer.id));
         eligible.for_each(|peer| *sizes.entry(&peer.domain).or_default() += 1);
         let mut added: Vec<usize> = sizes.values().flat_map(|&size| 0..size).collect();
         added.sort_unstable();

@@ -71,11 +71,20 @@ impl View {
         self.peer(peer).is_some_and(|peer| peer.is_eligible()) || self.is_needed_though_draining(peer)
     }
 
-    /// Whether a peer could take appends, and the cell has no 14 others for them. Those who are `silent` count as down.
+    /// Whether a peer could take appends, and the cell has no 14 others for them, or none on 14 machines where that is demanded.
+    /// Those who are `silent` count as down.
     pub fn is_needed(&self, peer: PeerId, silent: &[PeerId]) -> bool {
         let others = self.peers_of(self.cell).filter(|it| it.id != peer && !silent.contains(&it.id));
-        self.peer(peer).is_some_and(|peer| peer.up && peer.condition == Condition::Sound && !peer.drained)
-            && others.filter(|it| it.is_eligible()).count() < WIDTH
+        let others = Vec::from_iter(others.filter(|it| it.is_eligible()).map(|it| it.domain.as_str()));
+        let adds_a_machine = |peer: &PeerInfo| {
+            self.gate().floor >= format::V3
+                && !others.contains(&peer.domain.as_str())
+                && tally(others.iter()).len() < WIDTH
+                && self.has_machines_enough()
+        };
+        self.peer(peer)
+            .filter(|peer| peer.up && peer.condition == Condition::Sound && !peer.drained)
+            .is_some_and(|peer| others.len() < WIDTH || adds_a_machine(peer))
     }
 
     /// Such a peer still takes appends, and its drain waits.
