@@ -239,6 +239,24 @@ impl Directory {
         }
     }
 
+    /// The directory that these zones would have by themselves.
+    pub fn of_zones(&self, zones: Range<usize>) -> Directory {
+        let less = |all: &Narrow, base| zones.clone().map(|zone| all.get(zone) - base).collect::<Narrow>();
+        let ends = |all: &Narrow| less(all, all.before(zones.start));
+        let spans = |all: &Spans| Spans::of(zones.clone().map(|zone| all.get(zone)));
+        let heaps = self.heaps.iter().map(|(column, all)| (*column, ends(all)));
+        Directory {
+            line_ends: ends(&self.line_ends),
+            rows: less(&self.rows, 0),
+            flags: less(&self.flags, 0),
+            snapshots: less(&self.snapshots, 0),
+            minutes: spans(&self.minutes),
+            index: self.index.iter().map(|(column, bounds)| (*column, spans(bounds))).collect(),
+            heaps: heaps.filter(|(_, ends)| ends.before(zones.len()) > 0).collect(),
+            lookups: Lookups::default(),
+        }
+    }
+
     pub fn summary(&self) -> Summary {
         let within_an_hour = |(lo, hi): (i64, i64)| lo.div_euclid(HOUR) == hi.div_euclid(HOUR);
         // The catalog weighs a stripe by adding up its appends.

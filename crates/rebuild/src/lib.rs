@@ -15,6 +15,7 @@ mod encoded;
 mod gather;
 mod hop;
 mod lanes;
+mod mend;
 mod relief;
 mod repair;
 mod ring;
@@ -35,7 +36,7 @@ use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, View};
 use host::Host;
-use layout::{ColumnId, Slice, Slot, StripeId, StripeName, Table};
+use layout::{ColumnId, Scrap, Slice, Slot, StripeId, StripeName, Table};
 use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
@@ -222,6 +223,11 @@ impl Reader {
     pub fn fragment(&self, view: &View, name: &StripeName) -> Result<Fragment> {
         let extended = |error| {
             let stripe = view.stripe(name.id).ok_or(error)?;
+            if let Some(scrap) = Scrap::named(name, stripe.name()) {
+                return self
+                    .store
+                    .scrap(scrap, scrap.append.and_then(|it| stripe.entries(it as usize)?.next()));
+            }
             self.store.extend(name.id, |from| stripe.entries(from).into_iter().flatten());
             self.store.fragment(name)
         };

@@ -36,12 +36,7 @@ impl Reader {
     /// Copies the fragment from the slot's member in `from`, or else rebuilds it. `from` names one closed
     /// stripe whole, in the group that holds it now. The catalog must have given this peer the slot.
     pub async fn rebuild_fragment(&self, from: &Scan, slot: Slot) -> Result<Whole> {
-        assert_eq!(from.stripes.len(), 1, "fragments are repaired one at a time");
-        // The others must know of the move before they can allow it.
-        let scan = Scan { snapshot: from.snapshot.max(self.catalog.view().snapshot()), ..from.clone() };
-        let mut context = self.context(&scan, None).await?;
-        context.scan.altered = context.table.schema.altered();
-        context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
+        let context = self.context_of_repair(from, slot).await?;
         let errand = Errand { purpose: Purpose::Repair, ..Errand::default() };
         let (context, description) = self.describe_whole(context, &errand).await?;
         let Some(Description { directory, manifest: Some(manifest) }) = description else {
@@ -60,6 +55,16 @@ impl Reader {
             Lane::of(column).into_iter().zip([symbols.low, symbols.high, symbols.null])
         });
         Ok(Whole { manifest, slot, directory, lanes: lanes.filter(|(_, lane)| !lane.is_zero()).collect() })
+    }
+
+    pub(crate) async fn context_of_repair(&self, from: &Scan, slot: Slot) -> Result<Context> {
+        assert_eq!(from.stripes.len(), 1, "fragments are repaired one at a time");
+        // The others must know of the move before they can allow it.
+        let scan = Scan { snapshot: from.snapshot.max(self.catalog.view().snapshot()), ..from.clone() };
+        let mut context = self.context(&scan, None).await?;
+        context.scan.altered = context.table.schema.altered();
+        context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
+        Ok(context)
     }
 
     /// The stripe as its members sealed it. After a `recover` they may all have sealed lost appends with it. They then
@@ -92,7 +97,7 @@ impl Reader {
         Some(*self.own_fragments(&context).next()??.as_stored().name())
     }
 
-    async fn repair_column(
+    pub(crate) async fn repair_column(
         &self,
         context: &Context,
         errand: &Errand,

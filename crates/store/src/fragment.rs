@@ -13,6 +13,7 @@ use crate::caches::Caches;
 use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
 use crate::publish::FileName;
+use crate::remains::Remains;
 use crate::sealed::{Sealed, SealedFile};
 use crate::whole::check_of;
 use crate::{FragmentError, Manifest, Shared, Store, StoreError, Whole};
@@ -36,6 +37,7 @@ enum Source {
     /// The joined pieces are kept from the first read on, in case the cache has no room for them.
     Open(Arc<Open>, Arc<OnceLock<Arc<Mutex<Joined>>>>),
     Sealed(Arc<Sealed>),
+    Scrap(Arc<Remains>),
 }
 
 impl Fragment {
@@ -51,12 +53,21 @@ impl Fragment {
         Ok(Fragment { shared: shared.clone(), name: *name, extent, source })
     }
 
+    pub(crate) fn of_remains(shared: &Arc<Shared>, name: StripeName, remains: Remains) -> Fragment {
+        Fragment {
+            shared: shared.clone(),
+            name,
+            extent: remains.extent,
+            source: Source::Scrap(Arc::new(remains)),
+        }
+    }
+
     /// If it is sealed, all of it, so that it can be copied. That is more than the catalog names if it was sealed
     /// with appends that `recover` has since given up.
     pub fn as_stored(self) -> Fragment {
         match &self.source {
             Source::Sealed(sealed) => Fragment { name: sealed.name, extent: sealed.extent, ..self },
-            Source::Open(..) => self,
+            Source::Open(..) | Source::Scrap(_) => self,
         }
     }
 
@@ -72,6 +83,7 @@ impl Fragment {
         match &self.source {
             Source::Open(open, _) => open.slot,
             Source::Sealed(sealed) => sealed.slot,
+            Source::Scrap(remains) => remains.slot,
         }
     }
 
@@ -92,6 +104,7 @@ impl Fragment {
                 self.joined(open, kept, |joined| joined.directory(self.zones()).clone())
             }
             Source::Sealed(sealed) => self.shared.directory(sealed),
+            Source::Scrap(remains) => remains.directory().map(Arc::new),
         }
     }
 
@@ -103,6 +116,7 @@ impl Fragment {
                 None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
                 None => Ok(Packed::zeros(sealed.extent.lines)),
             },
+            Source::Scrap(remains) => remains.lane(lane),
         }
     }
 
@@ -115,7 +129,7 @@ impl Fragment {
     /// length.
     pub fn excerpts(&self, lanes: &[Lane], lines: &Selection) -> Result<Vec<Packed>> {
         match &self.source {
-            Source::Open(..) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
+            Source::Open(..) | Source::Scrap(_) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
             Source::Sealed(sealed) => self.shared.excerpts(sealed, lanes, lines),
         }
     }
@@ -170,14 +184,8 @@ impl Fragment {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| open.manifest(joined, name)),
             Source::Sealed(sealed) if !name.is_all_of(&sealed.name) => Err(FragmentError::Stale),
-            Source::Sealed(sealed) => self.shared.read(sealed, |file| {
-                Ok(Manifest {
-                    name: sealed.name,
-                    digests: file.digests(),
-                    checks: file.checks()?,
-                    edition: file.edition(),
-                })
-            }),
+            Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::manifest),
+            Source::Scrap(remains) => remains.manifest(name),
         }
     }
 
@@ -191,6 +199,7 @@ impl Fragment {
                 lanes.map(compressed).collect::<Result<_>>()?
             }
             Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::lanes)?,
+            Source::Scrap(_) => return Err(FragmentError::Stale),
         };
         Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
     }
@@ -199,6 +208,7 @@ impl Fragment {
         match &self.source {
             Source::Open(open, _) => self.shared.condemn(open.id, open.generation, why),
             Source::Sealed(sealed) => self.shared.condemn(sealed.name.id, sealed.generation, why),
+            Source::Scrap(_) => {}
         }
     }
 

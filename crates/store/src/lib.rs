@@ -20,6 +20,7 @@ mod open;
 mod owned;
 mod publish;
 mod register;
+mod remains;
 mod room;
 mod sealed;
 mod segment;

@@ -72,6 +72,12 @@ impl Open {
         self.members.lock().iter().map(|member| member.record.clone()).collect()
     }
 
+    /// The piece of the append that has this place in the stripe, also if it is behind a gap.
+    pub fn record(&self, place: usize, append: AppendId) -> Option<Arc<Record>> {
+        let joined = self.members.lock().get(place).map(|member| member.record.clone());
+        joined.filter(|record| record.append == append).or_else(|| self.waiting.lock().get(&append).cloned())
+    }
+
     pub fn entries(&self) -> Vec<(Entry, Arc<Record>)> {
         let entry =
             |it: &Member| (Entry { append: it.record.append, snapshot: it.snapshot }, it.record.clone());
@@ -106,7 +112,7 @@ impl Open {
     }
 }
 
-fn fold(mut digests: [Digest; WIDTH], pieces: &[[Digest; WIDTH]]) -> [Digest; WIDTH] {
+pub fn fold(mut digests: [Digest; WIDTH], pieces: &[[Digest; WIDTH]]) -> [Digest; WIDTH] {
     for piece in pieces {
         digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
     }
@@ -155,7 +161,7 @@ impl Joined {
         self.editions.iter().rfind(|(since, _)| *since <= appends)?.1.clone()
     }
 
-    fn add(&mut self, staged: &Staged, snapshot: Snapshot) -> Result<(), FragmentError> {
+    pub fn add(&mut self, staged: &Staged, snapshot: Snapshot) -> Result<(), FragmentError> {
         let Staged { piece, provenance, born, .. } = staged;
         let mut lanes = Vec::with_capacity(self.lanes.len());
         for run in piece.lanes.runs() {

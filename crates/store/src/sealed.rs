@@ -23,7 +23,7 @@ use crate::envelope::{self, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
 use crate::publish::FileName;
-use crate::{FragmentError, Whole};
+use crate::{FragmentError, Manifest, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
 const READ_BYTES: usize = 3 << 10;
@@ -209,12 +209,9 @@ impl SealedFile {
         if xxh3_64(&bytes) == section.checksum { Ok(bytes) } else { Err(FragmentError::Corrupt) }
     }
 
-    pub fn digests(&self) -> [Digest; WIDTH] {
-        self.header.digests
-    }
-
-    pub fn edition(&self) -> Option<Edition> {
-        self.header.edition.clone()
+    pub fn manifest(&self) -> Result<Manifest, FragmentError> {
+        let Header { name, digests, ref edition, .. } = self.header;
+        Ok(Manifest { name, digests, checks: self.checks()?, edition: edition.clone() })
     }
 
     pub fn directory(&self) -> Result<Directory, FragmentError> {

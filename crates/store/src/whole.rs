@@ -1,6 +1,6 @@
 //! A fragment in memory, on its way to a sealed file.
 
-use layout::{Digest, Directory, Edition, Lane, Slot, StripeName, WIDTH};
+use layout::{Digest, Directory, Edition, Entry, Lane, Slot, StripeId, StripeName, WIDTH};
 use pack::Packed;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,21 @@ pub struct Manifest {
     pub checks: Vec<u32>,
     /// `None` if it has pieces of version 2, and none that was written after their commits.
     pub edition: Option<Edition>,
+}
+
+impl Manifest {
+    /// That of a stripe, from the manifests of its single appends' scraps.
+    pub fn of_pieces(id: StripeId, pieces: &[(Entry, Manifest)]) -> Manifest {
+        let (mut name, mut checks) = (StripeName { id, appends: 0, digest: Digest::EMPTY }, Vec::new());
+        for (entry, _) in pieces {
+            name = name.then(*entry);
+            checks.push(check_of(name.digest));
+        }
+        let digests = Vec::from_iter(pieces.iter().map(|(_, piece)| piece.digests));
+        let editions = pieces.iter().map(|(_, piece)| piece.edition.clone());
+        let edition = editions.reduce(|all, next| Some(all?.union(&next?))).flatten();
+        Manifest { name, digests: crate::open::fold([Digest::EMPTY; WIDTH], &digests), checks, edition }
+    }
 }
 
 pub fn check_of(digest: Digest) -> u32 {

@@ -216,7 +216,8 @@ impl Peer {
             let count = cohort.tally.stripes;
             stripes.total += count;
             let sample = cohort.sample();
-            if view.is_stranded(&sample, &leaving) && view.last_resort(&sample, &leaving, |_| true).is_none() {
+            if view.is_stranded(&sample, &leaving) && view.last_resort(&sample, &leaving, |_| true).is_none()
+            {
                 stripes.stranded += count;
             }
             stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;

@@ -175,7 +175,13 @@ impl Member {
             _ => self.view.stripes_changed_since(&earlier),
         };
         changed.into_iter().for_each(|stripe| self.review(stripe));
-        let salvage = |view: &View| (view.salvage().map(|salvage| salvage.since), view.is_searching(view.cell()), view.tails().count());
+        let salvage = |view: &View| {
+            (
+                view.salvage().map(|salvage| salvage.since),
+                view.is_searching(view.cell()),
+                view.tails().count(),
+            )
+        };
         if earlier.snapshot().0 == 0
             || earlier.cell() != self.view.cell()
             || salvage(&earlier) != salvage(&self.view)

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{CatalogError, CellId, Command, Stripe, View};
-use layout::{GroupId, Slot, SlotSet, StripeId};
-use rebuild::Scan;
+use layout::{DATA, GroupId, Slot, SlotSet, StripeId};
+use rebuild::{ReadError, Scan};
+use store::Whole;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,7 +25,7 @@ pub(super) enum ChoreError {
     #[error(transparent)]
     Store(#[from] store::StoreError),
     #[error(transparent)]
-    Read(#[from] rebuild::ReadError),
+    Read(#[from] ReadError),
     #[error("the repair took too long")]
     Stuck(#[from] Elapsed),
     #[error("the slot's member is not known to hold the fragment")]
@@ -175,11 +176,10 @@ impl Peer {
         }
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
-        let whole = match (self.0.reader.rebuild_fragment(&scan, slot).await, stripe.moving_to) {
-            // There may be ten only with the fragments that have arrived, and the move waits for this one.
-            (Err(_), Some(next)) if !stripe.arrived.is_empty() => {
-                self.0.reader.rebuild_fragment(&scan_of(next), slot).await?
-            }
+        // There may be ten only with the fragments that have arrived, and the move waits for this one.
+        let next = stripe.moving_to.filter(|_| !stripe.arrived.is_empty()).map(scan_of);
+        let whole = match (self.rebuild(view, &scan, slot).await, next) {
+            (Err(_), Some(next)) => self.rebuild(view, &next, slot).await?,
             (whole, _) => whole?,
         };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
@@ -194,6 +194,16 @@ impl Peer {
             sleep_until(began + Duration::from_secs_f64(mib / rate).min(LONGEST_REPAIR / 2)).await;
         }
         Ok(())
+    }
+
+    async fn rebuild(&self, view: &View, from: &Scan, slot: Slot) -> Result<Whole, ReadError> {
+        let up = from.members.iter().filter(|&&member| view.is_up(member)).count();
+        match self.0.reader.rebuild_fragment(from, slot).await {
+            Err(ReadError::TooFew { .. }) if up >= DATA && self.0.net.gate().active >= format::V3 => {
+                self.0.reader.mend_fragment(from, slot).await
+            }
+            whole => whole,
+        }
     }
 
     /// Frees the log, tells the catalog whether the disk can take more, and proposes `commands`.
