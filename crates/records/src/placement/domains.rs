@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use net::PeerId;
 
-use crate::{Group, Members, View, WIDTH};
+use crate::{CellId, FailureZone, Group, Members, PeerInfo, View, WIDTH};
 
 /// How much more crowded some members are than the best group that their cell could form now. Machines count first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +20,10 @@ pub(crate) struct Excess {
 
 impl Excess {
     pub const NONE: Excess = Excess { pairs: 0, strain: 0 };
+}
+
+fn span_enough<'a>(peers: impl Iterator<Item = &'a PeerInfo>) -> bool {
+    BTreeSet::from_iter(peers.map(|peer| &peer.domain)).len() >= WIDTH
 }
 
 impl View {
@@ -35,8 +39,17 @@ impl View {
     }
 
     pub(super) fn has_machines_enough(&self) -> bool {
-        let staying = self.peers_of(self.cell).filter(|peer| !peer.draining);
-        BTreeSet::from_iter(staying.map(|peer| &peer.domain)).len() >= WIDTH
+        span_enough(self.staying_in(self.cell))
+    }
+
+    /// Whether the rest of `cell` can form a group that is not fragile.
+    pub fn takes_appends_without(&self, cell: CellId, zone: &FailureZone) -> bool {
+        let rest = || self.staying_in(cell).filter(|peer| peer.zone.as_ref() != Some(zone));
+        if span_enough(self.staying_in(cell)) { span_enough(rest()) } else { rest().count() >= WIDTH }
+    }
+
+    fn staying_in(&self, cell: CellId) -> impl Iterator<Item = &PeerInfo> {
+        self.peers_of(cell).filter(|peer| !peer.draining)
     }
 
     pub(crate) fn excess(&self, members: &Members) -> Excess {
