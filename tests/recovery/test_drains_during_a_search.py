@@ -33,7 +33,7 @@ def test_a_drain_spares_given_up_rows_that_are_not_found_yet(start_cluster, shap
         shutil.rmtree(files(cluster, peer, "catalog")[0])
     end.resume()
     for leaver in [peer for peer in members if peer not in away][:drains]:
-        if not within(20, lambda: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values())):
+        if not within(20, lambda leaver=leaver: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values())):
             break  # A drain may wait.
         cluster.command("remove", f"p{leaver}")
         cluster.kill(leaver)
