@@ -7,6 +7,7 @@
 //! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
 
+mod bookmark;
 mod caches;
 mod definitions;
 pub mod envelope;
@@ -19,6 +20,7 @@ mod open;
 mod owned;
 mod publish;
 mod register;
+mod remains;
 mod room;
 mod sealed;
 mod segment;
@@ -42,6 +44,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
+pub use bookmark::Bookmark;
 pub use definitions::Definition;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
@@ -187,6 +190,7 @@ impl Store {
                 let mut index = Index::default();
                 index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
+                bookmark::BOOKMARKS.check(&**host.disk())?;
                 spent::SPENT.check(&**host.disk())?;
                 definitions::DEFINITIONS.check(&**host.disk())?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;
@@ -332,6 +336,14 @@ impl Store {
     /// Whether the stripe's file has more appends than a full name says.
     pub fn has_more_than(&self, name: &StripeName) -> bool {
         matches!(self.0.index.lock().stripes.get(&name.id), Some(Held::Sealed(it)) if it.name.appends > name.appends)
+    }
+
+    /// How many appends the stripe has here, in its file or as pieces.
+    pub fn appends_of(&self, stripe: StripeId) -> u32 {
+        match self.0.index.lock().stripes.get(&stripe) {
+            Some(Held::Sealed(sealed)) => sealed.name.appends,
+            held => held.and_then(Held::pieces).map_or(0, |open| open.name().appends),
+        }
     }
 
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {
