@@ -8,9 +8,10 @@
 
 **Fix.** An end may go back by under a second. A later report with a known key and start that follows nothing is a baseline. So is each flow's first report after a gap of over 30 seconds in the sequence.
 The TCP flags are folded into the saved report's variant, so its shape stays. Reports that differ in them are of one flow only if the flags have added up by a later scan, or by a FIN or RST. Making the flags a plain variant was rejected, since nearly every long connection would then have cost a baseline. So would every lost datagram, if all gaps counted.
+A tester of the fix found that two swapped datagrams passed for such a gap. A gap that is filled is now taken back, also for the reports that are still queued.
 
 **Cost.** A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports.
 
 **What is left.** Running totals are counted twice if their exporter sends to another listener for under 30 seconds, or while this one restarts, and then comes back. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
 
-**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`.
+**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`.

@@ -104,7 +104,8 @@ async fn line(
         let end = arrived.iter().position(|byte| matches!(byte, b'\n' | 0));
         let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
         let (length, last, next) = (piece.len(), piece[piece.len() - 1], after.first().copied());
-        let goes_on_to_a_nul = *framing == Framing::Unknown && goes_on_to_a_nul(after);
+        let goes_on_to_a_nul =
+            matches!(*framing, Framing::Unknown | Framing::Nuls) && goes_on_to_a_nul(after);
         let priority_follows = may_start_with_priority(after);
         too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
         bytes.extend(if too_long { &[] } else { piece });
@@ -112,8 +113,10 @@ async fn line(
         let ends = match (last, *framing) {
             (0, Framing::Lines) => next.is_none_or(|next| next == 0) || priority_follows,
             (0, _) => next != Some(b'\n'),
-            // Only a program frames by NULs, and it sends priorities.
-            (b'\n', _) if !may_start_with_priority(&bytes) => true,
+            // Text without priorities may be a file, in which a stray NUL must not join the lines.
+            (b'\n', so_far) if !may_start_with_priority(&bytes) => {
+                so_far != Framing::Nuls || !goes_on_to_a_nul
+            }
             (b'\n', Framing::Nuls) => may_start_with_priority(stream.fill_buf().await?),
             (b'\n', _) => !goes_on_to_a_nul,
             _ => false,

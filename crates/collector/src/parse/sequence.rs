@@ -54,6 +54,11 @@ impl Sequence {
         self.taken
     }
 
+    /// Its first number, and how many of its numbers have not come since.
+    pub fn latest_gap(&self) -> (u32, u32) {
+        (self.gap.0, self.unfilled)
+    }
+
     /// Notes a message that takes so many numbers, and keeps the count of those that are `missed`.
     pub fn note(&mut self, number: u32, takes: Option<u32>, missed: &mut u64) {
         let step = number.wrapping_sub(self.latest);

@@ -11,6 +11,7 @@ mod variants;
 
 use std::collections::HashMap;
 use std::num::NonZero;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -48,16 +49,39 @@ pub struct Running {
     /// For how many microseconds its exporter has been heard, if that had sent messages before. Another listener may have
     /// stored those.
     pub heard_for: Option<u64>,
-    /// The second at which its exporter was last heard again, after a time in which it had sent elsewhere.
-    pub returned: Option<u32>,
+    pub returned: Option<Arc<Return>>,
     pub arrived: Duration,
     pub rate: Rate,
+}
+
+/// An exporter is heard again after a gap in which it may have sent elsewhere. The reports share this while they are queued,
+/// since the missing datagrams may only be late.
+#[derive(Debug, PartialEq)]
+pub struct Return {
+    second: u32,
+    former: Option<u32>,
+    disproved: OnceLock<()>,
+}
+
+impl Return {
+    pub fn at(second: u32, former: Option<u32>) -> Arc<Self> {
+        Arc::new(Self { second, former, disproved: OnceLock::new() })
+    }
+
+    pub fn disprove(&self) {
+        self.disproved.get_or_init(|| ());
+    }
+
+    /// Of the exporter's latest return, by its own clock.
+    pub fn second(&self) -> Option<u32> {
+        if self.disproved.get().is_some() { self.former } else { Some(self.second) }
+    }
 }
 
 impl Running {
     /// Whether this is the first report, since its exporter returned, of a flow that began before then.
     fn may_be_counted_elsewhere(&self, last: Option<Report>) -> bool {
-        self.returned.is_some_and(|returned| {
+        self.returned.as_ref().and_then(|it| it.second()).is_some_and(|returned| {
             let back_for = i128::from(self.report.sent.abs_diff(returned)) * 1_000_000;
             last.is_none_or(|last| last.sent < returned)
                 && back_for < self.age.unwrap_or(LONGEST_MICROS_BETWEEN.into())

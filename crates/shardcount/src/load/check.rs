@@ -90,6 +90,9 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
             if let Some(spelling) = chunk.spelling.filter(|_| remarks.contains_key(&Remark::TwoReadings)) {
                 chunk.body = part::spelt_out(&chunk.body, &rules.reading, spelling.settled)?.into();
             }
+            if remarks.contains_key(&Remark::TotalsStored) {
+                chunk.body = with_seeming_totals_first(&chunk, &rules.reading)?.into();
+            }
             Ok(Checked {
                 chunk,
                 rows,
@@ -125,6 +128,17 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
         }
         Err(error) => Err(error).context(chunk.start()),
     }
+}
+
+/// A row may happen to have the sum of those above it in its append. With none above it, the peer reads it as the loader has.
+fn with_seeming_totals_first(chunk: &Chunk, reading: &Reading) -> anyhow::Result<Vec<u8>> {
+    let (lines, (header, mut records)) = (part::seeming_totals(&chunk.body, reading)?, chunk.records()?);
+    records.sort_by_key(|record| lines.binary_search(&(record.line - chunk.skipped)).is_err());
+    Ok(records.into_iter().fold(header, |mut body, record| {
+        body.extend(record.bytes);
+        body.extend((!body.ends_with(b"\n")).then_some(b'\n'));
+        body
+    }))
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {

@@ -219,7 +219,8 @@ async fn table(
         }
         table => {
             let table = table?;
-            let chunks = read(Some(check::schema(&table.columns)?))?;
+            let mut chunks = read(Some(check::schema(&table.columns)?))?;
+            chunks.watch = (args.create && args.resume.is_some()).then(|| infer::Watch::over(&table.columns));
             Ok((table, chunks))
         }
     }

@@ -46,3 +46,10 @@ pub fn is_shown_by(message: &Message, latest: u32, then: Clocks) -> bool {
     };
     went_back && !may_be_late() || now.booted_after(then)
 }
+
+/// Whether an exporter that numbers nothing has an uptime that has kept step with the date.
+pub fn has_run_on(message: &Message, latest: u32, then: Clocks) -> bool {
+    let counted = message.uptime_ms.and_then(|now| now.checked_sub(then.uptime_ms));
+    message.sequence == latest
+        && counted.is_some_and(|ms| (ms / 1000).abs_diff(message.seconds.wrapping_sub(then.seconds)) <= 1)
+}

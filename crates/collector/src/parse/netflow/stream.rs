@@ -4,6 +4,8 @@
 //! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks, and only from ports
 //! whose sequence numbers it has carried on without a gap. Two routers behind one NAT may have numbers that are merely near.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::fields::{Field, Fields};
@@ -13,12 +15,13 @@ use super::rates::{self, Rates, Samplers};
 use super::restart::{self, Clocks};
 use super::templates::Templates;
 use super::times::Times;
-use super::{LIFETIME, Moment, v5};
+use super::{LIFETIME, MINUTE, Moment, v5};
 use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Announced;
 use crate::record::{Content, Flow};
+use crate::totals::Return;
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
@@ -51,9 +54,9 @@ pub struct Stream {
     clocks: Option<Clocks>,
     #[serde(skip)]
     before_restart: Option<Box<Life>>,
-    /// See [`crate::totals::Running::returned`].
+    /// With the first number of the gap that showed it.
     #[serde(skip)]
-    returned: Option<u32>,
+    returned: Option<(u32, Arc<Return>)>,
     /// Whether another port has used one of its numbers, which shows that they are two exporters.
     #[serde(skip)]
     counts_alone: bool,
@@ -62,7 +65,7 @@ pub struct Stream {
     has_unread_sets: bool,
 }
 
-/// What a restart has ended. If that count goes on after all, the restart was a stray datagram.
+/// What a restart has ended. If that count goes on after all, only stray datagrams made it seem so.
 struct Life {
     began: Moment,
     first_sequence: u32,
@@ -200,13 +203,14 @@ impl Stream {
             let step = number.wrapping_sub(life.latest);
             // A new count that has caught up with the old one also passes that number.
             (1..=restart::reach(message.version)).contains(&step)
-                && self.heard == self.began
+                && context.now < self.began + 2 * MINUTE
                 && is_before(latest, life.latest)
                 && number.wrapping_sub(latest)
                     > self.sequence.taken().unwrap_or(restart::reach(message.version))
         };
         if self.clocks.is_none() && is_before(number, latest) || self.heard + LIFETIME < context.now {
             *self = Self { samplers: std::mem::take(&mut self.samplers), ..Self::new(message, context) };
+            self.samplers.forget_naming();
         } else if let Some(life) = self.before_restart.take_if(goes_on) {
             (self.began, self.first_sequence) = (life.began, life.first_sequence);
             (self.sequence, self.booted_ms) =
@@ -224,6 +228,7 @@ impl Stream {
         (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
         self.sequence = Sequence::starting_at(message.sequence);
         self.templates.doubt();
+        self.samplers.forget_naming();
         *context.has_news = true;
     }
 
@@ -271,7 +276,7 @@ impl Stream {
         self.note_number(message, records, &mut context);
         for record in rows.iter_mut().flatten() {
             if let Content::Flow(Flow { running: Some(running), .. }) = &mut record.content {
-                running.returned = self.returned;
+                running.returned = self.returned.as_ref().map(|(_, it)| it.clone());
             }
         }
         rows
@@ -288,8 +293,13 @@ impl Stream {
             let was_silent =
                 then.is_some_and(|then| message.seconds.saturating_sub(then.seconds) > AWAY_SECONDS);
             if was_silent && *context.missed != missed_before {
-                self.returned = Some(message.seconds);
+                let former = self.returned.take().and_then(|(_, former)| former.second());
+                self.returned = Some((self.sequence.latest_gap().0, Return::at(message.seconds, former)));
             }
+        } else if let Some((gap, returned)) = &self.returned
+            && self.sequence.latest_gap() == (*gap, 0)
+        {
+            returned.disprove();
         }
     }
 
@@ -332,13 +342,11 @@ impl Stream {
             && self.sends_templates_alone
             && self.began < context.now
             && message.sequence <= self.first_sequence.min(1)
+            && !self.clocks.is_some_and(|then| restart::has_run_on(message, self.sequence.latest, then))
         {
             self.begin_anew(message, context);
         }
-        let named = rates::named_by(flows.iter().flat_map(|set| &set.records));
-        if !named.is_empty() {
-            others.iter_mut().chain([&mut *self]).for_each(|it| it.samplers.note_named(&named, context));
-        }
+        rates::note_named(flows.iter().flat_map(|set| &set.records), self, others, context);
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
         let may_have_missed_its_rate =
             heard_for.is_some() && self.first_sequence >= LONG_RUNNING && context.known_for < rates::PATIENCE;

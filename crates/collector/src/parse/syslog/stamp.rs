@@ -15,11 +15,14 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
             (?<name> (?i: jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)) \s+ (?<named_day> \d\d?) \s+
             (?: (?<year_inside> \d{4}) \s+)? )
         (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
-        (?: \x20 (?<zone> [A-Z]{2}T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ) [SD]T | MSK)
+        (?: (?: \x20 (?<year_before> \d{4}))? (?: \x20? (?<offset_before> [+-]\d\d:?\d\d))?
+            \x20 (?<zone> [A-NP-Z][A-Z]T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ | SA) [SD]T | MSK | UTC)
+            (?: \x20 (?<year_after> \d{4}))?
             (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:)    # `CET:` is no tag if one follows
               | \x20+ [\w.-]+ \x20+ [!-9;-~]+: (?: \s|$))  # nor is `CET` a host if a host and a tag follow
           | (?: (?: \x20 (?<year_last> \d{4}))?
                 (?: (?: \x20 (?: UTC|GMT))? \x20? (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)?
+                  | \x20 (?: UTC|GMT) \x20? (?<short_offset> [+-]\d\d? (?: :\d\d)?)
                   | (?<utc> [Zz] | \x20UTC | \x20GMT) ))?
             (?<end> :? (?: \s|$) | :%) )
     ";
@@ -29,7 +32,7 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
 /// Those with only one meaning. `AST`, `BST`, `CDT`, `CST`, `IST` and `PST` each have several.
 #[rustfmt::skip]
 const ZONES: [(&str, &str); 19] = [
-    ("GMT WET", "+00:00"), ("CET MET WEST", "+01:00"), ("CEST MEST EET", "+02:00"), ("EEST MSK", "+03:00"),
+    ("UTC GMT WET", "+00:00"), ("CET MET WEST", "+01:00"), ("CEST MEST EET", "+02:00"), ("EEST MSK", "+03:00"),
     ("AWST HKT SGT", "+08:00"), ("JST KST", "+09:00"), ("ACST", "+09:30"), ("AEST", "+10:00"), ("ACDT", "+10:30"),
     ("AEDT", "+11:00"), ("NZST", "+12:00"), ("NZDT", "+13:00"), ("EDT", "-04:00"), ("EST", "-05:00"), ("MDT", "-06:00"),
     ("MST PDT", "-07:00"), ("AKDT", "-08:00"), ("AKST", "-09:00"), ("HST", "-10:00"),
@@ -48,7 +51,8 @@ pub struct Stamp<'a> {
 pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
     let found = STAMP.captures(text)?;
     let rest = &text[found.name("then").or(found.name("end"))?.start()..];
-    let year = number(&found, &["year", "year_first", "year_inside", "year_last"]);
+    let year =
+        number(&found, &["year", "year_first", "year_inside", "year_before", "year_after", "year_last"]);
     Some(Stamp {
         micros: micros(&found, year, arrival),
         has_year: year.is_some(),
@@ -61,12 +65,20 @@ fn number(found: &Captures, names: &[&str]) -> Option<u16> {
     names.iter().find_map(|name| found.name(name))?.as_str().parse().ok()
 }
 
+fn zone(found: &Captures) -> Option<FixedOffset> {
+    let text = |name| found.name(name).map(|it| it.as_str());
+    if let Some(short) = text("short_offset") {
+        let (hours, minutes) = short[1..].split_once(':').unwrap_or((&short[1..], "00"));
+        return format!("{}{hours:0>2}:{minutes}", &short[..1]).parse().ok();
+    }
+    let of_name = |name| Some(ZONES.iter().find(|(names, _)| names.split(' ').any(|it| it == name))?.1);
+    let name = text("zone").or(text("utc").map(|_| "UTC"));
+    text("offset").or(text("offset_before")).or_else(|| of_name(name?))?.parse().ok()
+}
+
 /// A time without a year is in the year that brings it nearest to its arrival.
 fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
-    let of_name = |name: &str| Some(ZONES.iter().find(|(names, _)| names.split(' ').any(|it| it == name))?.1);
-    let zone = found.name("offset").map(|offset| offset.as_str()).or(found.name("utc").map(|_| "+00:00"));
-    let zone = zone.or_else(|| of_name(found.name("zone")?.as_str()));
-    let zone: FixedOffset = zone.filter(|_| found.name("unset").is_none())?.parse().ok()?;
+    let zone = zone(found).filter(|_| found.name("unset").is_none())?;
     let named = || Some(found.name("name")?.as_str().parse::<Month>().ok()?.number_from_month());
     let month = number(found, &["month"]).map(u32::from).or_else(named)?;
     let (day, time) = (number(found, &["day", "named_day"])?, found["time"].parse::<NaiveTime>().ok()?);

@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 
 use super::fields::filled;
 use super::saved::{self, Body};
+use super::sums::is_labelled;
 use super::{Conventions, Kind, Remarks, plain, records};
 use crate::body::{BodyError, Reading, as_text};
 
@@ -23,7 +24,7 @@ pub fn decode(
 ) -> Result<(RecordBatch, Remarks), BodyError> {
     let text = as_text(body)?;
     if file.has_decimal_points() == Ok(true)
-        && !file.sums.has_totals
+        && !file.sums.has_totals()
         && !records::may_have_odd_lines(text)
         && let Ok(rows) = plain(text, reading, usize::MAX)
     {
@@ -51,4 +52,15 @@ pub fn spelt_out(body: &[u8], reading: &Reading, file: Conventions) -> Result<St
         }
     }
     Ok(spelt + &text[copied..])
+}
+
+/// The lines that a peer could take for totals, since it sees only this part.
+pub fn seeming_totals(body: &[u8], reading: &Reading) -> Result<Vec<usize>, BodyError> {
+    let body = Body::of(as_text(body)?, reading)?;
+    let (sums, kinds) = (body.conventions().sums, &body.kinds);
+    Ok(body
+        .records()
+        .filter(|it| is_labelled(it, kinds) && sums.are_in(it, kinds))
+        .map(|it| it.line)
+        .collect())
 }

@@ -78,7 +78,7 @@ impl<'a> Body<'a> {
             if record.shape == Shape::Row {
                 filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
             }
-            sums.add(&record, &self.kinds, &conventions);
+            sums.add(&record, &self.kinds);
         }
         conventions.sums = sums;
         conventions
@@ -104,7 +104,7 @@ pub fn decode(
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
     let first_unclear = Cell::new(None);
     for record in body.records() {
-        let is_totals = is_labelled(&record, kinds) && conventions.sums.has_totals;
+        let is_totals = is_labelled(&record, kinds) && conventions.sums.are_in(&record, kinds);
         let Record { line, fields, shape } = record;
         let place = Place::Line(line);
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;

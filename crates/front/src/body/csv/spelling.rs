@@ -68,7 +68,7 @@ impl Kind {
         })
     }
 
-    fn readings(self, value: &str) -> Readings {
+    pub(super) fn readings(self, value: &str) -> Readings {
         match self {
             Self::Number if !value.bytes().all(|byte| byte.is_ascii_digit()) => {
                 [number(value, '.', ','), number(value, ',', '.')]

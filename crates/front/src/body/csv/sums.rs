@@ -2,11 +2,13 @@
 //! hold the sum of the rows above it.
 
 use super::fields::filled;
-use super::{Conventions, Kind, Record, Shape};
+use super::{Kind, Record, Shape};
 use crate::body::text;
 
 /// Only the first so many columns of numbers are added up.
 const COLUMNS: usize = 8;
+/// After more lines of totals, every line with a label is taken for one.
+const LINES: usize = 8;
 /// Rounding is taken to explain no larger share of a sum.
 const MOST_ROUNDING: f64 = 0.02;
 
@@ -18,15 +20,17 @@ struct Sum {
     rounding: f64,
 }
 
-type Columns = [Sum; COLUMNS];
+/// Each column as read with a decimal point and with a decimal comma, since only later rows may show which is right.
+type Columns = [Sum; 2 * COLUMNS];
 
 #[derive(Clone, Copy, Default)]
 pub struct Sums {
     of_rows: Columns,
     /// The numbers of the latest line with a label, and the sums above that line.
     labelled: Option<[Columns; 2]>,
-    /// Whether any such line has had a column's sum.
-    pub has_totals: bool,
+    /// How many such lines have had a column's sum, and the place and the value of the first sums.
+    found: usize,
+    totals: [(usize, f64); LINES],
 }
 
 /// Whether the line has a word such as `Total` in a column of text, and otherwise only numbers.
@@ -43,24 +47,29 @@ fn both(one: Columns, other: Columns) -> Columns {
     })
 }
 
-impl Sums {
-    pub fn add(&mut self, record: &Record, kinds: &[Kind], so_far: &Conventions) {
-        let mut line = Columns::default();
-        let numbers = record.fields.iter().zip(kinds).filter(|(_, kind)| **kind == Kind::Number);
-        for (sum, (field, kind)) in line.iter_mut().zip(numbers) {
-            let plain = kind.respell(field.as_deref().unwrap_or_default().trim(), || *so_far);
-            if let Ok(plain) = plain
-                && let Ok(value) = text::double(&plain)
-            {
+fn numbers(record: &Record, kinds: &[Kind]) -> Columns {
+    let mut line = Columns::default();
+    let fields = record.fields.iter().zip(kinds).filter(|(_, kind)| **kind == Kind::Number);
+    for (sums, (field, kind)) in line.chunks_mut(2).zip(fields) {
+        let written = field.as_deref().unwrap_or_default().trim();
+        for (sum, reading) in sums.iter_mut().zip(kind.readings(written)) {
+            let plain = reading.as_deref().unwrap_or(written);
+            if let Ok(value) = text::double(plain) {
                 let rounding =
                     plain.split_once('.').map_or(0.0, |(_, places)| 0.5 / 10f64.powi(places.len() as i32));
                 *sum = Sum { value, terms: u64::from(value != 0.0), rounding };
             }
         }
+    }
+    line
+}
+
+impl Sums {
+    pub fn add(&mut self, record: &Record, kinds: &[Kind]) {
         if record.shape == Shape::Row {
-            self.of_rows = both(self.of_rows, line);
+            self.of_rows = both(self.of_rows, numbers(record, kinds));
         } else if is_labelled(record, kinds) {
-            self.note_labelled([line, self.of_rows]);
+            self.note_labelled([numbers(record, kinds), self.of_rows]);
         }
     }
 
@@ -68,11 +77,25 @@ impl Sums {
         if let Some([line, above]) = later.labelled {
             self.note_labelled([line, both(self.of_rows, above)]);
         }
-        Self {
-            of_rows: both(self.of_rows, later.of_rows),
-            has_totals: self.has_totals || later.has_totals,
-            ..self
-        }
+        (0..later.found).for_each(|at| self.note_total(later.totals[at % LINES]));
+        Self { of_rows: both(self.of_rows, later.of_rows), ..self }
+    }
+
+    pub fn has_totals(&self) -> bool {
+        self.found > 0
+    }
+
+    /// Whether a line with a label is one of the lines of totals that were found.
+    pub fn are_in(&self, record: &Record, kinds: &[Kind]) -> bool {
+        let line = numbers(record, kinds);
+        self.totals
+            .get(..self.found)
+            .is_none_or(|totals| totals.iter().any(|&(at, value)| line[at].value == value))
+    }
+
+    fn note_total(&mut self, total: (usize, f64)) {
+        self.totals[self.found % LINES] = total;
+        self.found += 1;
     }
 
     fn note_labelled(&mut self, [line, above]: [Columns; 2]) {
@@ -80,7 +103,9 @@ impl Sums {
             let rounding = (own.rounding + sum.rounding).min(MOST_ROUNDING * sum.value.abs());
             sum.terms > 1 && (own.value - sum.value).abs() < rounding + 1e-9 * sum.value.abs()
         };
-        self.has_totals |= line.iter().zip(above).any(is_its_sum);
+        if let Some(at) = line.iter().zip(above).position(is_its_sum) {
+            self.note_total((at, line[at].value));
+        }
         self.labelled = Some([line, above]);
     }
 }

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use client::TableColumn;
 use front::body::csv::{Conventions, Kind, Layout, Records, Shape};
-use front::body::text;
+use front::body::{Format, text};
+use serde_json::value::RawValue;
 
 use super::guess::Guess;
 use crate::load::cut::Chunk;
@@ -49,32 +50,61 @@ impl Watch {
     }
 
     pub fn check(&mut self, chunk: &Chunk) -> Result<()> {
-        let (Some(layout), Some(spelling)) = (&chunk.layout, chunk.spelling) else { return Ok(()) };
+        match (&chunk.layout, chunk.spelling) {
+            (Some(layout), Some(spelling)) => self.check_csv(chunk, layout, spelling.settled),
+            _ if chunk.format == Format::Ndjson => self.check_json(chunk),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_csv(&mut self, chunk: &Chunk, layout: &Layout, conventions: Conventions) -> Result<()> {
         let (text, layout) =
             (String::from_utf8_lossy(&chunk.body), Layout { title_lines: 0, ..layout.clone() });
-        let position = |column: &String| {
-            let exact = layout.names.iter().position(|name| name == column);
-            exact.or_else(|| layout.names.iter().position(|name| name.eq_ignore_ascii_case(column)))
-        };
-        let positions = Vec::from_iter(self.0.iter().map(|(column, _)| position(column)));
+        let positions = Vec::from_iter(self.0.iter().map(|(column, _)| position(&layout.names, column)));
         for row in Records::new(&text, &layout).filter(|record| record.shape == Shape::Row) {
             for ((column, spellings), position) in self.0.iter_mut().zip(&positions) {
                 let value = position.map_or("", |position| super::csv::value(&row, position));
-                let changes = match (Guess::of_bare(value), spellings) {
-                    (Guess::Digits, _) | (Guess::LongInteger, Some(_)) => true,
-                    (_, Some(spellings)) => spellings.merges(value, spelling.settled),
-                    (_, None) => super::csv::is_address(value) && Kind::Number.depends_on_country(value),
-                };
-                ensure!(
-                    !changes,
-                    "bad_rows: {}, line {}, column {column}: the column was guessed to hold numbers, which would not \
-                     keep this value as it is written; create the table yourself with a VARCHAR there, or resume the \
-                     load if it is a number",
-                    chunk.file,
-                    row.line + chunk.skipped
-                );
+                let may_be_a_list = layout.separator == b','
+                    && (value.contains([',', ' ']) || value.matches('.').count() > 1);
+                let changes = loses_digits(value, spellings.is_some())
+                    || (may_be_a_list || super::csv::is_address(value))
+                        && Kind::Number.depends_on_country(value)
+                    || spellings.as_mut().is_some_and(|it| it.merges(value, conventions));
+                ensure!(!changes, refusal(chunk, row.line, column));
             }
         }
         Ok(())
     }
+
+    fn check_json(&self, chunk: &Chunk) -> Result<()> {
+        for (line, bytes) in (1..).zip(chunk.body.split(|&byte| byte == b'\n')) {
+            let object: BTreeMap<String, &RawValue> = serde_json::from_slice(bytes).unwrap_or_default();
+            let (keys, values): (Vec<_>, Vec<_>) = object.into_iter().unzip();
+            for (column, spellings) in &self.0 {
+                let value = position(&keys, column).map_or("", |at| values[at].get().trim_matches('"'));
+                ensure!(!loses_digits(value, spellings.is_some()), refusal(chunk, line, column));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn position(names: &[String], column: &str) -> Option<usize> {
+    let exact = names.iter().position(|name| name == column);
+    exact.or_else(|| names.iter().position(|name| name.eq_ignore_ascii_case(column)))
+}
+
+fn loses_digits(value: &str, is_double: bool) -> bool {
+    let guess = Guess::of_bare(value);
+    guess == Guess::Digits || is_double && guess == Guess::LongInteger
+}
+
+fn refusal(chunk: &Chunk, line: usize, column: &str) -> String {
+    format!(
+        "bad_rows: {}, line {}, column {column}: the column was guessed to hold numbers, which would not keep this \
+         value as it is written; create the table yourself with a VARCHAR there or, if it is a number, resume the load \
+         without --create",
+        chunk.file,
+        line + chunk.skipped
+    )
 }

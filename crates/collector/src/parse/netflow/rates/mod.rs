@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use self::samplers::Sampler;
 pub use self::samplers::{Claim, Samplers};
 use super::fields::{Field, Fields};
-use super::stream::Stream;
+use super::stream::{Context, Stream};
 use super::{LIFETIME, MINUTE, Moment};
 use crate::rate::Announced;
 
@@ -44,7 +44,7 @@ struct Candidate<'a> {
     domain: u32,
     /// False if it is out of date, or may be that of another exporter at the same address.
     is_current: bool,
-    /// Whether the exporter has a template of flows with a field for their sampler.
+    /// Whether the flow's source id has a template of flows with a field for their sampler.
     can_be_named: bool,
 }
 
@@ -72,9 +72,20 @@ pub struct Rates<'a> {
     has_unclaimed_samplers: bool,
 }
 
-/// The samplers that these flows name.
-pub fn named_by<'a>(flows: impl Iterator<Item = &'a Fields<'a>>) -> BTreeSet<u64> {
-    flows.filter_map(|flow| flow.number(&OF_A_SAMPLER)).filter(|&id| id != 0).collect()
+/// Notes which samplers these flows of a stream name. Each is the nearest of its number.
+pub fn note_named<'a>(
+    flows: impl Iterator<Item = &'a Fields<'a>>,
+    stream: &mut Stream,
+    others: &mut [Stream],
+    context: &mut Context,
+) {
+    for id in BTreeSet::from_iter(flows.filter_map(|flow| flow.number(&OF_A_SAMPLER)).filter(|&id| id != 0)) {
+        let nearness = |other: &Stream| origin(stream, other).filter(|_| other.samplers.has(id));
+        let nearest = others.iter().chain([&*stream]).filter_map(nearness).max();
+        let owners = others.iter_mut().filter(|other| nearest.is_some() && nearness(other) == nearest);
+        owners.for_each(|other| other.samplers.note_named(id, context));
+        stream.samplers.note_named(id, context);
+    }
 }
 
 fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
@@ -114,7 +125,8 @@ impl<'a> Rates<'a> {
         // A source that has been waited for in vain is not waited for again on another port.
         let in_vain = all().filter(|it| awaited_until(it).is_some_and(|until| until <= now));
         let in_vain = BTreeSet::from_iter(in_vain.map(|it| it.domain));
-        let can_be_named = all().flat_map(|it| it.templates.of_flows()).any(|it| it.has_any(&OF_A_SAMPLER));
+        let has_the_field = |it: &Stream| it.templates.of_flows().any(|it| it.has_any(&OF_A_SAMPLER));
+        let can_be_named = all().filter(|it| stream.has_source_of(it)).any(has_the_field);
         for other in all() {
             let origin = origin(stream, other);
             if awaited_until(other).is_some() && !in_vain.contains(&other.domain) {
@@ -150,7 +162,7 @@ impl<'a> Rates<'a> {
             }
         }
         let has_unclaimed_samplers =
-            candidates.iter().any(|it| it.sampler.scope.id.is_some()) && !can_be_named;
+            candidates.iter().any(|it| it.sampler.scope.id.is_some()) && !all().any(has_the_field);
         Self { candidates, awaited, is_incomplete, has_unclaimed_samplers }
     }
 

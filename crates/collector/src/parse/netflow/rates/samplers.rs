@@ -1,7 +1,5 @@
 //! The rates that one stream has announced in records of options.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use super::parts::Parts;
@@ -84,9 +82,18 @@ impl Samplers {
         self.all.iter_mut().map(|sampler| &mut sampler.claim)
     }
 
-    /// Notes that flows have named these samplers.
-    pub fn note_named(&mut self, ids: &BTreeSet<u64>, context: &mut Context) {
-        for sampler in self.all.iter_mut().filter(|it| it.scope.id.is_some_and(|id| ids.contains(&id))) {
+    pub fn has(&self, id: u64) -> bool {
+        self.all.iter().any(|it| it.scope.id == Some(id))
+    }
+
+    /// Their exporter has restarted, and may be set up otherwise.
+    pub fn forget_naming(&mut self) {
+        self.claims().for_each(|claim| claim.is_named = false);
+    }
+
+    /// Notes that a flow has named this sampler.
+    pub fn note_named(&mut self, id: u64, context: &mut Context) {
+        for sampler in self.all.iter_mut().filter(|it| it.scope.id == Some(id)) {
             *context.has_news |= !std::mem::replace(&mut sampler.claim.is_named, true);
         }
     }
