@@ -1,5 +1,4 @@
 """What the tests of recovery share: a catalog that goes back to an earlier log, and the rows that this gives up."""
-import json
 import shutil
 from pathlib import Path
 from typing import Any
@@ -36,6 +35,18 @@ def recover_without_logs(cluster: Cluster, lost: list[int], restarted: list[int]
     cluster.restart(*restarted, wait=False)
     eventually(lambda: all(map(cluster.listens, restarted)), "the peers to start")
     return str(cluster.command("recover", "--accept-loss", "--peer", cluster.peers[restarted[0]]["http"]))
+
+
+def start_without_its_log(cluster: Cluster, peer: int, shelf: Path) -> None:
+    """A purge ends the search for given-up rows only when no peer is silent. The log stays as it is, for `put_log_back`."""
+    Path(cluster.peers[peer]["dir"], "catalog").rename(shelf / "catalog")
+    cluster.restart(peer)
+    await_search(cluster)
+
+
+def put_log_back(cluster: Cluster, peer: int, shelf: Path) -> None:
+    shutil.rmtree(catalog := Path(cluster.peers[peer]["dir"], "catalog"))
+    (shelf / "catalog").rename(catalog)
 
 
 class LostEnd:

@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use host::Priority;
 use layout::{MAX_PRODUCER_BYTES, Schema, Table, Type};
 
+pub(crate) use self::values::check_constant;
 use crate::above::compute;
 use crate::algebra::shown_name;
 use crate::syntax::{NewTable, checked_name};
@@ -54,23 +55,35 @@ pub struct Store {
 }
 
 impl Destination {
-    /// The type of the column that each of the query's fills, where that does not come from the query.
-    pub fn types(&self, tables: &dyn Tables) -> Vec<Option<Type>> {
+    /// The name and type of the column that each of the query's fills, where that does not come from the query.
+    pub fn types(&self, tables: &dyn Tables) -> Vec<Option<(String, Type)>> {
         match self {
-            Self::New(table, _) => {
-                table.columns.iter().map(|(_, written)| written.map(|(ty, _)| ty)).collect()
-            }
+            Self::New(table, _) => table
+                .columns
+                .iter()
+                .map(|(name, written)| written.map(|(ty, _)| (name.clone(), ty)))
+                .collect(),
             Self::Old(Insertion { table, columns, .. }) => {
                 let Some(table) = tables.table(table) else { return Vec::new() };
                 let schema = &table.schema;
                 match columns {
-                    Some(names) => {
-                        names.iter().map(|name| Some(schema.column(schema.find(name)?).ty)).collect()
+                    Some(names) => names
+                        .iter()
+                        .map(|name| Some((name.clone(), schema.column(schema.find(name)?).ty)))
+                        .collect(),
+                    None => {
+                        schema.columns().iter().map(|column| Some((column.name.clone(), column.ty))).collect()
                     }
-                    None => schema.columns().iter().map(|column| Some(column.ty)).collect(),
                 }
             }
         }
+    }
+}
+
+impl Insertion {
+    pub fn target(&self, tables: &dyn Tables) -> Result<Target, SqlError> {
+        let producer = self.producer.clone().map(checked_producer).transpose()?;
+        Ok(Target::Old { table: find(self.table.clone(), tables)?, producer })
     }
 }
 
@@ -92,10 +105,7 @@ impl Store {
     pub(crate) fn new(into: Destination, query: Query, tables: &dyn Tables) -> Result<Self, SqlError> {
         refuse_approximate(&query, &query.known_bounds())?;
         let (target, names) = match into {
-            Destination::Old(Insertion { table, columns, producer }) => {
-                let producer = producer.map(checked_producer).transpose()?;
-                (Target::Old { table: find(table, tables)?, producer }, columns)
-            }
+            Destination::Old(insertion) => (insertion.target(tables)?, insertion.columns),
             Destination::New(table, retention) => (define(table, retention, &query)?, None),
         };
         let (schema, fields) = (target.schema(), query.fields());
