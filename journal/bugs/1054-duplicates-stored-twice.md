@@ -1,15 +1,13 @@
 # 1054. A duplicated datagram was stored twice
 
-**Partly fixed.** Reviews of the project's documents and journal found it.
+**Fixed.** Reviews of the project's documents and journal found it.
 
 **How it showed.** A copy of an exporter's first datagram was stored, and so was one that came after the listener's restart.
 
 **Cause.** A datagram was remembered only if its exporter was already known to count, and only in memory.
 
-**Fix.** Every datagram with flows is remembered. Its copy is dropped once the stream has shown another number. The hashes are still not saved: they would confirm a guess at a record, so they need the totals' encryption.
+**Fix.** Every datagram with flows is remembered. Its copy is dropped unless the stream's number is still 0, or stays the same: then equal bytes may be equal flows. The latest 10,000 are saved by a hash of their sender, header and length. A hash of all their bytes would have confirmed a guess at a record.
 
-**Cost.** An exporter that numbers nothing now takes room among the hashes.
+**Cost.** An exporter that numbers nothing now takes room among the hashes. Each datagram takes about nine bytes in a file of up to 1 MiB, which version 2 leaves alone.
 
-**What is left.** A copy of a datagram of flows is stored again if it comes after its listener's restart. **Meanwhile.** Remove loops and mirrors between exporters and listeners.
-
-**Tests.** `tests/listeners/test_listeners_wrong_values.py`, where the copy after a restart still fails.
+**Tests.** `tests/listeners/test_listeners_wrong_values.py` and `test_duplicated_datagrams.py`.

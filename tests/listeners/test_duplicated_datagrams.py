@@ -2,7 +2,6 @@
 import pytest
 from datagrams import FLOW, data, ethernet, flows, ip, message, raw_header, sflow, template, udp, version_5
 
-from known_issues import open_bug
 from listening import PEER, Listener, terminate
 
 
@@ -39,13 +38,16 @@ def test_a_copy_of_an_exporters_first_datagram_is_stored_once(cluster):
     assert listener.answer("SELECT count(*) FROM t") == [[3]]
 
 
-@open_bug(1054)
-def test_a_copy_that_arrives_after_a_restart_is_stored_once(cluster):
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_copy_that_arrives_after_a_restart_is_stored_once(cluster, crashes):
     listener = Listener(cluster, "netflow")
     with listener.senders(["127.0.0.1"]) as [send]:
         send(flows(9, FLOW, sequence=70))
         listener.settled()
-        assert terminate(cluster) == 0
+        if crashes:
+            cluster.kill(PEER)
+        else:
+            assert terminate(cluster) == 0
         cluster.restart(PEER)
         send(flows(9, FLOW, sequence=70))
     assert listener.answer("SELECT count(*) FROM t") == [[1]]

@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster import eventually
-from known_issues import open_bug
 from listening import PEER, Listener, terminate
 
 
@@ -13,7 +12,6 @@ def left_uncommitted(cluster):
     return re.findall(r"^shardcount_listener_left_uncommitted\{.*\} (\d+)", cluster.request("/metrics", peer=PEER), re.MULTILINE)
 
 
-@open_bug(1022)
 @pytest.mark.parametrize("has_table, lost", [(False, "30"), (True, "0")], ids=["queued", "control_committed"])
 def test_records_that_a_crash_takes_from_the_queue_are_counted(cluster, has_table, lost):
     listener = Listener(cluster, "syslog_udp", create=has_table)

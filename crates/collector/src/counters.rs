@@ -7,11 +7,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
 use crate::Listener;
 use crate::parse::Missed;
+use crate::trail::Trail;
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -66,15 +68,17 @@ pub struct Counters {
     shown: Mutex<Missed>,
     /// Whether it has stopped while a sender still wrote.
     pub has_left_unread: AtomicBool,
+    pub trail: Arc<Trail>,
 }
 
 impl Counters {
-    pub fn new(listener: &Listener, inode: Option<u64>) -> Self {
+    pub fn new(listener: &Listener, inode: Option<u64>, trail: Arc<Trail>) -> Self {
         let labels =
             vec![("protocol", listener.protocol.name().into()), ("listen", listener.listen.to_string())];
         Self {
             labels,
             inode,
+            trail,
             received: Counter::default(),
             stored: Counter::default(),
             dropped: Default::default(),
@@ -112,7 +116,9 @@ impl Counters {
 pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
     let [received, stored, dropped, datagrams, records] =
         [(); 5].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
+    let left = Family::<Vec<(&str, String)>, Gauge>::default();
     for counters in all {
+        left.get_or_create(&counters.labels).set(counters.trail.left_queued as i64);
         received.get_or_create(&counters.labels).inc_by(counters.received.get());
         stored.get_or_create(&counters.labels).inc_by(counters.stored.get());
         let missed = counters.show_missed();
@@ -126,6 +132,11 @@ pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
     registry.register("listener_received", "Well-formed records from allowed senders", received);
     registry.register("listener_stored", "Those of them that are committed", stored);
     registry.register("listener_dropped", "Records, or whole messages, that were dropped", dropped);
+    registry.register(
+        "listener_left_uncommitted",
+        "Records that were in the queue when the last run ended",
+        left,
+    );
     registry.register(
         "listener_missed_datagrams",
         "Gaps in the sequences of NetFlow v9 and sFlow",

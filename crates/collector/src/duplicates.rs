@@ -7,9 +7,13 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::parse::Numbered;
+use crate::trail::Trail;
 
 /// A datagram is remembered for this long at least, unless [`MOST_DATAGRAMS`] follow it sooner.
 const PERIOD: Duration = Duration::from_secs(60);
@@ -27,14 +31,19 @@ pub struct Duplicates {
     newer: HashSet<u64>,
     older: HashSet<u64>,
     since: Duration,
+    trail: Arc<Trail>,
 }
 
 impl Duplicates {
+    pub fn new(trail: Arc<Trail>) -> Self {
+        Self { trail, ..Self::default() }
+    }
+
     /// The flows that `parse` finds in a datagram, or `None` for a duplicate. `now` is by a clock that never jumps.
     pub fn parse_once<T>(
         &mut self,
         (sender, bytes): (SocketAddr, &[u8]),
-        Numbered { source, sequence }: Numbered,
+        Numbered { source, sequence, header }: Numbered,
         now: Duration,
         parse: impl FnOnce() -> Vec<T>,
     ) -> Option<Vec<T>> {
@@ -44,7 +53,9 @@ impl Duplicates {
         let (doubtful, has_come) =
             (!datagram, |hash| self.newer.contains(&hash) || self.older.contains(&hash));
         let has_moved_on = || self.latest.get(&stream).is_some_and(|&latest| latest != sequence);
-        if has_come(datagram) || has_come(doubtful) && has_moved_on() {
+        let name = xxh3_64(&format::encode(&(sender, header, bytes.len())));
+        let came_before_the_restart = now < PERIOD && self.trail.came_in_the_last_run(name);
+        if came_before_the_restart || has_come(datagram) || has_come(doubtful) && has_moved_on() {
             return None;
         }
         let flows = parse();
@@ -59,6 +70,9 @@ impl Duplicates {
         // An exporter that numbers nothing leaves the number at 0, as a rule.
         let counts = previous.map_or(sequence > 0, |previous| previous != sequence);
         self.newer.insert(if counts { datagram } else { doubtful });
+        if counts {
+            self.trail.note(name);
+        }
         Some(flows)
     }
 
@@ -77,7 +91,7 @@ mod tests {
     use super::*;
 
     fn is_taken(seen: &mut Duplicates, sequence: u32, second: u64) -> bool {
-        let (sender, numbered) = (([192, 0, 2, 1], 9).into(), Numbered { source: 0, sequence });
+        let (sender, numbered) = (([192, 0, 2, 1], 9).into(), Numbered { source: 0, sequence, header: 0 });
         let now = Duration::from_secs(second);
         seen.parse_once((sender, &sequence.to_be_bytes()), numbered, now, || vec![()]).is_some()
     }

@@ -2,6 +2,7 @@
 //!
 //! `receive` takes messages from the senders that are allowed, `parse` makes records of them, and `deliver` appends those
 //! in batches. None of these protocols acknowledges anything, so a crash loses the records whose batch is not committed.
+//! The next run tells how many those were (`trail`).
 //! Every loss that a listener can see is counted (`counters`), and no record is stored twice. A flow that cannot be valued
 //! is such a loss: its counts are never guessed.
 //!
@@ -21,6 +22,7 @@ mod receive;
 mod record;
 mod saved;
 mod totals;
+mod trail;
 
 use std::io;
 use std::net::SocketAddr;
@@ -36,6 +38,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::counters::Counters;
 use crate::saved::{ExportersFile, SavedFile};
+use crate::trail::Trail;
 
 /// The statements that create the ready-made tables and their rollups.
 pub const SYSLOG_TABLE: &str = include_str!("../tables/syslog.sql");
@@ -107,19 +110,14 @@ impl Listeners {
             Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
             _ => None,
         };
+        let file = SavedFile::new(&listener, trail::KIND.name, host);
+        let trail = Arc::new(Trail::read(&file).await?);
         let ((queue, batches), opened) = (queue::bounded(), peer.early_time());
         let counters =
-            receive::start(listener, exporters, queue, peer.clone(), self.stopping.clone(), runtime)
+            receive::start(listener, exporters, trail, queue, peer.clone(), self.stopping.clone(), runtime)
                 .map_err(|error| StartError::Bind(address, error))?;
-        self.tasks.spawn(host::vital(deliver::run(
-            peer.clone(),
-            table,
-            producer,
-            batches,
-            totals,
-            opened,
-            counters.clone(),
-        )));
+        let delivery = deliver::run(peer.clone(), table, producer, batches, totals, opened, counters.clone());
+        self.tasks.spawn(host::vital(trail::keep(file, counters.clone(), delivery)));
         self.counters.push(counters);
         Ok(())
     }

@@ -32,6 +32,7 @@ use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
 use crate::record::{Record, Time};
 use crate::saved::ExportersFile;
+use crate::trail::Trail;
 use crate::{Listener, Protocol};
 
 const LARGEST_DATAGRAM: usize = 1 << 16;
@@ -64,6 +65,7 @@ struct Receiver {
 pub fn start(
     listener: Listener,
     exporters: Option<(ExportersFile, Exporters)>,
+    trail: Arc<Trail>,
     queue: Queue,
     peer: Peer,
     stopping: CancellationToken,
@@ -71,7 +73,7 @@ pub fn start(
 ) -> io::Result<Arc<Counters>> {
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
     let receiver = |inode| {
-        let (counters, started) = (Arc::new(Counters::new(&listener, inode)), Instant::now());
+        let (counters, started) = (Arc::new(Counters::new(&listener, inode, trail)), Instant::now());
         let (stopped, warnings_of_rates, warnings_of_room) = Default::default();
         Receiver {
             listener,
@@ -107,7 +109,7 @@ impl Receiver {
     async fn datagrams(self, socket: UdpSocket, exporters: Option<(ExportersFile, Exporters)>) {
         let ((mut file, exporters), mut buffer) = (exporters.unzip(), vec![0; LARGEST_DATAGRAM]);
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
-        let mut duplicates = Duplicates::default();
+        let mut duplicates = Duplicates::new(self.counters.trail.clone());
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
@@ -262,6 +264,7 @@ impl Receiver {
         let records: Vec<_> =
             parsed.filter_map(|one| one.map_err(|why| self.lose(why, sender)).ok()).collect();
         self.counters.received.inc_by(records.len() as u64);
+        self.counters.trail.arrivals.notify_one();
         records
     }
 

@@ -1,6 +1,6 @@
-//! A flow listener's two files: its exporters' templates and rates, and its running totals.
+//! A listener's files: its exporters' templates and rates, its running totals, and its trail.
 //!
-//! A listener can do without either, at the cost of flows that are counted as dropped. So a disk that fails, is full or
+//! A listener can do without any, at the cost of flows that are counted as dropped. So a disk that fails, is full or
 //! hangs never stops it: writes go on in the background, one at a time, and nothing waits long for them.
 
 use std::io::{self, ErrorKind};

@@ -48,14 +48,19 @@ impl Trail {
     pub async fn read(file: &SavedFile) -> Result<Self, StartError> {
         let mut trail = Self::default();
         let Some((first, rest)) = file.read(KIND).await? else { return Ok(trail) };
-        let next = |(_, rest): &(Step, _)| saved::parse(KIND, *rest).ok().flatten();
-        for (step, _) in std::iter::successors(Some((first, &rest[..])), next) {
+        let mut next = Some((first, &rest[..]));
+        while let Some((step, rest)) = next {
+            next = saved::parse(KIND, rest).ok().flatten();
             trail.left_queued = step.queued;
             step.datagrams.into_iter().for_each(|datagram| trail.note(datagram));
         }
         trail.inherited = trail.latest.get_mut().0.iter().copied().collect();
         if let records @ 1.. = trail.left_queued {
-            tracing::warn!(file = file.name(), records, "a listener's last run ended before it had committed all its records");
+            tracing::warn!(
+                file = file.name(),
+                records,
+                "a listener's last run ended before it had committed all its records"
+            );
         }
         Ok(trail)
     }

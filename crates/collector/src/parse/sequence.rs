@@ -22,6 +22,8 @@ pub struct Missed {
 pub struct Numbered {
     pub source: u64,
     pub sequence: u32,
+    /// A hash of the whole header, with the exporter's clocks.
+    pub header: u64,
 }
 
 #[derive(Serialize, Deserialize)]

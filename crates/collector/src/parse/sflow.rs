@@ -56,7 +56,7 @@ impl Agents {
     }
 
     fn note_sequence(&mut self, sender: IpAddr, header: &[u8]) {
-        let Numbered { source, sequence: number } = numbered(header);
+        let Numbered { source, sequence: number, .. } = numbered(header);
         if self.sequences.len() > MAX_AGENTS {
             self.sequences.clear();
         }
@@ -81,7 +81,7 @@ fn agent(header: &[u8]) -> Option<IpAddr> {
 pub fn numbered(header: &[u8]) -> Numbered {
     let (agent, rest) = header.split_at(header.len() - 8);
     let sequence = word(rest, 0).expect("the number and the uptime end the header");
-    Numbered { source: xxh3_64(agent), sequence }
+    Numbered { source: xxh3_64(agent), sequence, header: xxh3_64(header) }
 }
 
 fn header_and_samples(bytes: &[u8]) -> Option<(&[u8], Vec<&[u8]>)> {

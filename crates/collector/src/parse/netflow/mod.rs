@@ -19,6 +19,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::message::{Message, Version};
 pub use self::rates::Claim;
@@ -69,8 +70,8 @@ struct Exporter {
 }
 
 pub fn numbered(mut datagram: &[u8]) -> Option<Numbered> {
-    let Message { version, domain, sequence, .. } = Message::next(&mut datagram)?;
-    Some(Numbered { source: (version as u64) << 32 | u64::from(domain), sequence })
+    let Message { version, domain, sequence, header, .. } = Message::next(&mut datagram)?;
+    Some(Numbered { source: (version as u64) << 32 | u64::from(domain), sequence, header: xxh3_64(header) })
 }
 
 impl Exporters {
