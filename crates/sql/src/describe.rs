@@ -182,7 +182,7 @@ pub(crate) fn sql(expr: &Expr, names: &[String]) -> String {
         (&Op::Floor { width, origin }, _) => floor(width, origin, &parts[0]),
         (Op::Lookup(_), _) => format!("lookup({})", parts.join(", ")),
         (Op::Call(name), _) if name == "extract" => format!("extract({})", parts.join(" FROM ")),
-        (Op::Call(name), _) => format!("{name}({})", parts.join(", ")),
+        (Op::Call(name), _) => format!("{}({})", expr::functions::written_name(name), parts.join(", ")),
         _ => format!("{}({})", format!("{op:?}").to_lowercase(), parts.join(", ")),
     }
 }

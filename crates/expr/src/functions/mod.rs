@@ -36,6 +36,7 @@ use crate::{Comparison, Error, Expr, Op, Result, ValueType};
 static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let lists = [
         numerics::ALL,
+        numerics::IN_FULL,
         numbers::ALL,
         width_bucket::ALL,
         strings::ALL,
@@ -77,14 +78,23 @@ const CHOICES: [(&str, Op); 5] = [
     ("nvl", Op::Coalesce),
 ];
 
+/// How SQL spells the function that a call names.
+pub fn written_name(name: &str) -> &str {
+    name.strip_suffix(" in full").unwrap_or(name)
+}
+
+fn written_names() -> impl Iterator<Item = &'static str> {
+    OVERLOADS.keys().copied().filter(|&name| written_name(name) == name)
+}
+
 /// Every name that [`bind`] knows.
 pub fn names() -> impl Iterator<Item = &'static str> {
-    OVERLOADS.keys().copied().chain(CHOICES.map(|(name, _)| name))
+    written_names().chain(CHOICES.map(|(name, _)| name))
 }
 
 /// Every overload of every name and alias, for people, as in `round(DECIMAL, INTEGER)`.
 pub fn signatures() -> impl Iterator<Item = String> {
-    let names = OVERLOADS.keys().map(|&name| (name, name)).chain(ALIASES);
+    let names = written_names().map(|name| (name, name)).chain(ALIASES);
     let ours = names.flat_map(|(name, of)| {
         OVERLOADS[of].iter().map(move |overload| {
             let parameters: Vec<_> = overload.parameters.iter().map(ToString::to_string).collect();
@@ -112,7 +122,10 @@ pub fn bind(name: &str, operands: Vec<Expr>) -> Result<Expr> {
     let (overload, types) = resolve(name, &operands)?;
     let operands: Vec<_> =
         operands.into_iter().zip(types).map(|(operand, ty)| operand.cast(ty).folded()).collect();
-    Ok(Expr::apply((overload.result)(&operands), Op::Call(name.to_owned()), operands))
+    let ty = (overload.result)(&operands);
+    let in_full =
+        numerics::IN_FULL.iter().find(|it| ty == ValueType::Numeric && written_name(it.name) == name);
+    Ok(Expr::apply(ty, Op::Call(in_full.map_or(name, |it| it.name).to_owned()), operands))
 }
 
 /// `date_trunc`, `date_bin` and `time_bucket` by a fixed length of time, which is plain arithmetic.

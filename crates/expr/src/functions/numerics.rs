@@ -1,4 +1,4 @@
-//! The operators and functions of `NUMERIC`. Logarithms, `exp` and fractional powers are computed in doubles.
+//! The operators and functions of `NUMERIC`.
 
 use super::kernel::{Overload, overloads};
 use super::numbers::{finite, log, positive, power};
@@ -40,6 +40,17 @@ pub(super) const ALL: &[Overload] = overloads! {
     "log10"(x: Numeric) -> Numeric = Numeric::approximately(positive(x.to_double()?)?.log10())?;
     "log"(base: Numeric, x: Numeric) -> Numeric = Numeric::approximately(log_to(&base, &x)?)?;
     "width_bucket"(x: Numeric, low: Numeric, high: Numeric, count: i64) -> i64 = of_numerics(&x, &low, &high, count)?;
+};
+
+/// SQL is bound to these in place of their namesakes above, which compute in doubles. Those remain for the rollups and the
+/// peers of version 2, whose values must never be mixed with these.
+pub(super) const IN_FULL: &[Overload] = overloads! {
+    "power in full"(x: Numeric, y: Numeric) -> Numeric = x.power(&y)?;
+    "exp in full"(x: Numeric) -> Numeric = x.exp()?;
+    "ln in full"(x: Numeric) -> Numeric = x.ln()?;
+    "log in full"(x: Numeric) -> Numeric = x.log(&10.into())?;
+    "log10 in full"(x: Numeric) -> Numeric = x.log(&10.into())?;
+    "log in full"(base: Numeric, x: Numeric) -> Numeric = x.log(&base)?;
 };
 
 /// A rounded value has a scale that is known beforehand, so it is a decimal, which is cheaper to add and to group by.

@@ -5,6 +5,7 @@
 
 mod arrays;
 mod held;
+mod logarithms;
 pub(crate) mod quick;
 mod rules;
 mod wide;
