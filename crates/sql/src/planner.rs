@@ -189,7 +189,7 @@ impl Planner {
                 let query = self
                     .query(query, &into.types(tables), session, tables, now)?
                     .written_as(text, session, now);
-                Statement::Store(crate::Store::new(into, query, tables)?)
+                Statement::Store(crate::Store::new(into, query, tables, session)?)
             }
             Parsed::Query(query) => {
                 Statement::Query(self.query(query, &[], session, tables, now)?.written_as(text, session, now))

@@ -35,6 +35,8 @@ const OVERHEAD_BYTES: usize = 64;
 struct Prepared {
     text: Arc<str>,
     parameter_types: Vec<u32>,
+    /// The places of the parameters that are written once, and have a type only because the statement was described.
+    guessed: BTreeSet<usize>,
     /// A digest of its columns, if the client was told them. It will read its rows by those.
     promised: Option<u64>,
     /// A digest of the columns that its last portal to be described had. The client may read later portals by those.
@@ -247,8 +249,13 @@ impl Session<'_> {
         }
         let text = simpler.as_deref().unwrap_or(text);
         parameter_types.resize(parameter_types.len().max(script::parameter_count(text)), 0);
-        let statement =
-            Prepared { text: text.into(), parameter_types, promised: None, announced: Arc::default() };
+        let statement = Prepared {
+            text: text.into(),
+            parameter_types,
+            guessed: BTreeSet::new(),
+            promised: None,
+            announced: Arc::default(),
+        };
         self.kept.prepare(name, statement)?;
         self.wire.put(Backend::ParseComplete(ParseComplete::new()));
         Ok(())
@@ -272,7 +279,8 @@ impl Session<'_> {
         }
         let mut decoder = values::Decoder::default();
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
-        let parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
+        let mut parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
+        statement.guessed.iter().for_each(|&place| parameters[place].leave_offset_open());
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
         self.kept.open(name.into(), Progress::Bound(statement, parameters), formats, bytes)?;
         self.wire.put(Backend::BindComplete(BindComplete::new()));
@@ -294,6 +302,10 @@ impl Session<'_> {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
         let mut statement = self.kept.statement(name)?;
         let description = self.foresee(&statement.text, statement.unbound()?).await?;
+        let (types, repeated) =
+            (statement.parameter_types.iter().enumerate(), statement.repeated_without_type());
+        let open = types.filter(|&(place, &oid)| values::is_unspecified(oid) && !repeated.contains(&place));
+        statement.guessed.extend(open.map(|(place, _)| place));
         fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
         let parameters = ParameterDescription::new(statement.parameter_types.clone());

@@ -68,7 +68,7 @@ fn is_parameter(expr: &Expr) -> bool {
 
 impl Unbound {
     /// Notes a use, and gives the type that the parameter has.
-    pub(super) fn call_for(&self, place: usize, ty: &DataType) -> DataType {
+    fn call_for(&self, place: usize, ty: &DataType) -> DataType {
         self.uses.borrow_mut().push((place, ty.clone()));
         self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
     }
@@ -153,13 +153,7 @@ impl Nodes<'_> {
                     vec![Some(NUMERIC), Some(NUMERIC), Some(NUMERIC), Some(DataType::Int32)]
                 }
                 name if name.starts_with(char::is_alphabetic) => {
-                    // A function counts the offset of a time, unless the time meets one that has no zone.
-                    let mut typed = operands.iter().filter(|operand| !is_parameter(operand));
-                    let is_local = typed.any(|operand| self.type_of(operand).is_ok_and(|ty| ty == TIMESTAMP));
-                    let argument = |place| match argument_type(name, place, operands.len())? {
-                        ValueType::Timestamp if !is_local => Some(ValueType::timestamptz()),
-                        ty => Some(ty.arrow()),
-                    };
+                    let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
                     (0..operands.len()).map(argument).collect()
                 }
                 _ => all(None),

@@ -2,14 +2,15 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr};
 use expr::without_offset;
 use itertools::Itertools;
 use layout::Type;
 
-use super::Binder;
-use crate::store::check_constant;
+use super::{Binder, wrong};
+use crate::store::stored_constant;
+use crate::typing::fold_all;
 
 /// The name and type of the table's column that each of a query's fills, where there is one.
 pub(super) type Filling<'a> = &'a [Option<(String, Type)>];
@@ -45,30 +46,33 @@ impl Binder<'_> {
         }
     }
 
-    /// One type for all the rows of `VALUES` could round some of them. So values of several types become text, which loses
-    /// nothing, and which the table's column reads exactly or refuses.
+    /// One type for all the rows of `VALUES` could round some of them. So constants of several types are each brought to
+    /// their column's by themselves.
     pub(super) fn keep_apart(&self, rows: &mut [Vec<Expr>], filling: Filling) -> Result<()> {
-        let schema = DFSchema::empty_ref();
         for (place, column) in filling.iter().take(rows[0].len()).enumerate() {
-            let Some((name, ty)) = column else { continue };
-            let mut types = rows.iter().map(|row| row[place].get_type(schema)).collect::<Result<Vec<_>>>()?;
-            types.retain(|ty| !ty.is_null());
-            let is_exact = |ty: &DataType| ty.is_integer() || matches!(ty, DataType::Decimal128(..));
-            if types.iter().all_equal() || types.iter().all(is_exact) {
-                continue;
-            }
+            let (Some((name, ty)), false) = (column, meet_exactly(rows, place)?) else { continue };
             for value in rows.iter_mut().map(|row| &mut row[place]) {
-                // A `DOUBLE` would take the text of any number, and round it.
-                if let Some(number) =
-                    value.as_literal().filter(|it| *ty == Type::Double && is_exact(&it.data_type()))
-                {
-                    check_constant(number, name, *ty)?;
+                if let Expr::Literal(constant, _) = fold_all(value.clone())?.unalias() {
+                    let (_, field) = value.to_field(DFSchema::empty_ref())?;
+                    *value = lit(stored_constant(&constant, &field, name, *ty)?);
                 }
-                *value = self.typer(schema).node(cast(std::mem::take(value), DataType::Utf8))?;
+            }
+            if !meet_exactly(rows, place)? {
+                return wrong(format!(
+                    "the values for the column {name} have different types; cast each to {ty}"
+                ));
             }
         }
         Ok(())
     }
+}
+
+/// Whether the values at this place have a common type that changes none of them.
+fn meet_exactly(rows: &[Vec<Expr>], place: usize) -> Result<bool> {
+    let types = rows.iter().map(|row| row[place].get_type(DFSchema::empty_ref()));
+    let types = types.filter_ok(|ty| !ty.is_null()).collect::<Result<Vec<_>>>()?;
+    let is_exact = |ty: &DataType| ty.is_integer() || matches!(ty, DataType::Decimal128(..));
+    Ok(types.iter().all_equal() || types.iter().all(is_exact))
 }
 
 fn value_of(item: &mut SelectItem) -> Option<&mut ast::Expr> {

@@ -2,19 +2,20 @@
 
 mod values;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::{Bound, Scatter};
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use host::Priority;
 use layout::{MAX_PRODUCER_BYTES, Schema, Table, Type};
 
-pub(crate) use self::values::check_constant;
+pub(crate) use self::values::stored_constant;
 use crate::above::compute;
 use crate::algebra::shown_name;
-use crate::syntax::{NewTable, checked_name};
-use crate::{Mistake, Query, SqlError, Tables};
+use crate::syntax::{NewTable, checked_name, times_with_offsets};
+use crate::{Mistake, Query, Session, SqlError, Tables};
 
 /// Where the rows go, as it is written.
 pub(crate) enum Destination {
@@ -52,6 +53,8 @@ pub struct Store {
     pub(crate) query: Query,
     /// For each of the table's columns, which of the query's fills it.
     sources: Vec<Option<usize>>,
+    /// Those that parameters without a type hold.
+    times_with_offsets: BTreeSet<String>,
 }
 
 impl Destination {
@@ -95,7 +98,12 @@ impl Store {
     }
 
     /// Refuses all that can be refused before any peer has worked on the query.
-    pub(crate) fn new(into: Destination, query: Query, tables: &dyn Tables) -> Result<Self, SqlError> {
+    pub(crate) fn new(
+        into: Destination,
+        query: Query,
+        tables: &dyn Tables,
+        session: &Session,
+    ) -> Result<Self, SqlError> {
         refuse_approximate(&query, &query.known_bounds())?;
         let (target, names) = match into {
             Destination::Old(Insertion { table, columns, producer }) => {
@@ -109,16 +117,35 @@ impl Store {
         for (column, source) in schema.columns().iter().zip(&sources) {
             values::check_type(source.map(|source| &*fields[source]), column)?;
         }
-        Ok(Self { target, query, sources })
+        let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
+        Ok(Self { target, query, sources, times_with_offsets })
     }
 
     /// The query's rows, with the target's schema. Dropping the future stops all of the work.
     pub async fn rows(&self, scatter: Arc<dyn Scatter>) -> Result<RecordBatch, SqlError> {
         let (batches, bounds) = self.query.rows(scatter.clone(), crate::above::INNER_ROWS).await?;
         refuse_approximate(&self.query, &bounds)?;
-        let Self { target, query, sources } = self.clone();
-        let convert = move || values::convert(batches, query.fields(), &sources, target.schema());
+        let store = self.clone();
+        let convert = move || {
+            store.refuse_offsets(&batches)?;
+            values::convert(batches, store.query.fields(), &store.sources, store.target.schema())
+        };
         compute(&*scatter, Priority::Normal, convert).await
+    }
+
+    /// A driver's local time that has come through a subquery or a union is still text, and its offset would shift it.
+    fn refuse_offsets(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
+        for (column, source) in self.target.schema().columns().iter().zip(&self.sources) {
+            let (Type::Timestamp | Type::Date, &Some(source)) = (column.ty, source) else { continue };
+            let texts = batches.iter().filter_map(|batch| batch.column(source).as_string_opt::<i32>());
+            if texts.flatten().flatten().any(|text| self.times_with_offsets.contains(text)) {
+                return Err(SqlError::Unsupported(format!(
+                    "a parameter for the column {} has an offset and no type; cast it where it is written",
+                    column.name
+                )));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -114,13 +114,19 @@ fn in_column(error: SqlError, Column { name, ty, .. }: &Column) -> SqlError {
     SqlError::Mistaken(mistake, format!("nothing was stored, because of the {ty} column {name}: {why}"))
 }
 
-/// Refuses a constant that a column of this name and type would not take.
-pub(crate) fn check_constant(value: &ScalarValue, name: &str, ty: Type) -> Result<(), SqlError> {
+/// What a column of this name and type would hold for a constant, which `field` describes.
+pub(crate) fn stored_constant(
+    value: &ScalarValue,
+    field: &Field,
+    name: &str,
+    ty: Type,
+) -> Result<ScalarValue, SqlError> {
     let schema =
         Schema::lookup(vec![(name.into(), ty, true)]).map_err(|it| SqlError::BadSql(it.to_string()))?;
     let column = &schema.columns()[0];
-    let field = Field::new("", value.data_type(), true);
-    stored(&value.to_array()?, &field, column).map(drop).map_err(|it| in_column(it, column))
+    check_type(Some(field), column)?;
+    let stored = stored(&value.to_array()?, field, column).map_err(|it| in_column(it, column))?;
+    Ok(ScalarValue::try_from_array(&stored, 0)?)
 }
 
 /// As in an append, further digits are dropped. A cast would round them, perhaps into the next day.

@@ -4,11 +4,11 @@ use std::mem::replace;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, Value,
+    FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, SelectItem, Value,
 };
 
-use super::folded;
 use super::scalars::cast;
+use super::{default_name, folded};
 use crate::functions::{ROW, ROW_OR_NULL};
 
 /// A balanced tree's left edge is shorter than this too, so its parts are not taken apart again and again.
@@ -159,6 +159,16 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
         _ => {}
     }
     None
+}
+
+/// A column is named after its function, also if [`respell`] makes an operator of that.
+pub(super) fn keep_name(item: &mut SelectItem) {
+    if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+        && let name = default_name(expr)
+        && name.starts_with("numeric_")
+    {
+        *item = SelectItem::ExprWithAlias { expr: take(expr), alias: Ident::new(name) };
+    }
 }
 
 fn operator(name: &str) -> Option<BinaryOperator> {
