@@ -4,11 +4,11 @@
 
 **Cause.** A parameter without a type stayed text, whose offset counts.
 
-**Fix.** One that stands alone for a `TIMESTAMP` or a `DATE` loses its offset (`sql::bind::stored`).
+**Fix.** One that stands alone for a `TIMESTAMP` or a `DATE` loses its offset (`sql::bind::stored`). A second tester still got one shifted through a union or a subquery, and that is now refused.
 The first fix also described it with its column's type, as PostgreSQL does. That was undone: asyncpg then refuses the strings that today's programs have to pass, and it has no type for which it takes both.
 
 **Cost.** None.
 
 **What is left.** A parameter that stands alone in an `INSERT` is described as text, so asyncpg refuses any value for it but a string. **Meanwhile.** Cast it, as in `$1::INT`.
 
-**Tests.** `tests/times/test_inserted_local_times.py`.
+**Tests.** `tests/times/test_inserted_local_times.py` and `tests/clients/test_inserts_and_parameters.py`.

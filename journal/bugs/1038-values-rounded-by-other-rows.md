@@ -4,9 +4,10 @@
 
 **Cause.** The rows were brought to one type before the check for exactness.
 
-**Fix.** Values of several types reach their column as text (`sql::bind::stored`). At first that let a `DOUBLE` round a huge integer, so exact constants are checked one by one beforehand.
+**Fix.** Constants of several types are each stored and checked by themselves (`sql::bind::stored`). Other values must meet without loss, or be cast.
+The first fix passed them all as text. A second tester showed that this changed large floats and addresses, and let a `DOUBLE` round a huge integer.
 The check also refused 3.141592653589793 for a `DOUBLE`. A number now fits if the double's own text spells it.
 
 **Cost.** None.
 
-**Tests.** `tests/summaries/test_values_changed_by_other_rows.py`.
+**Tests.** `tests/summaries/test_values_changed_by_other_rows.py` and `tests/clients/test_inserts_and_parameters.py`.

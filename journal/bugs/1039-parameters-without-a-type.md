@@ -4,8 +4,9 @@
 
 **Cause.** The argument of `date`, `date_trunc` and their like was described as a `TIMESTAMP`, which drops an offset. `generate_series` cast text to the scale of its other arguments.
 
-**Fix.** That argument is a `TIMESTAMPTZ`, unless it meets a `TIMESTAMP`. A series reads its text with all its digits before it picks a scale.
+**Fix.** A time with an offset whose type the client did not declare is read alike, whether or not the statement was described. A series reads its text with all its digits before it picks a scale.
+The first fix described such arguments as `timestamptz`, as PostgreSQL does. A second tester showed that asyncpg then shifts naive times by its machine's zone, so it was undone.
 
-**Cost.** A driver is told another type for those parameters.
+**Cost.** None.
 
-**Tests.** `tests/clients/test_parameters_without_a_type.py`.
+**Tests.** `tests/clients/test_parameters_without_a_type.py` and `tests/clients/test_inserts_and_parameters.py`.

@@ -1,13 +1,12 @@
 # 1045. `floor(ln(1000.0) / ln(10.0))` is 2
 
-**Open.** Reviews of the documents and the journal found it.
+**Fixed.** Reviews of the documents and the journal found that a histogram by decades put powers of ten into the wrong bucket.
 
-**Cause.** Logarithms of numerics are computed in doubles.
+**Cause.** Logarithms, `exp` and fractional powers of numerics were computed in doubles.
 
-**Fix.** None yet.
+**Fix.** They come from series over long integers, rounded to the scale that PostgreSQL picks (`expr::numeric::logarithms`).
+The calls have new names inside. So no sheet of an older rollup serves them, and an older peer refuses them, where it would have mixed its values in.
 
-**Cost.** None.
+**Cost.** Such a call takes microseconds for each row; a cast to `DOUBLE` gives the former speed. A rollup that has one must be made again. Under an aggregate it may be refused until all peers have the new binary.
 
-**What is left.** Logarithms, `exp` and fractional powers of a `numeric` have about 15 right digits. **Meanwhile.** Write `log(10, x)`.
-
-**Tests.** `tests/answers/test_admitted_wrong_answers.py`.
+**Tests.** `tests/numeric/test_digits_of_logarithms.py` compares every digit with PostgreSQL.

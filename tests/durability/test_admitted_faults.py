@@ -154,10 +154,6 @@ def test_a_late_copy_of_an_earlier_append_stays_out_of_the_next_table(cluster):
     assert cluster.rows("SELECT count(*) FROM remade") == [[0]]
 
 
-def test_a_quotient_of_logarithms_is_floored_as_in_postgres(cluster):
-    assert float(cluster.rows("SELECT floor(ln(1000.0) / ln(10.0))")[0][0]) == 3
-
-
 # (c) No service
 
 

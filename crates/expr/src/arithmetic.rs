@@ -75,7 +75,20 @@ fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRe
             return Err(Error::Overflow);
         }
     }
+    if matches!(how, Arithmetic::Multiply | Arithmetic::Divide) {
+        for row in (0..result.len()).filter(|&row| result.value(row) == 0.0 && result.is_valid(row)) {
+            no_underflow([left.value(row), right.value(row)], 0.0)?;
+        }
+    }
     Ok(Arc::new(result))
+}
+
+/// For an operation that truly gives 0 only if an operand is 0 or infinite.
+pub(crate) fn no_underflow<const N: usize>(operands: [f64; N], result: f64) -> Result<f64> {
+    match result == 0.0 && operands.iter().all(|&x| x != 0.0 && x.is_finite()) {
+        true => Err(Error::Invalid("a value is too near 0 for its type: underflow".into())),
+        false => Ok(result),
+    }
 }
 
 fn bits(how: Arithmetic, ty: ValueType, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {

@@ -19,6 +19,9 @@ pub struct Session {
     pub now: Option<SystemTime>,
     /// The value of `pg_backend_pid()`.
     pub pid: Option<i32>,
+    /// For `pg_cursors`. A peer that lacks them plans otherwise, and so leaves an errand to the root.
+    #[serde(skip)]
+    pub cursors: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::f64::consts::PI;
 
 use super::kernel::{Overload, overloads};
+use crate::arithmetic::no_underflow;
 use crate::decimal::Decimal;
 use crate::decimal::Rounding::{self, Down, HalfAwayFromZero, TowardZero, Up};
 use crate::{Error, Expr, Numeric, Result, ValueType};
@@ -37,7 +38,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "numeric"(x: Decimal) -> Decimal as first_as_decimal = x;
     "numeric"(x: f64) -> Numeric = Numeric::from_double(x)?;
     // A cast to REAL. The result is kept as a double.
-    "float4"(x: f64) -> f64 = finite(x.is_finite(), f64::from(x as f32))?;
+    "float4"(x: f64) -> f64 = finite(x.is_finite(), no_underflow([x], f64::from(x as f32))?)?;
 
     "div"(a: Decimal, b: Decimal) -> Decimal = {
         let (a, b) = a.aligned(b)?;
@@ -49,7 +50,7 @@ pub(super) const ALL: &[Overload] = overloads! {
 
     "sqrt"(x: f64) -> f64 = defined("sqrt", x, x.sqrt())?;
     "cbrt"(x: f64) -> f64 = x.cbrt();
-    "exp"(x: f64) -> f64 = finite(x.is_finite(), x.exp())?;
+    "exp"(x: f64) -> f64 = finite(x.is_finite(), no_underflow([x], x.exp())?)?;
     "power"(x: f64, y: f64) -> f64 = power(x, y)?;
     "ln"(x: f64) -> f64 = positive(x)?.ln();
     "log"(x: f64) -> f64 = positive(x)?.log10();
@@ -59,7 +60,7 @@ pub(super) const ALL: &[Overload] = overloads! {
 
     "pi"() -> f64 = PI;
     "degrees"(x: f64) -> f64 = finite(x.is_finite(), x / DEGREE)?;
-    "radians"(x: f64) -> f64 = x * DEGREE;
+    "radians"(x: f64) -> f64 = no_underflow([x], x * DEGREE)?;
     "sin"(x: f64) -> f64 = defined("sin", x, x.sin())?;
     "cos"(x: f64) -> f64 = defined("cos", x, x.cos())?;
     "tan"(x: f64) -> f64 = defined("tan", x, x.tan())?;
@@ -153,7 +154,7 @@ pub(super) fn power(x: f64, y: f64) -> Result<f64> {
     if x == 0.0 && y < 0.0 || x < 0.0 && y.floor() < y {
         return Err(Error::Invalid(format!("{x} to the power {y} is not defined")));
     }
-    finite(x.is_finite() && y.is_finite(), x.powf(y))
+    finite(x.is_finite() && y.is_finite(), no_underflow([x, y], x.powf(y))?)
 }
 
 /// Exact for a power of the base, whose logarithm is often floored.

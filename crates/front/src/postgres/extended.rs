@@ -204,6 +204,10 @@ impl Kept {
         self.portals.remove("");
     }
 
+    pub fn cursors(&self) -> Vec<String> {
+        self.portals.keys().filter(|name| !name.is_empty()).cloned().collect()
+    }
+
     pub fn close_portals(&mut self) {
         self.portals.clear();
     }

@@ -29,7 +29,7 @@ impl Session<'_> {
         if script::statements(text).next().is_none() {
             return Ok(Outcome::Done(None));
         }
-        self.state.begin_implicit(self.port.host.wall_clock());
+        self.state.begin_implicit(self.port.peer.now().await);
         let tag = match self.command(text)? {
             Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
             Command::Show(name) => return self.shown(name).map(Outcome::Rows),
@@ -219,8 +219,13 @@ impl Session<'_> {
 
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
-        let session =
-            Arc::new(sql::Session { parameters, settings, now: self.state.began(), pid: Some(self.pid) });
+        let session = Arc::new(sql::Session {
+            parameters,
+            settings,
+            now: self.state.began(),
+            pid: Some(self.pid),
+            cursors: self.kept.cursors(),
+        });
         Options {
             snapshot,
             timeout: self.state.settings.timeout(),

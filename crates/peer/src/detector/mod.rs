@@ -10,6 +10,7 @@ mod expiry;
 mod heartbeat;
 mod liveness;
 mod plan;
+mod present;
 mod probes;
 pub(crate) mod purge;
 mod stopwatch;
@@ -31,6 +32,7 @@ use self::clocks::Reading;
 use self::heartbeat::{Answer, Heartbeat, Heartbeats};
 use self::liveness::{DOWN_AFTER, Liveness};
 use self::plan::Planner;
+pub(crate) use self::present::Witnessed;
 use self::probes::Readings;
 use self::purge::Purger;
 pub use self::stopwatch::EarlyTime;
@@ -105,6 +107,7 @@ impl Peer {
             let debts = if is_new { liveness.lock().debts() } else { Vec::new() };
             std::future::ready(Answer { debts, ..peer.answer_heartbeat(&told) })
         });
+        self.serve_clock();
         tokio::spawn(vital(self.clone().stand_by(called, gauges, waits)));
     }
 

@@ -185,6 +185,11 @@ impl Binder<'_> {
                 read_literal(&mut test, &DataType::Boolean)?;
                 return self.join(left, kind, right, vec![test]);
             }
+            JoinConstraint::Using(names)
+                if self.nesting.is_outside() && names.iter().any(|name| name.0.len() > 1) =>
+            {
+                return wrong("USING takes the names of columns, without their tables'");
+            }
             JoinConstraint::Using(names) => {
                 names.iter().filter_map(|name| name.0.last()?.as_ident().map(folded)).collect()
             }

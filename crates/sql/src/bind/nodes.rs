@@ -79,6 +79,10 @@ impl Nodes<'_> {
             Expr::Cast(ref cast) if self.may_hold_offset(&cast.expr, cast.field.data_type())? => unsupported(
                 "a cast of a column's text to TIMESTAMP, beside a parameter that is a time with an offset and has no type,",
             ),
+            // Here its offset would count, and in PostgreSQL it would not. A view keeps the meaning that it has had.
+            Expr::Cast(ref cast) if self.binder.nesting.is_outside() && drops_offset(cast) => unsupported(
+                "a TIMESTAMP that is written with an offset or a zone, unless it is a TIMESTAMPTZ,",
+            ),
             Expr::Alias(ref alias) if alias.name == UNARY_PLUS && self.has_no_sign(&alias.expr) => {
                 wrong("the sign + needs a number")
             }
@@ -165,4 +169,9 @@ impl Nodes<'_> {
         let op = if negated { Operator::And } else { Operator::Or };
         tests.reduce(|a, b| self.operation(binary_expr(a?, op, b?))).expect("one item is apart")
     }
+}
+
+fn drops_offset(cast: &datafusion::logical_expr::Cast) -> bool {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)), None) = &*cast.expr else { return false };
+    *cast.field.data_type() == TIMESTAMP && expr::without_offset(text).is_some()
 }

@@ -117,6 +117,7 @@ impl Binder<'_> {
             settings: self.session.settings.clone(),
             now: self.session.now,
             pid: self.session.pid,
+            cursors: self.session.cursors.clone(),
         };
         match parse(query, self.context.tables, &session)?.0 {
             Parsed::Query(query) => self.statement(*query, &[]),

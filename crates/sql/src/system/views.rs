@@ -160,6 +160,11 @@ impl Rewriter<'_> {
                 };
                 list("oid, name, setting", "0,'',''", self.session.settings.iter().map(row))
             }
+            "pg_shardcount_cursors" => list(
+                "oid, name",
+                "0,''",
+                self.session.cursors.iter().map(|name| format!("1,{}", quoted(name))),
+            ),
             "pg_get_keywords()" => {
                 let words = RESERVED
                     .split('|')

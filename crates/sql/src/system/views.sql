@@ -37,6 +37,8 @@ SELECT 10 AS oid, 'admin' AS rolname, true AS rolcanlogin, true AS rolinherit, f
        false AS rolcreatedb, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
        NULL::timestamp AS rolvaliduntil;
 
+CREATE VIEW pg_cursors AS SELECT name FROM pg_shardcount_cursors;
+
 CREATE VIEW pg_settings AS SELECT name, setting FROM pg_shardcount_settings;
 
 CREATE VIEW pg_tables AS
