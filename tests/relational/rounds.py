@@ -22,12 +22,12 @@ def is_excused(error):
     return isinstance(error, Refused) and error.code in EXCUSES and re.search(EXCUSES[error.code], error.message)
 
 
-def fuzz(cluster, postgres, seed, queries):
+def fuzz(cluster, postgres, seed, queries, pair=Twins):
     """Returns a description of each query that went wrong, and how many had each outcome."""
     rng, tables = random.Random(seed), [f"r{seed}_{letter}" for letter in "abc"]
     failures, outcomes = [], Counter()
     with postgres.connect() as connection:
-        twins, generator = Twins(cluster, connection), Queries(rng, tables)
+        twins, generator = pair(cluster, connection), Queries(rng, tables)
         for table in tables:
             twins.create(table, COLUMNS, random_rows(rng))
         while outcomes.total() < queries:

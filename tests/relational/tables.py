@@ -49,7 +49,7 @@ class Twins:
             copy.write(text.getvalue())
 
     def drop(self, table):
-        self.cluster.ask(f"DROP TABLE {table}")
+        self.cluster.ask(f"DROP TABLE {table} CASCADE")
         self.postgres.execute(f"DROP TABLE {table}")
 
     def check(self, sql, ordered=False):
