@@ -1,5 +1,4 @@
 """What the tests of recovery share: a catalog that goes back to an earlier log, and the rows that this gives up."""
-import json
 import shutil
 from pathlib import Path
 from typing import Any

@@ -3,9 +3,8 @@ import time
 
 import pytest
 
-from cluster import eventually
 from operator_tools import outcome, replace
-from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, given_up
+from recovery.lost_end import PATIENT, LostEnd, ask, given_up
 
 
 @pytest.mark.parametrize("how", ["control", "purged", "aged"])
