@@ -30,8 +30,11 @@ def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluste
     cluster.request("/v1/tokens", json.dumps({"name": "later", "role": "read"}))
     eventually(lambda: any(b"later" in file.read_bytes() for file in files(cluster, end.others[0], "catalog/tokens")), "the list to be saved")
     cluster.kill(*end.others)
+    end.stop(blackout=False)
+    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/tokens")]:
+        copy.unlink()
 
-    end.recover()
+    end.resume()
     cluster.restart(*end.others)
 
     assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))
