@@ -6,3 +6,5 @@ The detector and the leader also share one rule for what may go without an admin
 What still needs a stripe is worked out from the records that version 2 stored, so no stored type has a new field.
 
 A purge of a table is not refused while one of its stripes awaits a search, since a peer may be off for long and the operator may need the room. The other stripes go at once. That one stays under a record that nobody sees or can bring back.
+
+Random faults never reached these guards, so `simulate --deletions` has a script for each, and `tests/plant.py` a bug.

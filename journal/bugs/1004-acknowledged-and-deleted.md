@@ -8,6 +8,9 @@
 Resetting the age of the existing record would not do: one sender with an unset clock would hold the floor for ever. So that record keeps its age, and writers close its times when it is due.
 A listener dates records by the time of the catalog's last tick if its peer's clock is over a minute off (`Peer::time`). What it received before it had heard of a tick is dated again.
 
+Two more testers broke the first fix. A commit gave its earliest time in whole minutes, so a sound row in the floor's minute got `too_few_peers`; it is now exact (`test_sound_row_refused_after_a_purge.py`).
+And a purge took a late row that had come after its snapshot; the floor now stops before such a record (`test_dated_purges.py`).
+
 **Cost.** One such row gets its whole append refused. Expired rows may stay for two days. Until an upgrade is finalized, every row behind the horizon is refused.
 
 **Tests.** `tests/trash/test_rows_that_come_late.py`, and the first two of `tests/durability/test_acknowledged_and_gone.py`. `tests/clocks/test_one_wrong_clock.py` has the listener.

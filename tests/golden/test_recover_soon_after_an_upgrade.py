@@ -1,9 +1,10 @@
 """A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
 import pytest
-from golden_cluster import RELEASES, Golden, tended
+from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended
 
 from cluster import eventually
-from recovery.lost_end import LostEnd, ask, by_every_route
+from known_issues import open_bug
+from recovery.lost_end import LostEnd, ask, await_search, by_every_route
 
 STRIPE_ROWS = 3000
 
@@ -30,3 +31,16 @@ def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
         # The retry of the append that was in flight may have left pieces, which come back too.
         census = f"SELECT sequence, count(*) FROM lost WHERE sequence <= {golden.facts['acknowledged']} GROUP BY 1"
         assert by_every_route(golden, census) == [[-1, STRIPE_ROWS * len(cells)]]
+
+
+@open_bug(1016)
+def test_rows_that_the_first_release_stored_can_be_decoded(binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        logs = {peer: log for peer in golden.members if (log := golden.peers[peer]["dir"] / "catalog/log").exists()}
+        for log in logs.values():
+            log.write_bytes(log.read_bytes().rstrip(b"\0")[:-2000])
+        golden.empty(*list(logs)[4:], part="catalog")
+        golden.launch(*golden.members)
+        eventually(lambda: golden.request("/v1/catalog/recover", "", peer=min(logs)), "a recovery")
+        await_search(golden)
+        assert golden.status()["salvage"]["undecodable_rows"] == 0

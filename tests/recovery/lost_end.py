@@ -90,7 +90,9 @@ def await_search(cluster: Cluster) -> None:
         now = cluster.status()
         salvage = now["catalog"]["writable"] and now["salvage"]
         listed = {peer for cell in cells_now(cluster) for peer in cell}
-        return bool(salvage) and (salvage["cells_searching"], salvage["silent_peers"]) == (0, len(cluster.dead & listed))
+        leaving = {int(peer[1:]) for peer in now["peers"]["draining"]}
+        silent = len(cluster.dead & listed - leaving)
+        return bool(salvage) and not salvage["cells_searching"] and salvage["silent_peers"] in (0, silent)
 
     eventually(is_done, "the search for given-up rows")
 

@@ -43,6 +43,12 @@ def forget_disowned(cluster):
         note.unlink()
 
 
+def await_another_search(cluster):
+    """One follows when peers go off. Status shows nothing of it, unless it finds rows."""
+    eventually(lambda: cluster.status()["peers"]["up"] == len(cluster.healthy()), "the dead to be missed")
+    time.sleep(5)
+
+
 def await_definition(cluster, label):
     notes = lambda: [note for peer in cluster.healthy() for note in files(cluster, peer, "definitions/[0-9]*")]
     eventually(lambda: any(label.encode() in note.read_bytes() for note in notes()), "a member to note the label")
@@ -151,7 +157,7 @@ def test_a_tail_is_not_taken_again_when_the_few_members_that_had_sealed_it_go_of
     cluster.await_whole()
     eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
     cluster.kill(*sealers)
-    await_search(cluster)
+    await_another_search(cluster)
     ask(cluster, "UNDROP TABLE t AS lost")
     check(cluster, "lost", [1, 2])
 
@@ -182,7 +188,7 @@ def test_rows_whose_labels_no_peer_has_are_refused(start_cluster):
     # The table has as many labels again, under the same numbers.
     send(cluster, "t", 4, 5, 6, 7, 8)
     cluster.kill(*end.others)
-    await_search(cluster)
+    await_another_search(cluster)
     assert given_up(cluster) == []
     assert f"{4 * ROWS} cannot be decoded" in refused(ask, cluster, "UNDROP TABLE t AS lost").error["message"]
 
@@ -192,6 +198,21 @@ def test_rows_whose_labels_no_peer_has_are_refused(start_cluster):
     eventually(lambda: given_up(cluster) == [("t", 4 * ROWS)], "the definition to be found")
     ask(cluster, "UNDROP TABLE t AS lost")
     check(cluster, "lost", [0, 1, 2, 3])
+
+
+def test_an_append_is_acknowledged_only_once_its_labels_are_noted(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    create(cluster, "t")
+    end, obstacles = LostEnd(cluster), [Path(peer["dir"], "definitions/unfinished") for peer in cluster.peers]
+    for obstacle in obstacles:
+        obstacle.mkdir(parents=True)
+    assert refused(cluster.append, "t", body(0)).code == "too_few_peers"
+    for obstacle in obstacles:
+        obstacle.rmdir()
+    send(cluster, "t", 1)
+    end.recover(blackout=True)
+    ask(cluster, "UNDROP TABLE t AS lost")
+    check(cluster, "lost", [1])
 
 
 def test_retries_and_refusals_reach_no_table_twice_and_never_the_original(start_cluster):

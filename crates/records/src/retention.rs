@@ -172,6 +172,15 @@ impl Retention {
             .unwrap_or(self.floor)
     }
 
+    /// No row before the time that this gives has gone into the trash after the snapshot.
+    pub(crate) fn in_trash_since(&self, snapshot: Snapshot) -> i64 {
+        match self.trash.iter().position(|rows| rows.at > snapshot) {
+            Some(0) => self.floor,
+            Some(later) => self.trash[later - 1].until,
+            None => self.horizon(),
+        }
+    }
+
     /// The earliest time of a row that has just expired because time passed. The horizon then takes one step at a time,
     /// or a few of a second each.
     fn earliest_usual(&self) -> i64 {
@@ -195,7 +204,10 @@ impl Retention {
     pub(crate) fn keep_late_rows(&mut self, earliest: i64, last_tick: Snapshot, now: Snapshot) {
         let place = self.trash.partition_point(|rows| rows.until <= earliest);
         // What has come since the last tick is exactly as old as these rows will be.
-        if self.trash.iter().take(place + 1).any(|rows| rows.at > last_tick && rows.is_sudden) {
+        if let Some(rows) =
+            self.trash.iter_mut().take(place + 1).rfind(|rows| rows.at > last_tick && rows.is_sudden)
+        {
+            rows.at = now;
             return;
         }
         let start = |place: usize| place.checked_sub(1).map_or(self.floor, |before| self.trash[before].until);

@@ -133,8 +133,13 @@ impl Remainder {
         Remainder { has_more: true, silent_peers: 0, undecodable_rows: 0, unreadable_rows: 0 };
 
     /// Whether the counts cover all that the cell's peers have.
-    pub(crate) fn is_searched(&self) -> bool {
+    pub fn is_searched(&self) -> bool {
         !self.has_more && self.silent_peers == 0
+    }
+
+    /// Rows need ten holders. So with fewer silent peers, one that answered has them, and they were found or counted.
+    fn may_hide_rows(self) -> bool {
+        self.silent_peers >= layout::DATA as u64 || !Remainder { silent_peers: 0, ..self }.is_nothing()
     }
 
     pub fn is_nothing(&self) -> bool {
@@ -176,7 +181,7 @@ impl View {
     /// they are found only while the catalog lists it.
     pub fn awaits_search(&self, id: StripeId) -> bool {
         let left = self.salvage().and_then(|salvage| salvage.remainder(self.cell));
-        self.salvages_after(id).is_some() && left.is_none_or(|left| !left.is_nothing())
+        self.salvages_after(id).is_some() && left.is_none_or(|left| left.may_hide_rows())
     }
 
     /// Whether members make a salvaged stripe from this one's files, which they must then keep even if it has been deleted.

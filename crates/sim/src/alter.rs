@@ -72,6 +72,11 @@ impl World {
             .await?;
         if !self.history.borrow().lost.is_empty() {
             self.change("RESUME EXPIRY").await?;
+            // Attempts that were cut short in a group which was given up look like rows of peers that are not listed.
+            let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
+            if status.salvage.is_some_and(|salvage| salvage.unreadable_rows > 0) {
+                self.change("PURGE TRASH").await?;
+            }
         }
         // Time that nobody could count, as in a blackout, delays expiry by its length. That is never more than the run's.
         let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;

@@ -16,9 +16,13 @@ impl World {
     pub async fn await_salvage(&self) -> Result<Vec<u64>, String> {
         let searched = async || {
             let status = self.status(self.any_running()).await?;
-            let salvage = status.salvage?;
             let tables = status.trash.iter().filter(|entry| entry.cause == "given_up" && entry.table == NAME);
-            (salvage.cells_searching + salvage.silent_peers == 0)
+            // It may have ended by itself.
+            let has_any = tables.clone().next().is_some();
+            status
+                .salvage
+                .as_ref()
+                .map_or(has_any, |it| it.cells_searching + it.silent_peers == 0)
                 .then(|| tables.map(|entry| entry.id).collect())
         };
         self.eventually("every peer has been searched for given-up rows", searched).await

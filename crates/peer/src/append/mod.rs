@@ -276,7 +276,7 @@ impl Peer {
                 lookup_bytes,
                 outlasts: self.outlasts(table, &summary),
                 times: runs.clone(),
-                no_rows_in: i64::MIN..summary.time.map_or(i64::MAX, |(first, _)| first),
+                no_rows_in: i64::MIN..times.earliest().unwrap_or(i64::MAX),
                 producer: producer.clone(),
                 author: self.author_of(envelope.permit),
                 digest,

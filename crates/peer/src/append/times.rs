@@ -86,6 +86,11 @@ impl<'a> Times<'a> {
         Times { table, column }
     }
 
+    /// Exactly, whereas a summary has whole minutes.
+    pub fn earliest(&self) -> Option<i64> {
+        arrow::compute::min(&self.column.as_ref()?.1)
+    }
+
     pub fn count_before(&self, horizon: i64) -> u64 {
         let times = self.column.iter().flat_map(|(_, times)| times.iter().flatten());
         times.filter(|&time| time < horizon).count() as u64

@@ -120,7 +120,9 @@ impl Peer {
         let finds =
             host.compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere)).await;
         let remainder = finds.remainder;
-        if finds.finds.is_empty() && reported == Some(remainder) {
+        // A search that missed some peers knows less than an earlier one that missed none.
+        let stays_done = remainder.silent_peers > 0 && reported.is_some_and(|it| it.is_searched());
+        if finds.finds.is_empty() && (stays_done || reported == Some(remainder)) {
             return Some(true);
         }
         tracing::warn!(

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table, WIDTH};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
@@ -43,8 +43,9 @@ struct Plan<'a> {
 /// All that the cell would take if it were the only one.
 pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
     let mut plan = with_sealed_stripes(view, survey, usize::MAX);
-    // More silent peers than that could hide a committed append altogether.
-    let sees_all = plan.finds.remainder.silent_peers <= PARITY as u64;
+    // More peers than that could hide a committed append altogether. Those that are down may be so for long.
+    let starting = view.peers_of(view.cell()).filter(|peer| peer.up && !survey.answered.contains(&peer.id));
+    let sees_all = starting.count() <= PARITY;
     let of = view.recovered_at().filter(|_| sees_all).map(|since| (view.cell(), since));
     let in_stripes = &plan.settled_batches | &plan.awaited;
     Claims { of, in_stripes, in_pieces: Arc::new(plan.take_pieces()) }
@@ -62,7 +63,9 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
     // The last one from before the recovery decodes all that was given up with it, so the rows stay in one table.
     let mut definitions = Vec::from_iter(&survey.definitions);
     definitions.sort_by_key(|it| (Some(it.snapshot) >= view.recovered_at(), Reverse(it.snapshot)));
-    let silent = view.peers_of(view.cell()).filter(|peer| !survey.answered.contains(&peer.id));
+    // The removal of a dead peer may be waiting for the salvage to end.
+    let awaited = view.peers_of(view.cell()).filter(|peer| peer.up || !peer.draining);
+    let silent = awaited.filter(|peer| !survey.answered.contains(&peer.id));
     let remainder = Remainder { silent_peers: silent.count() as u64, ..Remainder::default() };
     let mut plan = Plan {
         view,
@@ -206,10 +209,7 @@ impl<'a> Plan<'a> {
     fn may_be_acknowledged(&self, piece: &FoundPiece, holders: &Holders) -> bool {
         let may_have_had =
             |peer: &PeerId| holders.contains_key(peer) || !self.survey.with_pieces.contains(peer);
-        match self.view.group(piece.group) {
-            Some(group) => group.members.iter().all(may_have_had),
-            None => self.view.peers_of(self.view.cell()).filter(|it| may_have_had(&it.id)).count() >= WIDTH,
-        }
+        self.view.group(piece.group).is_none_or(|group| group.members.iter().all(may_have_had))
     }
 
     /// Returns their batches.

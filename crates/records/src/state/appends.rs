@@ -139,7 +139,7 @@ impl State {
                 stripe
             });
             self.note_arrival(table, times);
-            self.keep_late_rows(table, &summary)?;
+            self.keep_late_rows(table, summary.time.map(|(minute, _)| minute.max(no_rows_in.end)))?;
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;

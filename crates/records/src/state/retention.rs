@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{Snapshot, StripeId, Summary, TableId};
+use layout::{Snapshot, StripeId, TableId};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
@@ -63,17 +63,20 @@ impl State {
     }
 
     /// Gives an append's rows that are behind the horizon their time in the trash.
-    pub(super) fn keep_late_rows(&mut self, table: TableId, summary: &Summary) -> Decision {
-        match self.common.retentions.get(&table).zip(summary.time) {
-            Some((retention, (earliest, _)))
-                if earliest < retention.horizon() && self.spares_needed_rows() =>
-            {
+    pub(super) fn keep_late_rows(&mut self, table: TableId, earliest: Option<i64>) -> Decision {
+        match self.common.retentions.get(&table).zip(earliest) {
+            Some((retention, earliest)) if earliest < retention.horizon() && self.spares_needed_rows() => {
                 let mut retention = retention.clone();
                 retention.keep_late_rows(earliest, self.common.clock.ticked, self.snapshot);
                 self.put_retention(table, retention)
             }
             _ => Ok(Outcome::Done),
         }
+    }
+
+    /// Lowers a `floor` that was decided at the snapshot `seen`, if rows have arrived under it since.
+    pub(super) fn spare_late_rows(&self, retention: &Retention, floor: i64, seen: Snapshot) -> i64 {
+        if self.spares_needed_rows() { floor.min(retention.in_trash_since(seen)) } else { floor }
     }
 
     pub(super) fn note_arrival(&mut self, table: TableId, times: &[Range<i64>]) {
@@ -154,7 +157,7 @@ impl State {
         if floor > retention.horizon() {
             return Err(Refusal::Outdated);
         }
-        retention.raise_floor(floor);
+        retention.raise_floor(seen.map_or(floor, |seen| self.spare_late_rows(&retention, floor, seen)));
         let floor = retention.floor;
         self.put_retention(table, retention)?;
         self.free_stripes(table, floor, stripes)

@@ -66,15 +66,15 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    /// Rows that are found late get a whole period in the trash too, and a later retention must know their times.
+    /// Rows that are found late get a whole period in the trash, and no earlier purge takes them. A later retention must know their times.
     fn note_find(&mut self, table: TableId, summary: &Summary) {
         if !self.spares_needed_rows() {
             return;
         }
         self.note_arrival(table, summary.time.map(|(first, last)| first..last.saturating_add(1)).as_slice());
         let trashed = &self.common.trash[&table];
-        if !trashed.age.is_zero() {
-            self.put_in_trash(Trashed { age: Duration::ZERO, ..trashed.clone() });
+        if trashed.at < self.snapshot {
+            self.put_in_trash(Trashed { at: self.snapshot, age: Duration::ZERO, ..trashed.clone() });
         }
     }
 
@@ -155,7 +155,6 @@ impl State {
         let bytes =
             rows * width + known.as_ref().and_then(|it| it.lookup).map_or(0, |contents| contents.bytes);
         let lookup = table.schema.is_lookup().then_some(Contents { bytes, last_append: self.snapshot });
-        // The rows count as in the trash since the recovery, so a purge of all takes them however it races with the search.
         let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), Cause::GivenUp, salvage.since));
         self.put_in_trash(Trashed { table, lookup, ..trashed });
         id

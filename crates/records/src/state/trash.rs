@@ -92,7 +92,11 @@ impl State {
             // Each cell's detector then deletes the stripes under the floor.
             Purged::Expired(id) => {
                 let mut retention = self.retention(id)?;
-                retention.raise_floor(retention.least_horizon_since(seen));
+                retention.raise_floor(self.spare_late_rows(
+                    &retention,
+                    retention.least_horizon_since(seen),
+                    seen,
+                ));
                 self.put_retention(id, retention)?;
             }
             Purged::Unsalvaged => {
