@@ -263,9 +263,9 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
 | [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Fixed |
 | [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
-| [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Open |
+| [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Fixed |
 | [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
-| [1008](1008-scrub-after-an-absence.md) | The scrub never makes up for the hours in which a peer was off | Open |
+| [1008](1008-scrub-after-an-absence.md) | The scrub never makes up for the hours in which a peer was off | Fixed |
 | [1009](1009-late-purges.md) | A late purge or shorter retention destroyed later rows | Partly fixed |
 | [1010](1010-drop-purges-versions.md) | A drop purged the former versions of a look-up table | Fixed |
 | [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Partly fixed |
@@ -279,7 +279,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
 | [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Open |
 | [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Partly fixed |
-| [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Partly fixed |
+| [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Fixed |
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
@@ -287,7 +287,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
-| [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Open |
+| [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
 | [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
@@ -297,8 +297,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1042](1042-replaced-view-changes-a-type.md) | `CREATE OR REPLACE VIEW` changes a column's type | Fixed |
 | [1043](1043-shown-view-is-another.md) | `SHOW CREATE TABLE` gives a statement that makes another view | Fixed |
 | [1044](1044-hidden-division-by-zero.md) | A top-k over a join hides a division by zero | Fixed |
-| [1045](1045-logarithms-in-doubles.md) | `floor(ln(1000.0) / ln(10.0))` is 2 | Open |
-| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Open |
+| [1045](1045-logarithms-in-doubles.md) | `floor(ln(1000.0) / ln(10.0))` is 2 | Fixed |
+| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Partly fixed |
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
@@ -306,7 +306,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
 | [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
 | [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
-| [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Partly fixed |
+| [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Fixed |
 | [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
 | [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Partly fixed |
@@ -347,11 +347,11 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1114](1114-retried-insert-of-a-changed-source.md) | The retry of a stored `INSERT` got an error once its source had changed | Fixed |
 | [1115](1115-lost-range-left-out.md) | A lost range in the middle of a table could not be left out | Fixed |
 | [1116](1116-sound-changes-refused-as-late.md) | Sound changes were refused as late | Partly fixed |
-| [1117](1117-offered-statements-refused.md) | Statements that the documents offer are refused | Partly fixed |
+| [1117](1117-offered-statements-refused.md) | Statements that the documents offer are refused | Fixed |
 | [1118](1118-chart-without-the-highest-series.md) | The console's chart left out the highest series | Fixed |
 | [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Fixed |
 | [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Open |
-| [1121](1121-documents-that-disagree.md) | The documents contradict each other | Open |
+| [1121](1121-documents-that-disagree.md) | The documents contradict each other | Partly fixed |
 | [1130](1130-planted-bugs-taken-out.md) | Two planted bugs that lose rows had been taken out | Fixed |
 | [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Open |
 | [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Partly fixed |
@@ -368,3 +368,5 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
+| [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
+| [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
