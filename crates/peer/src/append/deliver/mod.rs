@@ -380,6 +380,7 @@ impl<'a> Delivery<'a> {
         });
         let may_post = self.may_post
             && attempt < MOST_BY_POST
+            && parts.writer.post.is_prompt(group, &parts.writer.sender.laggards())
             && !group.members.iter().any(|member| self.held_up.contains(member));
         let mail = may_post.then(|| parts.writer.post.mail(group.members, &pieces, &parts.host)).flatten();
         self.may_post = mail.is_some();

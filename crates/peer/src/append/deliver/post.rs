@@ -102,6 +102,11 @@ impl Cargo for (PeerId, Letter) {
     }
 }
 
+/// The same for all writers, and another peer in each of a cell's groups.
+fn place_of_postman(group: &Group) -> u8 {
+    (group.home().0 % WIDTH as u64) as u8
+}
+
 fn cipher(key: &Key) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("it has 256 bits"))
 }
@@ -144,6 +149,12 @@ impl Post {
         self.sender.keep_only(is_known);
     }
 
+    /// To a slow postman all members seem alike, so only a writer that sends directly can go round it.
+    pub(super) fn is_prompt(&self, group: &Group, laggards: &[PeerId]) -> bool {
+        let postman = group.members[usize::from(place_of_postman(group))];
+        !laggards.contains(&postman) && !self.net.estimate(postman).has_slow_link(&self.net.usual())
+    }
+
     /// `None` if a piece is too large, or a member's key is not known yet.
     pub(super) fn mail(&self, members: Members, pieces: &[Piece; WIDTH], host: &Host) -> Option<Mail> {
         if pieces.iter().any(|piece| piece.bytes() > MOST_BYTES) {
@@ -178,8 +189,7 @@ impl Post {
 
     /// `tell` is called with the news of the group's slots.
     pub(super) fn send(&self, group: &Group, mail: Mail, tell: impl Fn(Slot, News) + Send + 'static) {
-        // The same for all writers, and another peer in each of a cell's groups.
-        let (members, place) = (mail.members, (group.home().0 % WIDTH as u64) as u8);
+        let (members, place) = (mail.members, place_of_postman(group));
         let (net, keys, postman) = (self.net.clone(), self.keys.clone(), members[usize::from(place)]);
         tokio::spawn(async move {
             let carried = watched(&net, postman, ROUND + 2 * UNWATCHED, net.call(postman, mail)).await;
