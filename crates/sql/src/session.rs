@@ -19,6 +19,9 @@ pub struct Session {
     pub now: Option<SystemTime>,
     /// The value of `pg_backend_pid()`.
     pub pid: Option<i32>,
+    /// For `pg_cursors`. A peer that lacks them plans otherwise, and so leaves an errand to the root.
+    #[serde(skip)]
+    pub cursors: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +30,14 @@ pub struct Parameter {
     /// of what it meets.
     pub ty: Option<String>,
     pub value: Value,
+}
+
+impl Parameter {
+    /// For one whose type its client did not declare. Whether a time's offset counts is then decided by what it meets.
+    pub fn leave_offset_open(&mut self) {
+        let has_offset = matches!(&self.value, Value::Text(text) if expr::without_offset(text).is_some());
+        self.ty.take_if(|ty| ty == "TIMESTAMP" && has_offset);
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
