@@ -5,10 +5,11 @@
 **Cause.** A replacement left the producers with the old version. The order had no date. Only a producer's last append to a dropped table was noted.
 
 **Fix.** From version 3, a replacement hands the producers on, and an append under any sequence below the dropped table's last is refused once. The order to forget [must name a snapshot](../naming-a-snapshot.md), and spares producers that have appended since.
+A tester broke the first form of handing on. It let the draft's record win, so a sequence and a generation could fall, and it took from a version the producers that had filled it.
 No more is possible for appends without `table_id`. The interface has a new table take a producer's sequence 1, and has a sender repeat what got `overloaded`. So a second late copy is, byte for byte, a request that must be stored.
 
 **What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer, follows another copy, or was held up for over a minute or behind another request. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
 
 **Cost.** A producer that begins again within a minute of its table's drop sends its first append twice. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do.
 
-**Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`.
+**Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`, `producers/test_producers_across_a_replacement.py`.

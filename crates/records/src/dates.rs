@@ -3,6 +3,7 @@
 //! These dates tell whether a definition may be read at an older snapshot. A dropped table takes its rows with it. Those
 //! of a view outlast it, so its former texts are kept. The system tables of an older snapshot list both.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -161,9 +162,12 @@ impl Past {
         }
     }
 
-    /// The names that a table has had and given up, each with the first snapshot at which it no longer had it.
-    pub fn names_of(&self, id: TableId) -> impl Iterator<Item = (&Table, Snapshot)> {
-        let tables = self.only_listed.iter().filter_map(|former| Some((&**former.table()?, former.until)));
+    /// The names that a table has had and given up, each with the snapshots at which it had it.
+    pub fn names_of(&self, id: TableId) -> impl Iterator<Item = (&Table, Range<Snapshot>)> {
+        let tables = self
+            .only_listed
+            .iter()
+            .filter_map(|former| Some((&**former.table()?, former.dates.made..former.until)));
         tables.filter(move |(table, _)| table.id == id)
     }
 

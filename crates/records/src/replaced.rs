@@ -3,6 +3,7 @@
 //! The new rows go to a *draft*, which is a look-up table like any other. One change then gives the draft the table's name
 //! and its views. The old table goes to the trash, where the snapshots that had it can still read it. No stripe changes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use layout::{Column, Snapshot, SqlView, Table, TableId};
@@ -61,6 +62,11 @@ impl Common {
         self.trash.insert(old, Trashed { lookup, version, ..Trashed::new(table, Cause::Replaced, at) });
     }
 
+    /// `None` if the table never was one, or that has been forgotten.
+    pub(crate) fn time_as_a_draft(&self, id: TableId) -> Option<Range<Snapshot>> {
+        self.past.names_of(id).find(|(former, _)| is_draft(former)).map(|(_, time)| time)
+    }
+
     /// The tables that this one has replaced, directly or not, oldest first.
     pub(crate) fn versions_of(&self, heir: TableId) -> impl DoubleEndedIterator<Item = &Trashed> {
         self.trash.values().filter(move |it| it.version.as_ref().is_some_and(|version| version.heir == heir))
@@ -77,8 +83,8 @@ impl View {
     pub fn replaced_at(&self, name: &str, draft: TableId) -> Option<Snapshot> {
         let (table, past) = (self.table(name)?.id, &self.common.past);
         let is_version = self.heir_of(draft) == table;
-        if let Some((_, until)) = past.names_of(draft).find(|(former, _)| is_draft(former)) {
-            return (is_version || past.names_of(draft).any(|(it, _)| it.name == name)).then_some(until);
+        if let Some(filled) = self.common.time_as_a_draft(draft) {
+            return (is_version || past.names_of(draft).any(|(it, _)| it.name == name)).then_some(filled.end);
         }
         // Its former name may have been forgotten. A slip takes a table's id for that of a draft that is waiting.
         let since = self.defined_since(draft);

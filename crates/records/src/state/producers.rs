@@ -53,6 +53,16 @@ impl Producer {
         Fenced { generation, sequence: self.sequence, snapshot: self.snapshot }
     }
 
+    /// Neither the sequence nor the generation falls. Of two appends under one sequence, the `later` counts.
+    fn merged_with(self, later: Producer) -> Producer {
+        let number = self.fenced().generation.number.max(later.fenced().generation.number);
+        let mut latest = std::cmp::max_by_key(self, later, |it| (it.has_appended(), it.sequence));
+        if number > latest.fenced().generation.number {
+            latest.generation = Some(Arc::new(Generation { number, ..latest.fenced().generation }));
+        }
+        latest
+    }
+
     fn bytes(&self, name: &str) -> u64 {
         bytes_of(name) + self.generation.as_ref().map_or(0, |_| GENERATION_BYTES)
     }
@@ -139,16 +149,15 @@ impl Producers {
         }
     }
 
-    /// Gives a replaced table's producers to its heir, which keeps its own record of any that it has. The table, which got
-    /// its name at `named_at`, keeps only those that have appended since, or each version would hold all of them again.
-    pub fn hand_on(&mut self, table: TableId, heir: TableId, named_at: Snapshot) {
+    /// Gives a replaced table's producers to its heir. The table gives up those whose appends are from before it was
+    /// `begun`, and so went to earlier versions. Otherwise each version would hold all of them again.
+    pub fn hand_on(&mut self, table: TableId, heir: TableId, begun: Snapshot) {
         for (name, producer) in self.0.get(&table).map(|it| it.by_name.clone()).unwrap_or_default() {
-            if producer.snapshot < named_at {
+            if producer.has_appended() && producer.snapshot < begun {
                 self.0[&table].remove(&name);
             }
-            if self.get(heir, &name).is_none() {
-                self.record(heir, &name, producer);
-            }
+            let merged = self.get(heir, &name).cloned().into_iter().fold(producer, Producer::merged_with);
+            self.record(heir, &name, merged);
         }
     }
 

@@ -63,7 +63,7 @@ impl State {
         }
         self.check_rows(draft, rows)?;
         self.drop_dependents(draft, false)?;
-        let named_at = self.common.dates[&table].made;
+        let begun = self.common.time_as_a_draft(table).unwrap_or_default().start;
         self.freed_names.note(draft_name(table), self.snapshot);
         self.change_common(CommonChange::Replaced { table, draft, at: self.snapshot });
         // An append to the draft that is still on its way must not turn up in the table.
@@ -71,7 +71,7 @@ impl State {
         self.restored.insert(draft, self.snapshot);
         self.last_appends.note_drop(&old.name, self.producers.of(table), self.snapshot, self.common.gate);
         if is_strict {
-            self.producers.hand_on(table, draft, named_at);
+            self.producers.hand_on(table, draft, begun);
         }
         self.close_stripes_of(table)?;
         self.close_stripes_of(draft).map(|()| Outcome::Done)

@@ -1,0 +1,82 @@
+"""docs/lookups.md: "The table gets ... the draft's producers beside its own ... So the retry of an earlier append adds nothing." Promises 5 and 82."""
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import CSV, NDJSON, Refused, eventually
+from known_issues import open_bug
+
+
+def send(cluster, table, body, query, kind=CSV):
+    try:
+        return eventually(lambda: cluster.request(f"/v1/tables/{table}/rows?{query}", body, kind), "an answer")
+    except Refused as refusal:
+        return refusal.code
+
+
+def replace(cluster, table, body, producer):
+    draft = cluster.request(f"/v1/tables/{table}/draft", "{}")
+    reply = send(cluster, draft["table"], body, f"producer={producer}&sequence=1&table_id={draft['id']}")
+    cluster.request(f"/v1/tables/{table}/replace", json.dumps({"draft": draft["id"]}))
+    return reply
+
+
+@pytest.mark.parametrize("filler", ["feed", "control"])
+def test_a_retry_adds_nothing_if_its_producer_also_filled_the_draft(cluster, filler):
+    cluster.ask(f"CREATE LOOKUP TABLE a_{filler} (n INT)")
+    send(cluster, f"a_{filler}", "n\n7\n", "producer=feed&sequence=5")
+    replace(cluster, f"a_{filler}", "n\n7\n8\n", filler)
+    send(cluster, f"a_{filler}", "n\n7\n", "producer=feed&sequence=5")
+    assert cluster.rows(f"SELECT n FROM a_{filler} ORDER BY n") == [[7], [8]]
+
+
+@pytest.mark.parametrize("filler", ["feed", "control"])
+def test_a_fence_outlasts_a_replacement(cluster, filler):
+    table = f"f_{filler}"
+    cluster.ask(f"CREATE LOOKUP TABLE {table} (n INT)")
+    cluster.request(f"/v1/tables/{table}/producers/fence", json.dumps({"producer": "feed", "generation": 5}))
+    replace(cluster, table, "n\n8\n", filler)
+    assert send(cluster, table, "n\n7\n", "producer=feed&sequence=9&generation=4") == "stale_generation"
+
+
+@pytest.mark.parametrize("case", ["replaced", "control_dropped"])
+def test_undrop_brings_a_version_back_with_its_producers(cluster, case):
+    cluster.ask(f"CREATE LOOKUP TABLE {case} (n INT)")
+    first = replace(cluster, case, "n\n7\n", "monday")
+    assert send(cluster, case, "n\n7\n", "producer=monday&sequence=1") == first
+    replace(cluster, case, "n\n8\n", "tuesday") if case == "replaced" else cluster.ask(f"DROP TABLE {case}")
+    which = max(it["id"] for it in cluster.status()["trash"] if it["table"] == case)
+    cluster.ask(f"UNDROP TABLE {case} ID {which} AS {case}_back")
+    send(cluster, f"{case}_back", "n\n7\n", "producer=monday&sequence=1")
+    assert cluster.rows(f"SELECT n FROM {case}_back") == [[7]]
+
+
+@pytest.mark.parametrize("then", [*(pytest.param(it, marks=open_bug(1207)) for it in ("replace", "undrop", "unfit")), "forget", "second_column", "control"])
+def test_a_retry_with_an_ignored_key_gets_the_first_reply(cluster, then):
+    table, query = f"i_{then}", "ignore=*&producer=p&sequence=1"
+    cluster.ask(f"CREATE LOOKUP TABLE {table} (k INT, v INT)")
+    first = send(cluster, table, '{"k": 1, "v": 2, "x": 3.5}', query, NDJSON)
+    cluster.ask(f"ALTER TABLE {table} ADD x {'INT' if then == 'unfit' else 'DOUBLE PRECISION'}")
+    if then == "replace":
+        replace(cluster, table, "k\n9\n", "other")
+    if then == "undrop":
+        cluster.ask(f"DROP TABLE {table}"), cluster.ask(f"UNDROP TABLE {table}")
+    if then == "forget":
+        send(cluster, table, "k\n9\n", "producer=other&sequence=1"), cluster.command("forget-producers", table, "--prefix", "other")
+    if then == "second_column":
+        cluster.ask(f"ALTER TABLE {table} ADD y INT")
+    assert send(cluster, table, '{"v": 2, "k": 1, "x": 3.5}', query, NDJSON) == first
+
+
+@pytest.mark.parametrize("added", [pytest.param("meanwhile", marks=open_bug(1207, every_time=False)), "control_afterwards"])
+def test_also_if_the_column_came_while_the_first_copy_was_being_stored(cluster, added):
+    cluster.ask(f"CREATE TABLE {added} (k INT, v INT)")
+    with ThreadPoolExecutor() as pool:
+        for n in range(1, 41):
+            query = f"ignore=*&producer=p&sequence={n}"
+            first = pool.submit(send, cluster, added, (json.dumps({"k": 1, f"c{n}": 3}) + "\n") * 2000, query, NDJSON)
+            if added != "meanwhile":
+                first.result()
+            cluster.ask(f"ALTER TABLE {added} ADD c{n} INT")
+            assert first.result() == send(cluster, added, (json.dumps({f"c{n}": 3, "k": 1}) + "\n") * 2000, query, NDJSON)
