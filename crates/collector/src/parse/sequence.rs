@@ -22,6 +22,8 @@ pub struct Missed {
 pub struct Numbered {
     pub source: u64,
     pub sequence: u32,
+    /// A hash of the whole header, with the exporter's clocks.
+    pub header: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,11 @@ impl Sequence {
 
     pub fn taken(&self) -> Option<u32> {
         self.taken
+    }
+
+    /// Its first number, and how many of its numbers have not come since.
+    pub fn latest_gap(&self) -> (u32, u32) {
+        (self.gap.0, self.unfilled)
     }
 
     /// Notes a message that takes so many numbers, and keeps the count of those that are `missed`.
