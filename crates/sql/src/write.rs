@@ -8,7 +8,7 @@ use itertools::Itertools;
 use layout::{ColumnId, SqlView, Table};
 
 use crate::describe::{call, column_names, sql};
-use crate::syntax::text_for_today;
+use crate::syntax::Listed;
 use crate::system::identifier;
 use crate::{SqlError, Tables};
 
@@ -55,7 +55,7 @@ fn period(period: Duration) -> String {
 }
 
 pub fn write_view(view: &SqlView, tables: &dyn Tables) -> Result<String, SqlError> {
-    let query = text_for_today(view, tables)?;
+    let query = Listed::new(tables).text_of(view)?;
     let columns = view.columns.iter().map(|(name, _)| identifier(name)).format(", ");
     // The query may end in a comment.
     let end = if query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };

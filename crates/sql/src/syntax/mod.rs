@@ -36,7 +36,7 @@ use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use ddl::{NewTable, checked_name};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
-pub(crate) use narrow::text_for_today;
+pub(crate) use narrow::Listed;
 pub(crate) use parameters::{place as parameter_place, times_with_offsets};
 pub(crate) use scalars::interval_literal;
 pub use trash::{InTrash, TrashOrder};

@@ -3,51 +3,71 @@
 //! A stored view does not see the columns that its tables have gained since. Text has no such memory, so each table that has
 //! grown gives way to a subquery of the columns that it had. That keeps the meaning of `*`, `NATURAL` and bare names alike.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{Query, Spanned, TableFactor, Visit, Visitor};
 use itertools::Itertools;
-use layout::SqlView;
+use layout::{SqlView, Table, TableId};
 
 use super::view::from;
 use super::{Parsed, as_written, folded};
 use crate::system::{Ctes, identifier};
 use crate::{SqlError, Tables};
 
-pub(crate) fn text_for_today(view: &SqlView, tables: &dyn Tables) -> Result<String, SqlError> {
-    let mut writer = Writer { view, tables, ctes: Ctes::default(), edits: Vec::new() };
-    if let Parsed::Query(query) = as_written(&view.query, &[])?.parsed {
-        _ = query.visit(&mut writer);
+/// The tables and views as a statement's snapshot has them, by the ids that views know.
+pub(crate) struct Listed(BTreeMap<TableId, Relation>);
+
+enum Relation {
+    /// With so many of its columns.
+    Table(Arc<Table>, usize),
+    View(Arc<SqlView>),
+}
+
+impl Listed {
+    pub fn new(tables: &dyn Tables) -> Self {
+        let views = tables.all_views().into_iter().map(|view| (view.id, Relation::View(view)));
+        let table =
+            |(table, width): (Arc<Table>, _)| (tables.id_in_views(&table), Relation::Table(table, width));
+        Self(tables.all().into_iter().map(table).chain(views).collect())
     }
-    let mut text = view.query.clone();
-    for (start, end, subquery) in writer.edits.into_iter().sorted().rev() {
-        text.replace_range(start..end, &subquery);
+
+    pub fn text_of(&self, view: &SqlView) -> Result<String, SqlError> {
+        let grown = view.reads.iter().filter_map(|&(id, width)| self.if_grown(id, width)).collect();
+        let mut writer = Writer { text: &view.query, grown, ctes: Ctes::default(), edits: Vec::new() };
+        if !writer.grown.is_empty()
+            && let Parsed::Query(query) = as_written(&view.query, &[])?.parsed
+        {
+            _ = query.visit(&mut writer);
+        }
+        let mut text = view.query.clone();
+        for (start, end, subquery) in writer.edits.into_iter().sorted().rev() {
+            text.replace_range(start..end, &subquery);
+        }
+        Ok(text)
     }
-    Ok(text)
+
+    /// Its name and its first `width` columns, if it has more.
+    fn if_grown(&self, id: TableId, width: usize) -> Option<(&str, String)> {
+        let (name, columns): (_, Vec<_>) = match self.0.get(&id)? {
+            Relation::Table(table, all) => {
+                (&table.name, table.schema.columns().iter().take(*all).map(|it| &it.name).collect())
+            }
+            Relation::View(view) => (&view.name, view.columns.iter().map(|(name, _)| name).collect()),
+        };
+        (width < columns.len())
+            .then(|| (&**name, columns[..width].iter().map(|it| identifier(it)).join(", ")))
+    }
 }
 
 struct Writer<'a> {
-    view: &'a SqlView,
-    tables: &'a dyn Tables,
+    text: &'a str,
+    /// See [`Listed::if_grown`].
+    grown: BTreeMap<&'a str, String>,
     ctes: Ctes,
     /// What goes between two places of the text.
     edits: Vec<(usize, usize, String)>,
-}
-
-impl Writer<'_> {
-    /// The columns that the view sees of this table or view, if there are more.
-    fn seen_of(&self, name: &str) -> Option<Vec<String>> {
-        let (id, columns) = match self.tables.view(name) {
-            Some(view) => (view.id, view.columns.iter().map(|(name, _)| identifier(name)).collect_vec()),
-            None => {
-                let table = self.tables.table(name)?;
-                let columns = table.schema.columns().iter().map(|column| identifier(&column.name));
-                (self.tables.id_in_views(&table), columns.collect())
-            }
-        };
-        let &(_, width) = self.view.reads.iter().find(|(read, _)| *read == id)?;
-        (width < columns.len()).then(|| columns[..width].to_vec())
-    }
 }
 
 impl Visitor for Writer<'_> {
@@ -67,12 +87,12 @@ impl Visitor for Writer<'_> {
         if let TableFactor::Table { name: written, alias, args: None, .. } = factor
             && let Some(name) = written.0.last().and_then(|part| part.as_ident()).map(folded)
             && (written.0.len() > 1 || !self.ctes.has(&name))
-            && let Some(columns) = self.seen_of(&name)
+            && let Some(columns) = self.grown.get(&*name)
         {
-            let (text, span, name) = (&self.view.query, written.span(), identifier(&name));
+            let (text, span, name) = (self.text, written.span(), identifier(&name));
             let [start, end] = [span.start, span.end].map(|place| text.len() - from(text, place).len());
             let alias = if alias.is_some() { String::new() } else { format!(" AS {name}") };
-            let subquery = format!("(SELECT {} FROM {}){alias}", columns.join(", "), &text[start..end]);
+            let subquery = format!("(SELECT {columns} FROM {}){alias}", &text[start..end]);
             self.edits.push((start, end, subquery));
         }
         ControlFlow::Continue(())

@@ -343,8 +343,9 @@ impl Rewriter<'_> {
             ),
             ("to_regclass", Some(table)) => self.table_oid(&table).unwrap_or("NULL::bigint".into()),
             ("pg_get_viewdef", name) => {
+                let listed = crate::syntax::Listed::new(self.tables);
                 let case = |view: Arc<SqlView>| {
-                    let text = crate::syntax::text_for_today(&view, self.tables)?;
+                    let text = listed.text_of(&view)?;
                     Ok(format!("WHEN {} THEN {} ", oid(view.id), quoted(&format!("{text};"))))
                 };
                 let cases =
