@@ -13,6 +13,12 @@ STATEMENTS = {
     "limit_over_a_window": f"SELECT site, port, sum(n) OVER (PARTITION BY site) AS total FROM {GROUPS} ORDER BY total LIMIT 9 OFFSET 5",
     "limit_over_an_aggregate": f"SELECT -port, max(n) FROM {GROUPS} GROUP BY port ORDER BY 2 LIMIT 9",
     "limit_over_a_join": f"SELECT name, port FROM {GROUPS} JOIN (VALUES ('0', 'z'), ('1', 'a')) AS v (site, name) USING (site) ORDER BY n LIMIT 9",
+    "limit_without_an_order": f"SELECT -port, max(n) FROM {GROUPS} GROUP BY port LIMIT 9",
+    "distinct_on": f"SELECT DISTINCT ON (site) site, port FROM {GROUPS} ORDER BY site, n",
+    "string_agg": f"SELECT site, string_agg(p, ',') FROM (SELECT port::TEXT AS p, site FROM {GROUPS}) AS q GROUP BY site",
+    "string_agg_with_ties": f"SELECT site, string_agg(port::TEXT, ',' ORDER BY n) FROM {GROUPS} GROUP BY site",
+    "window_over_a_sort": f"SELECT site, port, lag(port) OVER (PARTITION BY site) FROM (SELECT * FROM {GROUPS} ORDER BY n) AS q",
+    "window_over_ranges": f"SELECT p, row_number() OVER () FROM (SELECT -port AS p, max(n) FROM {GROUPS} GROUP BY port) AS q",
     "chosen_by_an_approximate_value":
         f"SELECT count(*) OVER () FROM (SELECT port FROM {GROUPS} JOIN (VALUES (1400)) AS v (bar) ON usual > bar) AS chosen",
 }

@@ -195,3 +195,9 @@ pub(crate) fn redirect_subquery(mut expr: Expr, to: &BTreeMap<Column, Column>) -
     inner.subquery = Arc::new(redirect((*inner.subquery).clone(), to)?);
     Ok(expr)
 }
+
+/// An order that leaves only equal rows tied.
+pub(crate) fn by_all_columns(plan: &LogicalPlan) -> Vec<SortExpr> {
+    let typed = plan.schema().iter().filter(|(_, field)| !field.data_type().is_null());
+    typed.map(|column| Expr::Column(column.into()).sort(true, false)).collect()
+}

@@ -29,7 +29,7 @@ use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
 use crate::join;
 use crate::lookup::read_lookup;
-use crate::ranges::{MANY_GROUPS, Region, Written, regions};
+use crate::ranges::{MANY_GROUPS, Region, Written, in_a_set_order, regions};
 use crate::typing::fold_all;
 use crate::{Output, OutputColumn, Planner, Session, SqlError, bounds, describe, output};
 
@@ -57,7 +57,11 @@ impl Query {
                 gather.lower(&gather.parts)?;
             }
         }
-        Self::prepare(Arc::new(written))
+        let written = Arc::new(written);
+        match &regions(&written)[..] {
+            [] => Self::prepare(written),
+            regions => Self::prepare(Arc::new(in_a_set_order(Arc::unwrap_or_clone(written), regions)?)),
+        }
     }
 
     fn prepare(written: Arc<LogicalPlan>) -> Result<Self, SqlError> {

@@ -31,9 +31,7 @@ pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<Log
         let LogicalPlan::Sort(mut sort) = operator else { return Ok(Transformed::no(operator)) };
         let columns = algebra::columns(&sort.input);
         if !is_pipeline(&sort.input) && !is_sorted(&sort.input) {
-            let types = sort.input.schema().fields().iter().map(|field| field.data_type());
-            let keys = columns.iter().zip(types).filter(|(_, ty)| !ty.is_null());
-            sort.expr.extend(keys.map(|(column, _)| column.clone().sort(true, false)));
+            sort.expr.extend(algebra::by_all_columns(&sort.input));
         }
         let arrival = ScalarUDF::from(Arrival(Signature::nullary(Volatility::Volatile)));
         let (call, number) = names.define("", arrival.call(Vec::new()));

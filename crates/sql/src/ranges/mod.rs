@@ -5,6 +5,7 @@
 
 mod collect;
 mod errand;
+mod order;
 mod regions;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -14,8 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use aggregate::{Aggregation, Buckets, Finished, Scatter, Wanted, Weights};
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{LogicalPlan, Sort};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::logical_expr::LogicalPlan;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
@@ -24,8 +25,9 @@ use tokio::sync::Semaphore;
 use self::collect::{Collected, best_of};
 pub use self::errand::Errand;
 pub(crate) use self::errand::Written;
+pub(crate) use self::order::in_a_set_order;
 pub(crate) use self::regions::{Region, regions};
-use crate::above::{Gathered, INNER_ROWS, Yield, compute, is_sorted};
+use crate::above::{Gathered, INNER_ROWS, Yield, compute};
 use crate::gather::{Gather, Leaf};
 use crate::{Planner, SqlError, algebra};
 
@@ -82,7 +84,7 @@ impl<'a> Split<'a> {
         let prepare = move || {
             let wanted = needed.of_rows(plan.schema());
             (plan.display_indent().to_string(), &wanted, gives_states).hash(&mut hasher);
-            let stages = Planner::shared().above.prepare(in_a_set_order((*plan).clone())?)?;
+            let stages = Planner::shared().above.prepare((*plan).clone())?;
             Ok::<_, SqlError>((stages, wanted, hasher.finish()))
         };
         let (stages, wanted, digest) = compute(scatter, Priority::Urgent, prepare).await?;
@@ -205,22 +207,4 @@ impl Region {
         assert!(replaced.transformed, "a region is a part of its plan");
         Ok(replaced.data)
     }
-}
-
-/// A range's groups come in an order that depends on who answered first. So an aggregate that heeds it sorts its input.
-fn in_a_set_order(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let sorted = plan.transform_up(|mut operator| {
-        if let LogicalPlan::Aggregate(aggregate) = &mut operator
-            && regions::heeds_order(aggregate)
-            && !is_sorted(&aggregate.input)
-            && !aggregate.input.schema().fields().is_empty()
-        {
-            let expr =
-                algebra::columns(&aggregate.input).into_iter().map(|it| it.sort(true, false)).collect();
-            aggregate.input =
-                Arc::new(LogicalPlan::Sort(Sort { expr, input: aggregate.input.clone(), fetch: None }));
-        }
-        Ok(Transformed::yes(operator))
-    })?;
-    Ok(sorted.data)
 }

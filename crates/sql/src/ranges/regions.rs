@@ -12,6 +12,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan, Operator};
 
 use crate::above::{is_inner_join, is_sorted};
+use crate::algebra::by_all_columns;
 use crate::gather::{Gather, Leaf, subquery};
 use crate::top::Needed;
 use crate::typing::{Budget, NUMERIC};
@@ -129,7 +130,8 @@ fn ways_of(plan: &LogicalPlan, of_inputs: Vec<Vec<Way>>) -> Vec<Way> {
             ways.iter_mut().for_each(|way| way.project(&projection.expr, plan.schema()));
         }
         LogicalPlan::Aggregate(aggregate) => {
-            ways.retain(|way| !(way.is_sorted && heeds_order(aggregate)));
+            let has_no_ties = matches!(&*aggregate.input, LogicalPlan::Sort(sort) if sort.expr == by_all_columns(&sort.input));
+            ways.retain(|way| has_no_ties || !(way.is_sorted && heeds_order(aggregate)));
             for way in &mut ways {
                 way.project(&aggregate.group_expr, plan.schema());
                 way.bring_together(|key| !key.spellings.is_empty());
