@@ -80,6 +80,8 @@ impl World {
         for id in &tables {
             self.change(&format!("UNDROP TABLE {NAME} ID {id} AS given_up_{id}")).await?;
         }
+        // By then the first search has reported.
+        self.sleep(self.dice.roll(6000..10_000)).await;
         for statement in threat {
             self.change(statement).await?;
             self.sleep(self.dice.roll(8000..12_000)).await;

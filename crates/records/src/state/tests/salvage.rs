@@ -139,8 +139,14 @@ fn a_cut_stripe_is_needed_until_all_have_been_searched_and_its_files_while_they_
     script.recover();
     assert_eq!(needs(&script), (true, false));
 
-    for (has_more, silent_peers, waits) in [(true, 0, true), (false, 5, true), (false, 0, false)] {
-        script.find_nothing(Remainder { has_more, silent_peers, ..Remainder::default() });
+    for (has_more, silent_peers, unreadable_rows, waits) in [
+        (true, 0, 0, true),
+        (false, 5, 60, true),
+        (false, 10, 0, true),
+        (false, 9, 0, false),
+        (false, 0, 0, false),
+    ] {
+        script.find_nothing(Remainder { has_more, silent_peers, unreadable_rows, ..Remainder::default() });
         assert_eq!(needs(&script), (waits, false));
     }
 
@@ -155,7 +161,7 @@ fn no_purge_takes_a_stripe_that_has_yet_to_be_searched() {
     for to_trash in [false, true] {
         let (mut script, whole) = Script::with_a_cut_stripe();
         let table = script.table;
-        script.find_nothing(Remainder { silent_peers: 5, ..Remainder::default() });
+        script.find_nothing(Remainder { silent_peers: 5, unreadable_rows: 60, ..Remainder::default() });
         script.run(Command::DropTable { table, cascade: false, to_trash });
         script.purge_now(Purged::All);
         assert!(script.followed.all_stripes().map(|stripe| stripe.id).eq([whole.id]));
