@@ -93,7 +93,7 @@ pub async fn run(
 /// Corrects the times that the peer's own clock gave, if that was wrong.
 fn redate<'a>(records: impl Iterator<Item = &'a mut Record>, error: Option<(Range<i64>, i64)>) {
     let Some((wrong, by)) = error else { return };
-    for record in records.filter(|record| wrong.contains(&record.time.micros())) {
+    for record in records.filter(|record| record.is_dated_here && wrong.contains(&record.time.micros())) {
         record.time = Time::from_micros((record.time.micros() + by).into()).unwrap_or(record.time);
     }
 }

@@ -26,6 +26,8 @@ impl Time {
 #[derive(Debug, PartialEq)]
 pub struct Record {
     pub time: Time,
+    /// Whether that is its time of arrival, and not one that its sender gave.
+    pub is_dated_here: bool,
     pub sender: IpAddr,
     pub content: Content,
 }

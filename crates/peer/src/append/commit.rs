@@ -45,8 +45,12 @@ impl Peer {
         commit: Commit,
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
+        let Commit { group, append, born, .. } = commit;
         match self.propose_by_name(table, commit).await? {
-            (_, Outcome::Committed { snapshot, rows, behind }) => {
+            (decided, Outcome::Committed { snapshot, rows, behind }) => {
+                if born < snapshot && snapshot < decided && group != NOWHERE {
+                    self.disown_unless_committed(table.id, group, append, snapshot).await;
+                }
                 let expired =
                     behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
                 Ok(Ok(Ack { snapshot, rows, expired }))

@@ -166,7 +166,12 @@ impl Reading<'_> {
 
     fn record(&self, flow: Flow) -> Parsed {
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
-        Ok(Record { time, sender: self.arrival.sender.ip(), content: Content::Flow(flow) })
+        Ok(Record {
+            time,
+            is_dated_here: false,
+            sender: self.arrival.sender.ip(),
+            content: Content::Flow(flow),
+        })
     }
 
     fn running(&self, totals: [Option<u64>; 2], is_reverse: bool) -> Running {

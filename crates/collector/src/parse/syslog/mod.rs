@@ -44,7 +44,12 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
         message: parts.text.trim_start_matches('\u{feff}').into(),
     };
     let time = parts.micros.map_or(Some(arrival.time), |micros| Time::from_micros(micros.into()))?;
-    Some(Record { time, sender: arrival.sender.ip(), content: Content::Message(message) })
+    Some(Record {
+        time,
+        is_dated_here: parts.micros.is_none(),
+        sender: arrival.sender.ip(),
+        content: Content::Message(message),
+    })
 }
 
 fn priority(text: &str) -> Option<(u8, &str)> {

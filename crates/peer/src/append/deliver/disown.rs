@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use catalog::Members;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{AppendId, PARITY};
-use net::Request;
+use layout::{AppendId, GroupId, PARITY, Snapshot, TableId};
+use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 
 use super::Attempt;
@@ -43,26 +44,49 @@ impl Peer {
 
     /// Disowns those of an append's `attempts` that its `outcome` rules out.
     pub(in crate::append) async fn disown(&self, attempts: &[Attempt], outcome: &Result<Ack, Error>) {
-        let net = &self.0.net;
         let is_ruled_out = |attempt: &&Attempt| match outcome {
             Ok(ack) => ack.snapshot <= attempt.born,
             Err(error) => !matches!(error, Error::NoQuorum | Error::Timeout),
         };
-        let disown = |&attempt: &Attempt| {
+        let disown = |attempt: &Attempt| {
             let mut members = attempt.members;
             members.sort_by_key(|&member| attempt.awaited().any(|awaited| awaited == member));
-            // In tasks, since the others' lists are wanted too, in case that disk is lost.
-            let tell = |&member| {
-                let net = net.clone();
-                tokio::spawn(async move {
-                    net.within(LONGEST_WAIT, net.call(member, Disown(attempt.append))).await
-                })
-            };
-            let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
-            replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true))))))
+            self.disown_at(members, attempt.append)
         };
-        if net.gate().active >= format::V3 {
-            futures::future::join_all(Vec::from_iter(attempts.iter().filter(is_ruled_out).map(disown))).await;
+        futures::future::join_all(Vec::from_iter(attempts.iter().filter(is_ruled_out).map(disown))).await;
+    }
+
+    /// For a commit that got the reply of one `at` a snapshot after its birth, which may have been its own first delivery.
+    pub(in crate::append) async fn disown_unless_committed(
+        &self,
+        table: TableId,
+        group: GroupId,
+        append: AppendId,
+        at: Snapshot,
+    ) {
+        let Some(Ok(view)) = self.0.net.within(LONGEST_WAIT, self.0.catalog.view_at(at, None)).await else {
+            return;
+        };
+        let may_be_own = view.has_lost(at)
+            || view.stripes(table).any(|stripe| {
+                (stripe.group == group || stripe.moves > 0)
+                    && (stripe.first..=stripe.last).contains(&at)
+                    && stripe.entries(0).is_none_or(|mut entries| entries.any(|it| it.append == append))
+            });
+        if let Some(group) = view.group(group).filter(|_| !may_be_own) {
+            self.disown_at(group.members, append).await;
+        }
+    }
+
+    /// Tells the first five, and waits for one. The others' lists are wanted in case that disk is lost.
+    async fn disown_at(&self, members: Members, append: AppendId) {
+        let tell = |&member: &PeerId| {
+            let net = self.0.net.clone();
+            tokio::spawn(async move { net.within(LONGEST_WAIT, net.call(member, Disown(append))).await })
+        };
+        if self.0.net.gate().active >= format::V3 {
+            let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
+            replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true)))))).await;
         }
     }
 }
