@@ -26,6 +26,7 @@ mod latest;
 mod machine;
 mod propose;
 mod recovery;
+mod restore;
 mod routes;
 mod shared_reads;
 mod steward;

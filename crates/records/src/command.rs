@@ -279,6 +279,11 @@ pub enum Command {
         draft: TableId,
         rows: Option<u64>,
     },
+    /// Ends a log that was restored as of `kept`. It goes on at `resumed`.
+    Leap {
+        kept: Snapshot,
+        resumed: Snapshot,
+    },
 }
 
 /// A change whose request does not say when it was sent.

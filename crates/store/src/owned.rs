@@ -128,6 +128,10 @@ impl Disk for OwnedDisk {
         self.disk.list(dir)
     }
 
+    fn identity(&self, name: &str) -> Option<u64> {
+        self.disk.identity(name)
+    }
+
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         self.disk.sync_dir(dir)
     }

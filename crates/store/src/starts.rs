@@ -5,11 +5,14 @@
 //! So each start adds its id to a list, and then leaves a file of that name. A copy overwrites the list, and leaves files that
 //! it does not name. No crash does that, since the list is synced first. A start's file says what the directory had after the
 //! start before it had ended, which is what a backup of that time has. What cannot be read shows nothing.
+//!
+//! Any copy also gives the list another time of change. That is how a peer knows that it was [restored](RESTORED).
 
 use std::collections::BTreeSet;
 use std::io;
 
-use format::{Kind, files};
+use format::Kind;
+use format::files::{self, RESTORED};
 use host::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +29,8 @@ const WATCHED: [&str; 4] = ["catalog", "definitions", "log", "recovery"];
 struct Start {
     after: Option<u64>,
     found: BTreeSet<String>,
+    /// The [identity](Disk::identity) of the list that it wrote.
+    list: Option<u64>,
 }
 
 /// What a directory says of its peer's starts.
@@ -40,8 +45,17 @@ impl Starts {
         let listed = files::read(disk, LIST).unwrap_or_default().pop().unwrap_or_default();
         let names_in =
             |dir| disk.list(dir).unwrap_or_default().into_iter().map(move |it| format!("{dir}/{it}"));
-        let mut this =
-            Start { after: listed.last().copied(), found: WATCHED.into_iter().flat_map(names_in).collect() };
+        let mut this = Start {
+            after: listed.last().copied(),
+            found: WATCHED.into_iter().flat_map(names_in).collect(),
+            list: None,
+        };
+        let written = this.after.and_then(|id| read(disk, id)?.list);
+        if written.zip(disk.identity(LIST.name)).is_some_and(|(written, found)| written != found) {
+            // Its name is enough, should the disk be too full for its stamp.
+            _ = disk.create(RESTORED);
+            _ = disk.sync_dir("");
+        }
         let later =
             Vec::from_iter(named(disk).filter(|id| !listed.contains(id)).filter_map(|id| read(disk, id)));
         if listed.is_empty() || later.is_empty() {
@@ -77,6 +91,7 @@ impl Starts {
             disk.sync_dir(DIR)?;
         }
         files::replace(disk, LIST, [&self.listed])?;
+        self.this.list = disk.identity(LIST.name);
         let (file, mut bytes) = (disk.create(&path(id))?, files::header(START));
         files::push_record(&mut bytes, &self.this);
         file.write_at(&bytes, 0)?;
