@@ -76,6 +76,7 @@ struct Parts {
     writer: append::Writer,
     intake: upkeep::Intake,
     stopwatch: detector::Stopwatch,
+    witnessed: detector::Witnessed,
     definitions: salvage::Definitions,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
@@ -92,6 +93,8 @@ struct Parts {
     forgotten_slots: parking_lot::Mutex<BTreeMap<StripeId, Slot>>,
     /// The stripes that are gone or handed over, of which it only waits to delete what it has.
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
+    /// Those that are not to linger for queries, since repair needs this peer for another slot.
+    unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     metrics: metrics::Metrics,
 }
 
@@ -139,6 +142,7 @@ impl Peer {
             writer,
             intake: Default::default(),
             stopwatch: Default::default(),
+            witnessed: Default::default(),
             definitions: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
@@ -151,6 +155,7 @@ impl Peer {
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
+            unwanted_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.guard_catalog();

@@ -15,6 +15,7 @@ mod encoded;
 mod gather;
 mod hop;
 mod lanes;
+mod mend;
 mod relief;
 mod repair;
 mod ring;
@@ -29,12 +30,13 @@ mod stash;
 mod summaries;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, View};
 use host::Host;
-use layout::{ColumnId, Slice, Slot, StripeId, StripeName, Table};
+use layout::{ColumnId, Scrap, Slice, Slot, StripeId, StripeName, Table};
 use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
@@ -180,6 +182,12 @@ impl Reader {
         2 * kept.count() > scan.stripes.len()
     }
 
+    /// Erases the values that this peer has kept of these stripes as a stand-in.
+    pub async fn erase(&self, stripes: BTreeSet<StripeId>) {
+        self.cache.erase(&stripes);
+        self.stash.clone().erase(stripes).await;
+    }
+
     /// Forgets what holders have told of their values.
     pub fn shed_cache(&self) {
         self.summaries.forget();
@@ -215,6 +223,11 @@ impl Reader {
     pub fn fragment(&self, view: &View, name: &StripeName) -> Result<Fragment> {
         let extended = |error| {
             let stripe = view.stripe(name.id).ok_or(error)?;
+            if let Some(scrap) = Scrap::named(name, stripe.name()) {
+                return self
+                    .store
+                    .scrap(scrap, scrap.append.and_then(|it| stripe.entries(it as usize)?.next()));
+            }
             self.store.extend(name.id, |from| stripe.entries(from).into_iter().flatten());
             self.store.fragment(name)
         };
