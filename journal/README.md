@@ -55,6 +55,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)
+- [Restores](restores.md)
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)
 - [Elections among slow voters](elections.md)

@@ -1,10 +1,13 @@
-"""Files of the history that a restore abandons are set aside, or else do no harm."""
+"""Files of the history that a restore abandons do no harm."""
 import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 from cluster import eventually
 from operator_tools import await_calm, copy_out, hide_the_copy, outcome, put_back, run
+from recovery.lost_end import voters_now
 
 ALL, TOTALS = range(14), "SELECT count(*), max(b) FROM t"
 
@@ -33,19 +36,32 @@ def go_on_after_a_backup(start_cluster, folder):
     return cluster
 
 
-def test_peers_start_from_backups_among_later_files_and_set_those_aside(start_cluster, tmp_path):
-    cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
-    cluster.restart(*ALL)
-    append(cluster, 5, 1000)
-    cluster.kill(*ALL)
-    for peer in ALL:
+@pytest.mark.parametrize("rows", [10, 70], ids=["still_open", "sealed_since"])
+def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp_path, rows):
+    cluster, everyone = start_cluster(peers=16, flags=["--stripe-rows", 100]), range(16)
+    run(cluster, "CREATE TABLE t (a INT, b INT)")
+    append(cluster, 30, 1)
+    cluster.kill(*everyone)
+    copy_out(cluster, tmp_path / "backup", everyone)
+    for _ in range(2):
+        cluster.restart(*everyone)
+        await_calm(cluster)
+        append(cluster, rows, 1000)
+        voters = voters_now(cluster)
+        cluster.kill(voters[0])
+        eventually(lambda voters=voters: set(voters_now(cluster)) - set(voters), "a new voter")
+        cluster.kill(*cluster.healthy())
+    for peer in everyone:
         shutil.copytree(tmp_path / f"backup/p{peer}", cluster.peers[peer]["dir"], dirs_exist_ok=True)
 
-    cluster.restart(*ALL)
+    cluster.restart(*everyone)
 
-    assert all(any(Path(peer["dir"]).glob("set-aside/later/log/*")) for peer in cluster.peers)
-    append(cluster, 5, 2)
-    assert outcome(cluster, TOTALS) == [[35, 2]]
+    append(cluster, 100, 2)
+    assert outcome(cluster, TOTALS) == [[130, 2]]
+    await_sealed(cluster)
+    cluster.await_whole()
+    cluster.kill(0, 1, 2, 3)
+    assert outcome(cluster, TOTALS) == [[130, 2]]
 
 
 def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path):

@@ -56,9 +56,9 @@ def test_two_restores_of_one_backup_share_no_name_and_outlast_a_blackout_and_a_r
     append = lambda value: cluster.deliver("t", f"ts,a\n2027-01-04 09:00:00,{value}\n")["snapshot"]
     kept = [append(1) for _ in range(5)][-1]
     cluster.kill(*ALL)
-    copy_out(cluster, tmp_path, ALL)
+    copy_out(cluster, tmp_path / "backup", ALL)
     for value in 10, 100:
-        put_back(cluster, tmp_path, ALL)
+        put_back(cluster, tmp_path / "backup", ALL)
         cluster.restart(*ALL)
         ask(cluster, "CREATE TABLE IF NOT EXISTS u (a INT, b INT)")
         names.append(([append(value) for _ in range(5)][-1], cluster.request("/v1/tables/u")))

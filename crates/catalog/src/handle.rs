@@ -405,7 +405,7 @@ impl Catalog {
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
     /// peer from the best log among those who do. Commits that only the others had are lost, and those peers
     /// must not come back with their disks.
-    pub async fn recover(&self) -> Result<Recovered, RecoverError> {
-        self.0.recovery.recover().await
+    pub async fn recover(&self, operator: records::Author) -> Result<Recovered, RecoverError> {
+        self.0.recovery.recover(operator).await
     }
 }

@@ -54,8 +54,7 @@ pub(crate) struct Restore {
 
 impl Restore {
     pub async fn open(link: Arc<Link>) -> Restore {
-        let disk = link.host.disk().clone();
-        let is_restored = link.host.blocking(move || disk.open(RESTORED).is_ok()).await;
+        let is_restored = link.is_restored().await;
         let roster = link.roster().filter(|_| is_restored);
         let backup = roster.map(|roster| Backup { roster: roster.index, log_end: Snapshot(u64::MAX) });
         Restore { link, backup: Mutex::new(backup), is_settled: AtomicBool::new(false) }

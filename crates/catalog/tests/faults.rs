@@ -387,7 +387,7 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
 async fn five_lost_voters_need_an_operator() {
     let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
     let try_to_recover = async |peer: common::Peer| {
-        peer.run(|catalog| async move { Ok(catalog.recover().await) }).await.unwrap()
+        peer.run(|catalog| async move { Ok(catalog.recover(records::Author::Root).await) }).await.unwrap()
     };
     assert_eq!(try_to_recover(cluster.bystander()).await.unwrap_err(), RecoverError::NotNeeded);
     let acknowledged = append(&cluster).await;
@@ -413,7 +413,11 @@ async fn of_recoveries_at_once_exactly_one_succeeds() {
     // At a voter, at others, twice at one peer, and late enough to hear of the winner on the way.
     let recover = async |(id, delay)| {
         sleep(Duration::from_millis(delay)).await;
-        cluster.peer(id).run(|catalog| async move { Ok(catalog.recover().await) }).await.unwrap()
+        cluster
+            .peer(id)
+            .run(|catalog| async move { Ok(catalog.recover(records::Author::Root).await) })
+            .await
+            .unwrap()
     };
     let outcomes =
         join_all([(voters[1], 0), (17, 0), (17, 0), (16, 0), (15, 20), (14, 300)].map(recover)).await;
@@ -508,7 +512,7 @@ async fn recover_past_a_late_append(
             let _ = held.lock().recv();
         }
     });
-    let recovery = operator.run(|catalog| async move { Ok(catalog.recover().await) });
+    let recovery = operator.run(|catalog| async move { Ok(catalog.recover(records::Author::Root).await) });
     let meanwhile = async {
         eventually(async || (copies.load(Relaxed) >= COPIES_BEFORE_CLAIM).then_some(())).await;
         cluster.thaw();
@@ -553,7 +557,10 @@ async fn a_recovery_that_can_copy_no_log_after_its_claim_loses_nothing_unsaid() 
 async fn half_of_the_peers_cannot_recover_since_the_other_half_might() {
     let mut cluster = cluster().await;
     cluster.freeze(0..PEERS / 2);
-    let outcome = cluster.bystander().run(|catalog| async move { Ok(catalog.recover().await) }).await;
+    let outcome = cluster
+        .bystander()
+        .run(|catalog| async move { Ok(catalog.recover(records::Author::Root).await) })
+        .await;
     assert_eq!(outcome.unwrap().unwrap_err(), RecoverError::TooFewPeers);
     cluster.thaw();
     cluster.robust().await;
@@ -664,7 +671,10 @@ async fn stop(clients: Vec<tokio::task::JoinHandle<()>>) {
 
 /// Tries until it succeeds.
 async fn recover(peer: common::Peer) -> Recovered {
-    eventually(async || peer.run(|it| async move { Ok(it.recover().await) }).await.unwrap().ok()).await
+    eventually(async || {
+        peer.run(|it| async move { Ok(it.recover(records::Author::Root).await) }).await.unwrap().ok()
+    })
+    .await
 }
 
 #[tokio::test]
@@ -690,7 +700,7 @@ async fn a_recovery_that_stalls_keeps_what_was_acknowledged_meanwhile() {
         acknowledged
     };
     let recovery = eventually(async || {
-        let outcome = recovering.run(|it| async move { Ok(it.recover().await) }).await;
+        let outcome = recovering.run(|it| async move { Ok(it.recover(records::Author::Root).await) }).await;
         (copied.load(Relaxed) > 1).then_some(outcome)
     });
     let (recovery, acknowledged) = tokio::join!(recovery, meanwhile);

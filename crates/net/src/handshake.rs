@@ -2,12 +2,16 @@
 //!
 //! The id in a hello counts only if the sender's certificate was issued for it. Until then a stranger can cost
 //! this peer one of a bounded number of places, for a bounded time.
+//!
+//! Each peer checks the founding token by its own file, so whoever has that file could put in another. Such a peer is refused.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use host::{Listener, Stream};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -37,11 +41,19 @@ pub(crate) struct Hello {
     pub address: String,
 }
 
+/// A digest of what a peer checks the founding token by. Version 2 sends none.
+pub type Root = [u8; 16];
+
 pub(crate) type Greeted = (Box<dyn Stream>, Hello);
 
 impl Hello {
-    async fn write(&self, speaks: Speaks, stream: &mut Box<dyn Stream>) -> io::Result<()> {
-        let body = postcard::to_stdvec(&(self, speaks)).map_err(io::Error::other)?;
+    async fn write(
+        &self,
+        speaks: Speaks,
+        root: Option<Root>,
+        stream: &mut Box<dyn Stream>,
+    ) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(self, speaks, root)).map_err(io::Error::other)?;
         let len =
             u8::try_from(body.len()).map_err(|_| io::Error::other("this peer's address is too long"))?;
         stream.write_all(&[&MAGIC[..], &[VERSION, len], &body].concat()).await?;
@@ -49,7 +61,7 @@ impl Hello {
     }
 
     /// The gate cannot govern a hello, so one grows only at its end. What it lacks there has a default, and what is unknown is skipped.
-    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<(Self, Speaks)> {
+    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<(Self, Speaks, Option<Root>)> {
         let mut header = [0; 6];
         stream.read_exact(&mut header).await?;
         let [magic @ .., version, len] = header;
@@ -60,14 +72,39 @@ impl Hello {
         }
         let mut body = vec![0; len.into()];
         stream.read_exact(&mut body).await?;
-        match postcard::take_from_bytes(&body).map_err(io::Error::other)? {
-            (hello, []) => Ok((hello, Speaks::default())),
-            (hello, rest) => Ok((hello, postcard::from_bytes(rest).map_err(io::Error::other)?)),
-        }
+        let (hello, mut rest) = postcard::take_from_bytes(&body).map_err(io::Error::other)?;
+        Ok((hello, take_or_default(&mut rest)?, take_or_default(&mut rest)?))
     }
 }
 
+fn take_or_default<T: DeserializeOwned + Default>(rest: &mut &[u8]) -> io::Result<T> {
+    let mut value = T::default();
+    if !rest.is_empty() {
+        (value, *rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+    }
+    Ok(value)
+}
+
 impl Net {
+    /// Call it before any connection is made.
+    pub fn require_root(&self, root: Root) {
+        _ = self.0.root.set(root);
+    }
+
+    fn check_root(&self, peer: PeerId, theirs: Option<Root>) -> io::Result<()> {
+        match self.0.root.get().zip(theirs).is_none_or(|(own, theirs)| *own == theirs) {
+            true => Ok(()),
+            false => {
+                if !self.0.has_met_another_root.swap(true, Relaxed) {
+                    tracing::error!(
+                        "{peer} has another `root_token` or `root_verifier`; all peers need the same"
+                    );
+                }
+                Err(io::Error::other(format!("{peer} has another founding token")))
+            }
+        }
+    }
+
     /// A peer that `was_down` takes no turn, or a few dead machines would hold up the dials to all the living.
     /// If its machine does not answer soon, the caller is told that it `is_hopeless`, and the dial goes on.
     pub(crate) async fn dial(
@@ -94,10 +131,13 @@ impl Net {
             if let Some(tls) = &self.0.tls {
                 stream = Box::new(tls.connector.connect(identity::name(peer), ReadAhead::new(stream)).await?);
             }
-            self.0.hello.write(self.speaks(), &mut stream).await?;
+            self.0.hello.write(self.speaks(), self.0.root.get().copied(), &mut stream).await?;
             match Hello::read(&mut stream).await? {
-                (hello, speaks) if hello.id == peer => self.meet(peer, speaks).map(|()| (stream, hello)),
-                (hello, _) => Err(io::Error::other(format!("{address} is {}", hello.id))),
+                (hello, speaks, root) if hello.id == peer => {
+                    self.check_root(peer, root)?;
+                    self.meet(peer, speaks).map(|()| (stream, hello))
+                }
+                (hello, ..) => Err(io::Error::other(format!("{address} is {}", hello.id))),
             }
         };
         let turn = if was_down { None } else { self.0.dials.acquire().await.ok() };
@@ -140,7 +180,7 @@ impl Net {
             certificate = secured.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
             stream = Box::new(secured);
         }
-        let (hello, speaks) = Hello::read(&mut stream).await?;
+        let (hello, speaks, root) = Hello::read(&mut stream).await?;
         if self.0.tls.is_some()
             && !certificate.is_some_and(|certificate| identity::is_for(&certificate, hello.id))
         {
@@ -149,7 +189,8 @@ impl Net {
         if self.link(hello.id).is_revoked() {
             return Err(io::Error::other(format!("{} may not connect", hello.id)));
         }
-        self.0.hello.write(self.speaks(), &mut stream).await?;
+        self.0.hello.write(self.speaks(), self.0.root.get().copied(), &mut stream).await?;
+        self.check_root(hello.id, root)?;
         if hello.id == self.me() {
             self.hear_twin(stream, hello).await;
             return Err(io::Error::other("the caller has this peer's id"));
@@ -174,7 +215,7 @@ mod tests {
             let mut stream: Box<dyn Stream> =
                 Box::new(tls.connector.connect(identity::name(PeerId(0)), socket).await?);
             Hello { id, incarnation: 1, address: String::new() }
-                .write(Speaks::default(), &mut stream)
+                .write(Speaks::default(), None, &mut stream)
                 .await?;
             Hello::read(&mut stream).await
         };

@@ -81,6 +81,8 @@ struct Shared {
     host: Host,
     hello: handshake::Hello,
     versions: versions::Versions,
+    root: std::sync::OnceLock<handshake::Root>,
+    has_met_another_root: std::sync::atomic::AtomicBool,
     tls: Option<identity::Tls>,
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
@@ -116,6 +118,8 @@ impl Net {
         let net = Self(Arc::new(Shared {
             hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
             versions: Default::default(),
+            root: Default::default(),
+            has_met_another_root: Default::default(),
             host,
             tls,
             links: RwLock::default(),

@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{
-    Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, Verifier, View, Warrant,
+    Access, AccessChange, Author, Command, Fingerprint, Invitation, Outcome, Refusal, Role, Verifier, View,
+    Warrant,
 };
 use host::{Disk, Host, Priority};
 use layout::Snapshot;
@@ -38,6 +39,12 @@ const MAX_REVOKED_BYTES: u64 = 4 << 20;
 
 pub fn fingerprint(secret: &str) -> Fingerprint {
     Fingerprint(digest(&SHA256, secret.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+}
+
+pub(crate) fn digest_of_root(config: &crate::Config) -> [u8; 16] {
+    let Verifier { stored_key, server_key } = config.root_verifier;
+    let whole = digest(&SHA256, [config.root_token.0, stored_key, server_key].as_flattened());
+    std::array::from_fn(|byte| whole.as_ref()[byte])
 }
 
 /// For the peers' files. The founder may choose a long token, and to SCRAM the plain fingerprint of that is as good as the token.
@@ -137,12 +144,14 @@ impl Peer {
 
     /// Succeeds for an administrator, also while the catalog is down. This peer's own list may then be old or
     /// missing, so the best log that can be reached decides.
-    pub(crate) async fn authorize_recovery(&self, token: &str) -> Result<(), Error> {
+    pub(crate) async fn authorize_recovery(&self, token: &str) -> Result<Author, Error> {
         let access = match self.catch_up().await {
             Ok(_) => self.0.catalog.view().access().clone(),
             Err(_) => self.0.catalog.tokens_after_recovery().await?,
         };
-        self.permit_by(&access, self.fingerprint_of(token), Secret::of(token))?.require(Role::Admin)
+        let print = self.fingerprint_of(token);
+        self.permit_by(&access, print, Secret::of(token))?.require(Role::Admin)?;
+        Ok(Author::of(print, self.0.config.root_token))
     }
 
     /// Checks the token again, for work that has brought the view up to date since it was let in.

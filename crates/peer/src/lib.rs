@@ -114,6 +114,7 @@ impl Peer {
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
+        net.require_root(access::digest_of_root(&config));
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &host, &store);

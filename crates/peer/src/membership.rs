@@ -183,10 +183,10 @@ impl Peer {
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
     pub async fn recover(&self, token: &str) -> Result<Recovered, Error> {
-        self.authorize_recovery(token).await?;
+        let operator = self.authorize_recovery(token).await?;
         // Once it has claimed the cluster the old voters serve no more, so it must go on if its client hangs up.
         let catalog = self.0.catalog.clone();
-        let recovery = tokio::spawn(async move { catalog.recover().await });
+        let recovery = tokio::spawn(async move { catalog.recover(operator).await });
         Ok(recovery.await.unwrap_or(Err(catalog::RecoverError::DidNotStart))?)
     }
 

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::register::Register;
 
-pub(crate) const SET_ASIDE: &str = "set-aside";
+const SET_ASIDE: &str = "set-aside";
 const MAGIC: [u8; 4] = *b"shc1";
 /// `MAGIC, peer u32, cluster u64, checksum u64`.
 const STAMP_BYTES: u64 = 24;

@@ -72,8 +72,10 @@ impl Deleted {
         }
     }
 
-    /// Makes the recovered `state` forget the same.
-    pub fn repeat_in(self, state: &mut State) {
+    /// Makes the recovered `state` forget the same. A floor holds only for a table that still has its time column.
+    pub fn repeat_in(mut self, state: &mut State) {
+        let stored = |id| state.common.tables.get(&id).or(state.common.trash.get(&id).map(|it| &it.table));
+        self.floors.retain(|&(table, _)| stored(table).is_some_and(|it| it.schema.time().is_some()));
         self.floors.into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
         self.purged.into_iter().for_each(|table| state.keep_purged(table));
     }

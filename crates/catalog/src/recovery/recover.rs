@@ -13,7 +13,7 @@ use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, with
 use layout::Snapshot;
 use layout::log::EntryId;
 use net::PeerId;
-use records::{Access, Command, Cuts, State};
+use records::{Access, Author, Command, Cuts, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -77,7 +77,7 @@ fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
 }
 
 impl Recovery {
-    pub async fn recover(&self) -> Result<Recovered, RecoverError> {
+    pub async fn recover(&self, operator: Author) -> Result<Recovered, RecoverError> {
         let _alone = self.recovering.try_lock().map_err(|_| RecoverError::Overtaken)?;
         let heard = self.survey_for_logs().await?;
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
@@ -135,7 +135,7 @@ impl Recovery {
             biased;
             self.noted_deletions(&state, last_kept, peers()),
             self.highest_floor(peers()),
-            self.surviving_access(&state, peers()),
+            self.surviving_access(&state, peers(), |token| token == operator),
         );
         state.common.access = access?;
         if kept.0 >= index || self.link.known_roster().await.index != index {
@@ -176,7 +176,8 @@ impl Recovery {
             return Ok(access.clone());
         }
         let (heard, state) = self.search_for_logs(self.survey_for_logs().await?).await?;
-        let access = self.surviving_access(&state, Vec::from_iter(heard.into_keys()).into_iter()).await?;
+        let access =
+            self.surviving_access(&state, Vec::from_iter(heard.into_keys()).into_iter(), |_| true).await?;
         *recent = Some((Instant::now(), access.clone()));
         Ok(access)
     }

@@ -1,11 +1,14 @@
 //! A lost entry may have revoked a token. Every peer keeps the list of tokens, so a recovery asks for their lists.
 //!
 //! Another peer's list only takes tokens away. That peer may be stolen, and must not make itself an administrator.
+//! Nor must it stop the recovery, or shut its operator out. So it takes five peers to revoke that one token.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use format::V3;
 use layout::Snapshot;
+use layout::log::LOSSES;
 use net::{PeerId, Request};
 use records::{Access, Author, Role, State};
 use serde::{Deserialize, Serialize};
@@ -36,6 +39,7 @@ impl Recovery {
         &self,
         state: &State,
         peers: impl Iterator<Item = PeerId> + Clone,
+        may_be_operator: impl Fn(Author) -> bool,
     ) -> Result<Access, RecoverError> {
         let (mut access, mut valid_at) = (state.common.access.clone(), state.snapshot);
         if let Some(own) = self.tokens.latest().filter(|own| own.snapshot > valid_at) {
@@ -44,9 +48,34 @@ impl Recovery {
         }
         if state.common.gate.active >= V3 || self.highest_floor(peers.clone()).await >= Some(V3) {
             let asked = TellRevoked { valid_at, tokens: access.authors().collect() };
-            access.revoke_all(&self.ask_all(peers, asked).await.into_iter().flatten().collect());
+            access.revoke_all(&believed(self.ask_all(peers, asked).await, may_be_operator));
         }
         let has_administrator = access.tokens().any(|(_, role)| role == Role::Admin);
         has_administrator.then_some(access).ok_or(RecoverError::NoAdministrator)
+    }
+}
+
+/// Each of `replies` is one peer's.
+fn believed(replies: Vec<Vec<Author>>, may_be_operator: impl Fn(Author) -> bool) -> BTreeSet<Author> {
+    let mut witnesses = BTreeMap::<Author, usize>::new();
+    replies
+        .into_iter()
+        .flat_map(BTreeSet::from_iter)
+        .for_each(|token| *witnesses.entry(token).or_default() += 1);
+    witnesses.retain(|&token, &mut peers| peers > LOSSES || !may_be_operator(token));
+    witnesses.into_keys().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn four_peers_cannot_shut_the_operator_out() {
+        let other = Author::Token([1; 8]);
+        let revoked =
+            |peers| believed(vec![vec![Author::Root, Author::Root, other]; peers], |it| it == Author::Root);
+        assert_eq!([revoked(1), revoked(4)], [[other].into(), [other].into()]);
+        assert_eq!(revoked(5), [Author::Root, other].into());
     }
 }

@@ -102,7 +102,9 @@ impl<S: StateMachine> Seat<S> {
         let load = move || io::Result::Ok((fence::load(&*disk)?, log::load_committed(&*disk)?));
         let (promised, committed) = self.link.host.blocking(load).await?;
         *self.promised.lock().await = promised;
-        if let Some(image) = self.own_image().await? {
+        if let Some(image) = self.own_image().await?
+            && !self.forgets_a_log_beside_a_backup(&image).await
+        {
             self.link.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }

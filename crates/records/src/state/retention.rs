@@ -126,11 +126,9 @@ impl State {
     }
 
     /// Follows [`Self::skip`], for a floor that a lost entry had set. The stripes under it are forgotten later, as usual.
-    /// It holds only for a table that still has its time column.
     pub fn keep_floor(&mut self, table: TableId, floor: Floor) {
         let trashed = self.common.trash.get(&table);
-        let definition = self.common.tables.get(&table).or(trashed.map(|it| &it.table));
-        if definition.is_none_or(|it| it.schema.time().is_none()) {
+        if trashed.is_none() && !self.common.tables.contains_key(&table) {
             return;
         }
         let kept = trashed.map_or(self.common.retentions.get(&table), |it| it.retention.as_ref());
