@@ -8,7 +8,7 @@ import pytest
 
 from cluster import eventually
 from installation import within
-from operator_tools import await_calm, outcome, run
+from operator_tools import outcome, run
 
 ALL, COUNT = range(14), "SELECT count(*) FROM t"
 
