@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::register::Register;
 
-pub(crate) const SET_ASIDE: &str = "set-aside";
+const SET_ASIDE: &str = "set-aside";
 const MAGIC: [u8; 4] = *b"shc1";
 /// `MAGIC, peer u32, cluster u64, checksum u64`.
 const STAMP_BYTES: u64 = 24;
@@ -126,6 +126,10 @@ impl Disk for OwnedDisk {
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         self.disk.list(dir)
+    }
+
+    fn identity(&self, name: &str) -> Option<u64> {
+        self.disk.identity(name)
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
