@@ -261,7 +261,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1001](1001-resumed-load-counts-rows-set-aside.md) | A resumed load counted rows that it had set aside | Fixed |
 | [1002](1002-ignored-new-column.md) | `ignore=*` dropped the values of a column that was just added | Fixed |
 | [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
-| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Fixed |
+| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Partly fixed |
 | [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
 | [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Fixed |
 | [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
@@ -330,11 +330,11 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
 | [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
 | [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Open |
-| [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Open |
+| [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Partly fixed |
 | [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Open |
 | [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
 | [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Open |
-| [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Open |
+| [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Partly fixed |
 | [1102](1102-token-sent-to-a-revoked-peer.md) | Commands send an administrator's token to a revoked peer | Open |
 | [1103](1103-labels-outlast-their-rows.md) | Common strings are on every disk, and outlast their rows | Open |
@@ -363,9 +363,11 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1204](1204-false-stale-sequence.md) | A peer that had missed a change of a table gave a false `stale_sequence` | Fixed |
 | [1205](1205-resume-overwrites-bad-rows.md) | `load --resume --bad-rows FILE` overwrote a file that was not its own | Fixed |
 | [1206](1206-closed-rows-counted-as-stored.md) | A resumed load counted rows as stored that it had set aside for their times | Fixed |
-| [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Fixed |
+| [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Partly fixed |
 | [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
+| [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Fixed |
+| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Partly fixed |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
