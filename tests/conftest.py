@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster
-from disks import in_memory
+from disks import in_memory, may_mount
 
 failures = []
 
@@ -59,5 +59,5 @@ def start_cluster(binary, tmp_path_factory):
 @pytest.fixture
 def start_in_memory(binary, tmp_path):
     """As `start_cluster`, for tens of thousands of fragments, whose syncs would take all of the one disk. `tmp_path` is in memory too."""
-    with in_memory(tmp_path), contextlib.ExitStack() as stack:
+    with in_memory(tmp_path) if may_mount() else contextlib.nullcontext(), contextlib.ExitStack() as stack:
         yield lambda **options: stack.enter_context(running(binary, tmp_path / "cluster", **options))

@@ -12,6 +12,7 @@ from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
 OLD, NEW = 2, 3
+NEW_FILE = "scrub/bookmark"
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
 NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
                 if not (SHAPES / "released/messages" / file.name).exists()]
@@ -55,6 +56,7 @@ def expect_only_released_messages(n: Nemesis) -> None:
     before = {name: metric(n, name) for name in NEW_MESSAGES}
     n.must_serve()
     n.expect(ONE_BY_ONE, "the new messages that are sent", [name for name in NEW_MESSAGES if metric(n, name) - before[name]], [])
+    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILE}")], [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -108,6 +110,7 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
     n.must_serve()
+    n.expect(ONE_BY_ONE, "a new message is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, "has finalized version 3")
     for is_old_disk in (True, False):

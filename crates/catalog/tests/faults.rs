@@ -250,15 +250,21 @@ async fn lost_snapshot(cluster: &Cluster) -> Option<layout::Snapshot> {
 }
 
 /// Too many losses: a commit is on nine disks, eight go back, and the leader, who has the ninth, is frozen while
-/// the rest go on. So is `onlooker`, who has seen the commit. Returns the leader and the commit.
-async fn lose_a_commit(cluster: &mut Cluster, onlooker: Option<u32>) -> (u32, layout::Snapshot) {
+/// the rest go on. So is `onlooker`, who has seen the commit. Returns the leader and the commit,
+/// which `later` more follow.
+async fn lose_a_commit(
+    cluster: &mut Cluster,
+    onlooker: Option<u32>,
+    later: usize,
+) -> (u32, layout::Snapshot) {
     let voters = cluster.voters().await;
     let (witness, forgetful, laggards) = (voters[0], &voters[1..9], &voters[9..]);
     cluster.kill(laggards.to_vec());
     let old: Vec<_> = forgetful.iter().flat_map(|&id| files(cluster, id)).collect();
     let acknowledged = append(cluster).await;
-    // A leader replies before its disk has the word that the entry is committed. That word is synced with the next entry.
-    append(cluster).await;
+    for _ in 0..later {
+        append(cluster).await;
+    }
     if let Some(onlooker) = onlooker {
         assert!(!voters.contains(&onlooker));
         assert!(eventually(async || cluster.peer(onlooker).count().await.ok()).await.0 >= acknowledged);
@@ -277,7 +283,8 @@ async fn lose_a_commit(cluster: &mut Cluster, onlooker: Option<u32>) -> (u32, la
 #[tokio::test]
 async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
     let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
-    let (witness, acknowledged) = lose_a_commit(&mut cluster, None).await;
+    // A leader replies before its disk has the word that the entry is committed. That word is synced with the next entry.
+    let (witness, acknowledged) = lose_a_commit(&mut cluster, None, 1).await;
     cluster.kill([witness]);
     cluster.robust().await;
     cluster.launch([witness]);
@@ -287,7 +294,7 @@ async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
 #[tokio::test]
 async fn a_voter_that_wakes_too_late_to_save_a_commit_raises_the_alarm() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
-    let (_, acknowledged) = lose_a_commit(&mut cluster, None).await;
+    let (_, acknowledged) = lose_a_commit(&mut cluster, None, 0).await;
     cluster.thaw();
     assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
     cluster.robust().await;
@@ -296,7 +303,7 @@ async fn a_voter_that_wakes_too_late_to_save_a_commit_raises_the_alarm() {
 #[tokio::test]
 async fn a_lost_commit_that_only_a_view_still_has_raises_the_alarm() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
-    let (witness, acknowledged) = lose_a_commit(&mut cluster, Some(PEERS - 1)).await;
+    let (witness, acknowledged) = lose_a_commit(&mut cluster, Some(PEERS - 1), 0).await;
     cluster.kill([witness]);
     cluster.thaw();
     assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
