@@ -6,6 +6,9 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 ## Bugs
 
 - [Every bug, and its state](bugs/README.md)
+- [Leads that testers followed](leads.md)
+- [Freeing rows in one place](freeing-rows.md)
+- [One reading for a file](one-reading-for-a-file.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the trash, salvage and the other fixes cost](costs-of-the-trash-and-salvage.md)
 
