@@ -45,11 +45,6 @@ def copy_out(cluster, folder, peers):
         subprocess.run(["cp", "-a", cluster.peers[peer]["dir"], folder / f"p{peer}"], check=True)
 
 
-def hide_the_copy(directory):
-    """Its peer then cannot tell that it is a copy, as if a snapshot of the whole disk had been rolled back."""
-    shutil.rmtree(f"{directory}/starts")
-
-
 def put_back(cluster, folder, peers):
     for peer in peers:
         shutil.rmtree(cluster.peers[peer]["dir"])

@@ -9,7 +9,6 @@ import pytest
 from cluster import PATIENCE, eventually
 from installation import within
 from known_issues import open_bug
-from operator_tools import hide_the_copy
 from test_late_voter_after_a_restore import ROWS
 
 EVERYONE = range(16)
@@ -37,7 +36,7 @@ def with_lasting_voters(cluster):
 class Restore:
     """The late peer had no vote at the backup. If `votes`, it got one afterwards."""
 
-    def __init__(self, start_cluster, copies, votes, lost=100, made=1, is_noticed=False):
+    def __init__(self, start_cluster, copies, votes, lost=100, made=1):
         cluster = self.cluster = with_lasting_voters(start_cluster(peers=16, flags=["--grace-seconds", 900]))
         voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "the status")["catalog"]["voters"]}
         eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (k VARCHAR, g BIGINT, v BIGINT)"), "the table")
@@ -45,8 +44,6 @@ class Restore:
         cluster.kill(*EVERYONE)
         for peer in EVERYONE:
             shutil.copytree(self.directory(peer), copies / str(peer))
-            if not is_noticed:
-                hide_the_copy(copies / str(peer))
         # Each start takes an election, so the history that is lost has the higher term.
         for _ in range(2):
             cluster.restart(*EVERYONE)
@@ -107,18 +104,6 @@ def test_a_peer_that_knew_later_voters_joins_the_cluster_and_reports_the_loss(st
     assert restore.counts() == {10 * made + 10}
 
 
-@pytest.mark.parametrize("votes", [False, True], ids=["no_voter", "a_new_voter"])
-def test_it_stops_nothing_in_a_blackout_once_the_restored_log_has_leapt(start_cluster, tmp_path, votes):
-    restore = Restore(start_cluster, tmp_path, votes, is_noticed=True)
-    cluster, first, before = restore.cluster, [*restore.voters[:8], restore.late], restore.roster(restore.late)
-    cluster.kill(*restore.restored)
-    cluster.restart(*first, wait=False)
-    eventually(lambda: restore.roster(restore.late) != before, "the late peer to hear of the voters")
-    cluster.restart(*cluster.dead)
-    cluster.deliver("t", ROWS, peer=restore.late)
-    assert restore.counts() == {20}
-
-
 @open_bug(334)
 def test_it_does_not_stop_the_cluster_in_a_blackout_either(start_cluster, tmp_path):
     restore = Restore(start_cluster, tmp_path, votes=False)
@@ -147,7 +132,7 @@ def test_recover_keeps_the_history_of_the_living_voters_against_five_late_ones(s
     first = sorted(voters())
     cluster.kill(*everyone)
     for peer in everyone:
-        hide_the_copy(shutil.copytree(directory(peer), tmp_path / str(peer)))
+        shutil.copytree(directory(peer), tmp_path / str(peer))
     cluster.restart(*everyone)
     for _ in range(100):
         cluster.deliver("t", ROWS)

@@ -10,4 +10,4 @@
 
 **What is left.** A stripe that was folded before the upgrade to version 3 was finalized keeps a short name, so a disk from a history that a restore abandoned can pass for it. **Meanwhile.** Empty the directory of every peer that a restore leaves out, and discard later backups.
 
-**Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`. The test of what is left runs only if `SHARDCOUNT_VERSION_2` names the binary of 5a180357.
+**Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

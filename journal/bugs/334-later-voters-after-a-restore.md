@@ -21,9 +21,7 @@ A list from a later `recover` is never held back or forgotten. It overrules vote
 
 An entry of the voters' own would not do as proof, whatever its term or index. Voters commit elections and joins without the arbiters. And a list does not say which entries came before it.
 
-**Since version 3** [a restored log leaps](../restores.md) beyond every later list. A late peer that never voted then just joins, and raises no alarm. All else here is about a restore that goes unnoticed.
-
-**What is left.** A peer that was left out of a restore can stop the cluster, if it starts together with the others, if `recover` was run since the backup, or if their whole disks were rolled back. **Meanwhile.** Empty its directory before it starts. Afterwards, do that and run `recover`.
+**What is left.** A peer that was left out of a restore can stop the cluster. **Meanwhile.** Empty its directory before it starts. Afterwards, do that and run `recover`.
 
 That happens:
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
-from operator_tools import await_calm, copy_out, hide_the_copy, outcome, put_back, run
+from operator_tools import await_calm, copy_out, outcome, put_back, run
 from recovery.lost_end import voters_now
 
 ALL, TOTALS = range(14), "SELECT count(*), max(b) FROM t"
@@ -69,7 +69,6 @@ def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_pat
     copy_out(cluster, tmp_path / "later", ALL)
     put_back(cluster, tmp_path / "backup", ALL)
     for peer in ALL:
-        hide_the_copy(cluster.peers[peer]["dir"])
         shutil.copytree(tmp_path / f"later/p{peer}/fragments", Path(cluster.peers[peer]["dir"], "fragments"), dirs_exist_ok=True)
     cluster.restart(*ALL)
 

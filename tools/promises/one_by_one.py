@@ -110,7 +110,7 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
     n.must_serve()
-    n.expect(ONE_BY_ONE, "a new message is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
+    n.expect(ONE_BY_ONE, "a new message, such as that for a refused append, is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, "has finalized version 3")
     for is_old_disk in (True, False):

@@ -23,7 +23,6 @@ use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
-use crate::restore::Restore;
 use crate::routes::Routes;
 use crate::steward::{Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
@@ -84,9 +83,7 @@ impl Catalog {
             routes: routes.clone(),
             outbox: outbox.clone(),
         });
-        let restore = Arc::new(Restore::open(link.clone()).await);
         let steward = Arc::new(Steward {
-            restore: restore.clone(),
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),
@@ -134,7 +131,6 @@ impl Catalog {
         routes.start();
         outbox.start(proposals);
         courier.start();
-        restore.start(outbox.clone());
         joiner.start();
         reader.start();
         link.spawn(tokens.clone().keep());

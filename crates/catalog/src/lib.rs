@@ -26,7 +26,6 @@ mod latest;
 mod machine;
 mod propose;
 mod recovery;
-mod restore;
 mod routes;
 mod shared_reads;
 mod steward;

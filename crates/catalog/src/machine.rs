@@ -72,14 +72,6 @@ impl StateMachine for Replicated {
         &self.common.lost
     }
 
-    fn leaps_to(&self) -> Option<Snapshot> {
-        self.0.leaps_to()
-    }
-
-    fn leap(&mut self) {
-        self.0.leap();
-    }
-
     fn rewrite_period(&self) -> Duration {
         Duration::from_millis(self.settings.rewrite_ms)
     }

@@ -42,12 +42,6 @@ pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sy
     /// The snapshots that each recovery passed over, oldest first.
     fn given_up(&self) -> &[Range<Snapshot>];
 
-    /// Where the log goes on, if an entry has ended it. Later entries change nothing.
-    fn leaps_to(&self) -> Option<Snapshot>;
-
-    /// Becomes the state as of [`Self::leaps_to`].
-    fn leap(&mut self);
-
     /// How often a voter writes its files anew, so that rot in them does not last.
     fn rewrite_period(&self) -> Duration;
 
@@ -101,12 +95,6 @@ impl StateMachine for Tape {
     fn given_up(&self) -> &[Range<Snapshot>] {
         &[]
     }
-
-    fn leaps_to(&self) -> Option<Snapshot> {
-        None
-    }
-
-    fn leap(&mut self) {}
 
     fn rewrite_period(&self) -> Duration {
         Duration::MAX

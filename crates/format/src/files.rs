@@ -18,8 +18,6 @@ use crate::{Kind, Undecodable, encode, encode_after, record, v22};
 const DIRECTORY: &str = "catalog";
 /// The one file that is kept beside the fragments, so that it outlasts the loss of the directory.
 pub const RECOVERY_NOTE: &str = "recovery/note";
-/// Says by being there that the directory is a copy, and that the catalog has not changed since. An operator may make it too.
-pub const RESTORED: &str = "restored";
 /// Of a file that is read in one piece.
 const MOST_BYTES: u64 = 1 << 31;
 pub const CHUNK_BYTES: usize = 256 << 10;

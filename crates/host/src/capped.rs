@@ -143,10 +143,6 @@ impl Disk for CappedDisk {
         self.disk.list(dir)
     }
 
-    fn identity(&self, name: &str) -> Option<u64> {
-        self.disk.identity(name)
-    }
-
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         self.disk.sync_dir(dir)
     }

@@ -33,10 +33,6 @@ pub trait Disk: Send + Sync + 'static {
     fn version(&self, _name: &str) -> Option<Version> {
         None
     }
-    /// It outlasts a restart, and no copy of the file has it. `None` if the disk cannot tell.
-    fn identity(&self, _name: &str) -> Option<u64> {
-        None
-    }
 }
 
 /// It is another after any write, replacement or change of rights, whoever made that.
@@ -151,12 +147,6 @@ impl Disk for LocalDisk {
         let inodes = u64::from(stats.files_available());
         // A file system with no limit on its files counts none.
         Ok(if stats.files() > 0 && inodes < FEW_INODES { bytes.min(inodes << 20) } else { bytes })
-    }
-
-    /// Not the inode's number, which some file systems make up at each mount.
-    fn identity(&self, name: &str) -> Option<u64> {
-        let inode = fs::metadata(self.root.join(name)).ok()?;
-        Some(xxh3_64([inode.ctime(), inode.ctime_nsec()].map(i64::to_le_bytes).as_flattened()))
     }
 
     fn version(&self, name: &str) -> Option<Version> {

@@ -122,10 +122,6 @@ impl Disk for Watched<dyn Disk> {
         self.0.list(dir)
     }
 
-    fn identity(&self, name: &str) -> Option<u64> {
-        self.0.identity(name)
-    }
-
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         self.0.sync_dir(dir)
     }

@@ -286,11 +286,6 @@ pub enum Command {
         /// The stripe's count of moves, from before the peer was asked.
         moves: u32,
     },
-    /// Ends a log that was restored as of `kept`. It goes on at `resumed`.
-    Leap {
-        kept: Snapshot,
-        resumed: Snapshot,
-    },
 }
 
 /// A change whose request does not say when it was sent.

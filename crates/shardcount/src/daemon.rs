@@ -12,7 +12,6 @@ use anyhow::{Context, ensure};
 use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::{Founding, Peer};
-use store::{OwnedDisk, Owner};
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator;
@@ -130,15 +129,7 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
-    let disk =
-        OwnedDisk::new(host.disk().clone(), Owner { cluster: file.peer.cluster, peer: file.peer.id.0 });
-    store::mark_if_copied(&disk);
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
-    // Only now, since a peer that refuses its files changes none.
-    let id = host.random();
-    if let Err(error) = host.blocking(move || store::note_start(&disk, id)).await {
-        tracing::warn!(%error, "cannot note this start, so a restore may go unnoticed");
-    }
     // Caught before the ports open, so that no record is taken and then lost to the signal.
     let (signals, listens, ports) = (StopSignals::catch()?, !file.listeners.is_empty(), Ports::default());
     let listeners = collector::start(file.listeners, &peer).await?;

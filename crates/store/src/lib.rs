@@ -26,7 +26,6 @@ mod sealed;
 mod segment;
 mod spent;
 mod staging;
-mod starts;
 mod strays;
 mod verify;
 mod whole;
@@ -52,7 +51,6 @@ pub use owned::{OwnedDisk, Owner};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
-pub use starts::{mark_if_copied, note_start};
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;

@@ -62,13 +62,9 @@ pub struct OwnedDisk {
 }
 
 impl OwnedDisk {
-    pub fn new(disk: Arc<dyn Disk>, owner: Owner) -> OwnedDisk {
-        OwnedDisk { disk, owner }
-    }
-
     /// Moves others' files to `set-aside/OWNER/`. They are never deleted, since their owner may need them. It blocks.
     pub fn claim(disk: Arc<dyn Disk>, owner: Owner) -> io::Result<OwnedDisk> {
-        let (owned, mut moved) = (OwnedDisk::new(disk, owner), BTreeMap::<Owner, usize>::new());
+        let (owned, mut moved) = (OwnedDisk { disk, owner }, BTreeMap::<Owner, usize>::new());
         let register = Register::load(&owned);
         for name in owned.names()?.into_iter().filter(|name| !register.knows(&owned, name)) {
             if let Ok(Some(other)) = owned.disk.open(&name).and_then(|file| owned.other_owner(&*file)) {
@@ -126,10 +122,6 @@ impl Disk for OwnedDisk {
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         self.disk.list(dir)
-    }
-
-    fn identity(&self, name: &str) -> Option<u64> {
-        self.disk.identity(name)
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::{Checkpoint, MemberChange, Progress, Seating};
+use consensus::{Checkpoint, MemberChange, Owner, Progress, Seating};
 use net::{PeerId, timing};
 use records::WIDTH;
 use records::panel::Panel;
@@ -98,7 +98,7 @@ impl Steward {
         if waiting == 0 {
             return;
         }
-        if due && self.may_change(voter).await {
+        if due && self.may_decide(voter).await {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
                 let founders = voter.replica.read(|state| state.waiting.clone());
@@ -116,7 +116,7 @@ impl Steward {
         let seated = match voter.seating()? {
             Seating::Settled(seated) => seated,
             Seating::ChangingTo(voters) => {
-                self.may_change(voter).await.then_some(())?;
+                self.may_decide(voter).await.then_some(())?;
                 return voter.change_members(MemberChange::SetVoters(voters)).await;
             }
         };
@@ -137,7 +137,7 @@ impl Steward {
             Some(MemberChange::SetAddress(peer.id, peer.address.clone()))
         });
         if let Some(change) = moved {
-            self.may_change(voter).await.then_some(())?;
+            self.may_decide(voter).await.then_some(())?;
             return voter.change_members(change).await;
         }
         // The stretch comes and goes within a second. It must not dismiss a learner, since every peer saves every roster.
@@ -155,7 +155,7 @@ impl Steward {
             !self.link.net.health(peer.id).is_silent()
                 && (peer.is_willing() || !term.dismissed.contains_key(&peer.id))
         })?;
-        self.may_change(voter).await.then_some(())?;
+        self.may_decide(voter).await.then_some(())?;
         tracing::info!(?step, "changing the catalog's voters");
         let change = match step {
             Step::HandOver(heir) => MemberChange::HandOver(heir),

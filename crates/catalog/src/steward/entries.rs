@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::FEWEST_VOTERS;
+use consensus::{FEWEST_VOTERS, Owner};
 use flow::Batching;
 use layout::Snapshot;
 use net::timing;
@@ -104,7 +104,7 @@ impl Steward {
         let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));
         let mut wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
         let takes_all =
-            !is_short && (wanted.iter().all(|it| goes_ahead(&it.proposal)) || self.may_change(voter).await);
+            !is_short && (wanted.iter().all(|it| goes_ahead(&it.proposal)) || self.may_decide(voter).await);
         wanted.retain(|it| takes_all || is_join(&it.proposal));
         wanted.sort_by_cached_key(|it| match it.proposal.command {
             Command::Holds { stripe, peer, .. } => Some((stripe, peer)),

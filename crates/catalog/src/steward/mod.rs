@@ -14,7 +14,6 @@ pub(crate) use self::choice::are_needlessly_crowded;
 use crate::arbiters::Arbiters;
 use crate::machine::{Replicated, Voter};
 use crate::propose::Outbox;
-use crate::restore::Restore;
 use crate::routes::Routes;
 
 /// The owner of the catalog's log.
@@ -23,13 +22,6 @@ pub(crate) struct Steward {
     pub routes: Arc<Routes>,
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
-    pub restore: Arc<Restore>,
-}
-
-impl Steward {
-    async fn may_change(&self, voter: &Voter) -> bool {
-        self.may_decide(voter).await && self.restore.allows_changes(voter).await
-    }
 }
 
 impl Owner<Replicated> for Steward {
@@ -37,7 +29,6 @@ impl Owner<Replicated> for Steward {
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
         voter.spawn(self.clone().tend(voter.clone()));
         self.arbiters.seated(voter);
-        self.restore.seated(voter);
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {

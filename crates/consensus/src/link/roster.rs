@@ -71,12 +71,6 @@ pub(super) fn forget_if_outlived(disk: &dyn Disk) -> io::Result<()> {
 }
 
 impl Link {
-    /// Whether this peer's directory is marked as a copy.
-    pub async fn is_restored(&self) -> bool {
-        let disk = self.host.disk().clone();
-        self.host.blocking(move || disk.open(files::RESTORED).is_ok()).await
-    }
-
     pub fn rosters(&self) -> watch::Receiver<Option<Arc<Roster>>> {
         self.roster.subscribe()
     }

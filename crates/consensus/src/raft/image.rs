@@ -18,7 +18,7 @@ use super::ids::{entry_id, id_after, leader_of, log_id};
 use super::ledger::Ledger;
 use super::saved::Saved;
 use super::stored::{CHECKPOINT, LOG, PATCH};
-use super::{Entry, LeaderId, LogId, Membership, Vote, log};
+use super::{Entry, LogId, Membership, Vote, log};
 use crate::{Roster, StateMachine};
 
 /// What a process knows of the voter's files, from one start of Raft to the next.
@@ -88,18 +88,6 @@ impl<S: StateMachine> Checkpoint<S> {
         self.term_ends.advance(self.id(), id);
         (self.last, self.process) = (log_id(id), id.process);
         Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
-    }
-
-    /// What follows a log that an entry has ended. Every voter comes to the same, so to Raft it is a checkpoint of committed entries.
-    /// Their leader is no peer, and its term is as high as the index, as after a recovery.
-    pub(crate) fn after_leap(mut self) -> Option<Checkpoint<S>> {
-        let Snapshot(index) = self.state.leaps_to()?;
-        let (ended, last) = (self.id(), LogId::new(LeaderId { term: index, node_id: u32::MAX }, index));
-        (self.last, self.process) = (last, Process::default());
-        self.term_ends.advance(ended, self.id());
-        self.membership = Membership::new(Some(last), self.membership.membership().clone());
-        self.state.leap();
-        Some(self)
     }
 
     /// Whether `entry` is surely not among those that led here. `None` if it may be yet to come.

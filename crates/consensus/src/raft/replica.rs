@@ -44,11 +44,6 @@ impl<S: StateMachine> Replica<S> {
         let _ = self.snapshot.subscribe().wait_for(|&applied| applied >= snapshot).await;
     }
 
-    pub(crate) async fn log_ended(&self) {
-        let mut applied = self.snapshot.subscribe();
-        while self.read(S::leaps_to).is_none() && applied.changed().await.is_ok() {}
-    }
-
     /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
     pub(crate) fn has_lost(&self, entry: EntryId) -> bool {
         let (checkpoint, _) = &*self.applied.lock();

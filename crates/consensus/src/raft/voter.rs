@@ -49,8 +49,6 @@ pub struct Voter<S: StateMachine> {
     pub(crate) told: Mutex<Option<EntryId>>,
     /// Held while it answers a request for its vote.
     pub(crate) voting: tokio::sync::Mutex<()>,
-    /// Shared by the writes under way, so that none follows the one that ends the log.
-    writing: tokio::sync::RwLock<()>,
     pub(crate) stop: CancellationToken,
 }
 
@@ -103,7 +101,6 @@ impl<S: StateMachine> Voter<S> {
             machine,
             told: Mutex::default(),
             voting: tokio::sync::Mutex::default(),
-            writing: tokio::sync::RwLock::default(),
             stop,
         });
         voter.spawn(voter.clone().hold_elections());
@@ -195,31 +192,6 @@ impl<S: StateMachine> Voter<S> {
         limit: Duration,
         proposals: &[S::Proposal],
     ) -> Option<(EntryId, Vec<S::Receipt>)> {
-        let _writing = self.writing.try_read().ok()?;
-        self.write_unless_ended(limit, proposals).await
-    }
-
-    /// Commits the proposal that [ends the log](StateMachine::leaps_to). If it cannot tell whether it has, it leaves Raft.
-    pub async fn write_last(&self, proposal: S::Proposal) {
-        let _alone = self.writing.write().await;
-        let unsure = self.stop.clone().drop_guard();
-        if self.write_unless_ended(timing::DECISION, &[proposal]).await.is_some() || self.has_ended() {
-            unsure.disarm();
-        }
-    }
-
-    fn has_ended(&self) -> bool {
-        self.replica.read(S::leaps_to).is_some()
-    }
-
-    async fn write_unless_ended(
-        &self,
-        limit: Duration,
-        proposals: &[S::Proposal],
-    ) -> Option<(EntryId, Vec<S::Receipt>)> {
-        if self.has_ended() || self.stop.is_cancelled() {
-            return None;
-        }
         let process = self.link.process;
         let written = self
             .link

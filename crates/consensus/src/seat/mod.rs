@@ -18,7 +18,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use layout::Snapshot;
 use layout::log::EntryId;
 use net::PeerId;
@@ -37,8 +36,6 @@ use crate::raft::{LeaderId, log, room};
 use crate::{Backoff, Checkpoint, Image, Ledger, Link, LogId, RETRY, StateMachine, Voter};
 
 const WARN_EVERY: Duration = Duration::from_secs(3);
-/// A few heartbeats, which tell the followers that the log's last entry is committed.
-const LAST_NOTICE: Duration = Duration::from_millis(400);
 const AFTER_DISK_ERROR: Duration = Duration::from_secs(2);
 
 /// What a log leaves to the service that runs it.
@@ -102,9 +99,7 @@ impl<S: StateMachine> Seat<S> {
         let load = move || io::Result::Ok((fence::load(&*disk)?, log::load_committed(&*disk)?));
         let (promised, committed) = self.link.host.blocking(load).await?;
         *self.promised.lock().await = promised;
-        if let Some(image) = self.own_image().await?
-            && !self.forgets_a_log_beside_a_backup(&image).await
-        {
+        if let Some(image) = self.own_image().await? {
             self.link.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
@@ -191,19 +186,13 @@ impl<S: StateMachine> Seat<S> {
             tokio::select! {
                 () = self.sit(&voter, permit.barrier) => {}
                 image = orders.recv() => ordered = image,
-                () = voter.replica.log_ended().then(|()| sleep(LAST_NOTICE)) => {}
             }
             voter.end().await;
             *self.stored.lock() = Some(voter.ledger());
             self.ready.send_replace(false);
             self.link.host.memory().set_standing(0);
             self.voter.send_replace(None);
-            match voter.replica.checkpoint().after_leap() {
-                Some(next) => {
-                    ordered = ordered.or(Some(Image::new(Some(voter.ledger().vote), next, Vec::new())))
-                }
-                None => self.check_commit(&voter.image(), voter.log.committed()),
-            }
+            self.check_commit(&voter.image(), voter.log.committed());
             if !self.is_member() {
                 let disk = self.link.host.disk().clone();
                 self.link.host.blocking(move || room::give_up(&*disk)).await;

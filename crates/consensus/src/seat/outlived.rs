@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use super::{Owner, Seat};
 use crate::link::{is_later_in_one_catalog, note_outlived};
-use crate::{Image, RETRY, StateMachine};
+use crate::{RETRY, StateMachine};
 
 /// Time for an election, and less than voters wait for one that is silent.
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
@@ -52,24 +52,6 @@ impl<S: StateMachine> Seat<S> {
             return;
         }
         self.raise_alarm_at(index);
-        self.forget(index).await;
-    }
-
-    /// A backup that was copied over the directory brings its roster. If the peer had no vote then, a later log is still there.
-    pub(super) async fn forgets_a_log_beside_a_backup(&self, image: &Image<S>) -> bool {
-        let index = image.checkpoint.roster().index;
-        let is_later =
-            self.link.roster().is_some_and(|saved| saved.index < index) && self.link.is_restored().await;
-        if is_later {
-            tracing::warn!(
-                "the catalog's log is later than the backup that was copied over it, and is deleted"
-            );
-            self.forget(index).await;
-        }
-        is_later
-    }
-
-    async fn forget(&self, index: u64) {
         let disk = self.link.host.disk().clone();
         match self.link.host.blocking(move || note_outlived(&*disk, index)).await {
             Ok(()) => self.config.start_afresh.cancel(),

@@ -138,9 +138,6 @@ impl State {
     }
 
     fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Receipt {
-        if self.leaps_to().is_some() {
-            return (self.snapshot, None);
-        }
         let remembered = matches!(
             command,
             Command::Commit(_)
@@ -251,7 +248,6 @@ impl State {
             Command::EndDrain { peer, silent } => self.end_drain(peer, &silent),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
-            Command::Leap { kept, resumed } => self.end_log(kept, resumed),
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
             Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {

@@ -21,15 +21,6 @@ use crate::{CellId, Cuts, Outcome, Panels, Refusal, Salvage, Stripe, Target};
 /// More moves than one stripe can have had in the lost entries.
 pub(super) const MOVES_GAP: u32 = 1 << 16;
 
-/// More ids than an abandoned history has given out within hours, and than all those that a recovery gives up.
-const IDS_AFTER_A_RESTORE: u64 = 1 << 30;
-const IDS_AFTER_A_RECOVERY: u64 = 1 << 35;
-
-/// A restore leaps by the microsecond, and there are too few ids for that. Beyond `most` they leap by 122 a second.
-fn ids_in(gap: u64, most: u64) -> u64 {
-    gap.min(most + (gap >> 13))
-}
-
 impl Stripe {
     /// As it was at the snapshot `cut`, if it has grown since and that is known. Its summary still covers the later appends.
     fn cut_back(&self, cut: Snapshot, cuts: &Cuts) -> Option<Stripe> {
@@ -78,7 +69,7 @@ impl State {
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
         }
         let mut serials = earlier.map_or_else(Vec::new, |salvage| salvage.serials);
-        serials.push(self.serial + 1..self.serial + ids_in(gap, IDS_AFTER_A_RECOVERY) + 1);
+        serials.push(self.serial + 1..self.serial + gap + 1);
         self.skip(gap);
         self.hold_after_recovery();
         self.common.cuts.push(kept);
@@ -153,34 +144,12 @@ impl State {
         self.changes.clear();
     }
 
-    pub(super) fn end_log(&mut self, kept: Snapshot, resumed: Snapshot) -> Decision {
-        let kept = kept.max(self.view(CellId(0)).all_defined_since()).min(self.snapshot);
-        self.common.lost.push(Snapshot(kept.0 + 1)..resumed);
-        Ok(Outcome::Done)
-    }
-
-    /// Where the log goes on, if it has been ended by a [`crate::Command::Leap`].
-    pub fn leaps_to(&self) -> Option<Snapshot> {
-        self.common.lost.last().map(|lost| lost.end).filter(|&resumed| resumed > self.snapshot)
-    }
-
-    pub fn leap(&mut self) {
-        if let Some(resumed) = self.leaps_to() {
-            self.resume_at(resumed, IDS_AFTER_A_RESTORE);
-        }
-    }
-
     /// Passes over `gap` snapshots and ids. No view can follow this change by change: each is sent anew.
     pub fn skip(&mut self, gap: u64) {
         let resumed = Snapshot(self.snapshot.0 + gap);
-        let unmade = self.leaps_to().and_then(|_| self.common.lost.pop());
-        self.common.lost.push(unmade.map_or(Snapshot(self.snapshot.0 + 1), |leap| leap.start)..resumed);
-        self.resume_at(resumed, IDS_AFTER_A_RECOVERY);
-    }
-
-    fn resume_at(&mut self, resumed: Snapshot, most_ids: u64) {
-        self.serial += ids_in(resumed.0 - self.snapshot.0, most_ids);
+        self.common.lost.push(Snapshot(self.snapshot.0 + 1)..resumed);
         self.snapshot = resumed;
+        self.serial += gap;
         self.recent.forget_up_to(resumed);
         // A view that a lost entry made may have been read at the kept snapshots.
         self.freed_names.forget_up_to(resumed);
