@@ -5,6 +5,7 @@
 **Cause.** A small body is read by the table that its peer last heard of, and the catalog is asked only if that fails. With `*` an unknown name is no failure.
 
 **Fix.** Such an append reads the catalog first, as large ones do.
+An independent tester showed the same mistake in listeners, on a peer that had been paused. They now read the latest snapshot for each batch.
 
 **Cost.** One read of the catalog for each append with `ignore=*`. It was not timed.
 

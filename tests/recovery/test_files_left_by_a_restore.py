@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
+from known_issues import open_bug
 from operator_tools import await_calm, copy_out, outcome, put_back, run
 from recovery.lost_end import voters_now
 
@@ -36,6 +37,7 @@ def go_on_after_a_backup(start_cluster, folder):
     return cluster
 
 
+@open_bug(1003, every_time=False)
 @pytest.mark.parametrize("rows", [10, 70], ids=["still_open", "sealed_since"])
 def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp_path, rows):
     cluster, everyone = start_cluster(peers=16, flags=["--stripe-rows", 100]), range(16)

@@ -13,7 +13,8 @@ ALL, COUNT = range(14), "SELECT count(*), count(DISTINCT n) FROM t"
 lines = lambda first, end: "".join(f"{n},1\n" for n in range(first, end))
 
 
-@pytest.mark.parametrize("restored", [pytest.param(True, id="restored", marks=open_bug(1210, every_time=False)), pytest.param(False, id="control-only-restarted")])
+@pytest.mark.parametrize("restored", [pytest.param(True, id="restored", marks=open_bug(1210, every_time=False)),
+                                      pytest.param(False, id="control-only-restarted")])
 def test_a_resumed_load_has_every_row(start_cluster, tmp_path, restored):
     cluster, file = start_cluster(), tmp_path / "rows.csv"
     cluster.ask("CREATE TABLE t (n BIGINT, one INT)")

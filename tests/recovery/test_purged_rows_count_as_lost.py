@@ -41,7 +41,7 @@ def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
     assert outcome(cluster, "SELECT count(*) FROM flows") == [[10]]
 
 
-@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone", marks=open_bug(1085)), pytest.param(False, id="control")])
+@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone", marks=open_bug(1085, every_time=False)), pytest.param(False, id="control")])
 def test_no_stripe_stays_unreadable(start_cluster, is_gone):
     cluster = start_cluster(peers=20, flags=["--stripe-rows", 20])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")

@@ -131,7 +131,7 @@ impl Producer {
     async fn table(&self) -> Arc<Table> {
         let mut pause = pauses();
         loop {
-            match self.peer.table(&self.table).await {
+            match self.peer.table_now(&self.table).await {
                 Ok(table) => return table,
                 Err(error) => self.warn(&error),
             }

@@ -46,6 +46,7 @@ pub(super) const ALL: &[Overload] = overloads! {
 /// peers of version 2, whose values must never be mixed with these.
 pub(super) const IN_FULL: &[Overload] = overloads! {
     "power in full"(x: Numeric, y: Numeric) -> Numeric = x.power(&y)?;
+    "exp in full"(x: Numeric) -> Numeric = x.exp()?;
     "ln in full"(x: Numeric) -> Numeric = x.ln()?;
     "log in full"(x: Numeric) -> Numeric = x.log(&10.into())?;
     "log10 in full"(x: Numeric) -> Numeric = x.log(&10.into())?;

@@ -94,8 +94,12 @@ impl Numeric {
         fixed.rounded(&quotient.ok_or(Error::DivisionByZero)?, scale)
     }
 
+    /// A result under 1e-28 would take hundreds of places, and so long that a statement over a million groups timed out.
     pub(crate) fn exp(&self) -> Result<Self> {
-        self.exp_of(self.to_double()?, 0, |fixed| fixed.of(self))
+        match self.to_double()? {
+            near @ -700.0..-65.0 => Self::approximately(near.exp()),
+            near => self.exp_of(near, 0, |fixed| fixed.of(self)),
+        }
     }
 
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {

@@ -3,27 +3,32 @@
 //! Nothing shows who wrote that file, and it may hold the only copy of its lines. So it is deleted only once this run has
 //! met each of them again, and is kept under another name until then.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hasher};
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 pub struct Earlier {
-    /// Hashes of the lines that have not been met again.
-    lacking: HashSet<u64>,
-    /// It may have been half written, so a line that begins with it will do.
-    last_line: Vec<u8>,
+    /// Hashes of the lines that have not been met again, with their counts.
+    lacking: HashMap<u64, usize>,
+    /// A last line without its end. It was half written, so a line that begins with it will do.
+    torn_line: Option<Vec<u8>>,
     kept_as: Option<PathBuf>,
 }
 
 impl Earlier {
     pub fn read(path: &Path) -> io::Result<Self> {
-        let mut earlier = Self { lacking: HashSet::new(), last_line: Vec::new(), kept_as: None };
+        let mut earlier = Self { lacking: HashMap::new(), torn_line: None, kept_as: None };
         if path.try_exists()? {
-            for line in BufReader::new(File::open(path)?).split(b'\n') {
-                earlier.last_line = line?;
-                earlier.lacking.insert(hash(&earlier.last_line));
+            let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
+            while file.read_until(b'\n', &mut line)? > 0 {
+                if line.pop_if(|end| *end == b'\n').is_none() {
+                    earlier.torn_line = Some(line.clone());
+                }
+                *earlier.lacking.entry(hash(&line)).or_default() += 1;
+                line.clear();
             }
         }
         Ok(earlier)
@@ -35,9 +40,12 @@ impl Earlier {
         while !self.lacking.is_empty()
             && let Some(line) = lines.next().transpose()?
         {
-            self.lacking.remove(&hash(&line));
-            if line.starts_with(&self.last_line) {
-                self.lacking.remove(&hash(&self.last_line));
+            let torn = self.torn_line.take_if(|torn| line.starts_with(torn) && line != *torn);
+            for met in torn.into_iter().chain([line]) {
+                match self.lacking.entry(hash(&met)) {
+                    Entry::Occupied(count) if *count.get() == 1 => _ = count.remove(),
+                    count => _ = count.and_modify(|count| *count -= 1),
+                }
             }
         }
         Ok(())

@@ -92,7 +92,8 @@ impl Visitor for Writer<'_> {
             let (text, span, name) = (self.text, written.span(), identifier(&name));
             let [start, end] = [span.start, span.end].map(|place| text.len() - from(text, place).len());
             let alias = if alias.is_some() { String::new() } else { format!(" AS {name}") };
-            let subquery = format!("(SELECT {columns} FROM {}){alias}", &text[start..end]);
+            let blank = if text[end..].starts_with(char::is_alphabetic) { " " } else { "" };
+            let subquery = format!("(SELECT {columns} FROM {}){alias}{blank}", &text[start..end]);
             self.edits.push((start, end, subquery));
         }
         ControlFlow::Continue(())
