@@ -44,7 +44,8 @@ def test_an_earlier_file_whose_lines_all_come_again_is_not_kept(cluster, tmp_pat
         bad.write_text("k,v\nx,2\n")
     file.write_text(file.read_text() + more)
     assert "has all" in load(cluster, table, file, "--batch-rows", 1, "--bad-rows", bad, "--resume", name)
-    assert set(tmp_path.iterdir()) == {file, bad}
+    # A half-written row looks just like another load's short one, so its file stays.
+    assert set(tmp_path.iterdir()) == {file, bad} | ({tmp_path / "bad.csv.earlier-1"} if table == "completed" else set())
 
 
 @pytest.mark.parametrize("case", ["shorter_again", "without_the_flag", "control"])

@@ -18,7 +18,7 @@ def test_a_listener_fills_a_column_once_the_alter_is_answered(start_cluster, fau
         if fault == "control_slow_link":
             cluster.drag(PEER, round_trip_ms=1500)
         listener.send(b"<13>before")
-        eventually(lambda: listener.counts()["received"] == sent + 1, "the record to be read")
+        eventually(lambda sent=sent: listener.counts()["received"] == sent + 1, "the record to be read")
         if fault == "short_pause":
             cluster.freeze(PEER)
         time.sleep(1.1 if fault == "short_pause" else 0.6)
