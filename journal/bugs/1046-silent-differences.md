@@ -12,6 +12,6 @@ Not changed, each for its reason:
 
 **Cost.** A statement that underflows fails.
 
-**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
+**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 
 **Tests.** `tests/answers/test_admitted_wrong_answers.py`.
