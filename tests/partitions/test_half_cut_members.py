@@ -1,0 +1,36 @@
+"""Promise 23: appends go on with four of 20 peers half cut, also while their table gets columns and labels."""
+import collections
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from core_tools import attempt, cut, restart_all_apart
+from installation import own_network  # noqa: F401
+from known_issues import open_bug
+
+
+@open_bug(1261, every_time=False)
+def test_appends_go_on(own_network, start_cluster):
+    cluster, dice = start_cluster(peers=20, flags=["--grace-seconds", 3600, "--stripe-rows", 3000]), random.Random(1)
+    restart_all_apart(cluster)
+    cluster.ask("CREATE TABLE t (n INT, s VARCHAR)")
+    bad = dice.sample(range(14), 4)
+    good, log = [p for p in range(20) if p not in bad], []
+    cut(cluster, [(a, b) for a in bad for b in dice.sample(good, 9)])
+    began = time.monotonic()
+
+    def write(peer):
+        n = 0
+        while (at := time.monotonic() - began) < 30:
+            if (n := n + 1) % 20 == 0:
+                attempt(cluster.ask, f"ALTER TABLE t ADD c{peer}_{n} INT", peer=peer)
+            reply = attempt(cluster.append, "t", "n,s\n" + f"{n},l{peer}-{n}\n" * 50, producer=f"w{peer}", sequence=n, peer=peer)
+            log.append((reply, round(at)) if isinstance(reply, str) else "ok")
+            time.sleep(0.1)
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(write, good))
+    print(dict(collections.Counter(log)))
+    assert set(log) == {"ok"}
