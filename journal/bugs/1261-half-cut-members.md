@@ -4,7 +4,7 @@
 
 **Cause.** Read, and not confirmed. A delivery never sends a peer two slots. One that first tries a detour whose spares sit in the slots of sound members has no spares left for the silent ones.
 
-**Fix.** None yet.
+**Fix.** None has been run yet. The one to try: `Delivery::go_round` passes over a troubled group if, with its seats held, `View::detour` would find no way round the peers that are out.
 
 **What is left.** In a small cell with several peers that reach only some of the others, appends can get `too_few_peers`. **Meanwhile.** Send them again to another peer, or stop the peers that are half cut off.
 
