@@ -4,8 +4,6 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from core_tools import attempt, cut, restart_all_apart
 from installation import own_network  # noqa: F401
 from known_issues import open_bug
