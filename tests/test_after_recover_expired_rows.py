@@ -4,6 +4,7 @@ from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from cluster import Refused, eventually, refused
+from known_issues import open_bug
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import copy_logs
 
@@ -127,6 +128,22 @@ def test_so_they_are_if_the_fifth_could_not_be_written_at_first(start_cluster):
     expiry.restart_the_others(keep_notes=5)
     expiry.lapse.recover()
     expiry.check()
+
+
+def count_with_one_note(start_cluster):
+    expiry = Expiry(start_cluster)
+    expiry.restart_the_others(keep_notes=1)
+    expiry.lapse.recover()
+    return [answer.get("rows") or answer["code"] for answer in map(expiry.count, LOSERS)]
+
+
+@open_bug(1085)
+def test_one_peers_note_of_the_floors_is_enough(start_cluster):
+    assert count_with_one_note(start_cluster) == [[[10, 10]]] * len(LOSERS)
+
+
+def test_with_one_note_no_answer_is_wrong(start_cluster):
+    assert all(outcome in ([[10, 10]], "range_unavailable") for outcome in count_with_one_note(start_cluster))
 
 
 def test_a_new_time_column_has_no_floor_of_one_that_was_given_up(start_cluster):

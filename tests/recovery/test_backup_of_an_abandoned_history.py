@@ -2,6 +2,7 @@
 
 There are backups of Monday and of Tuesday. The cluster goes back to Monday's, and works on.
 Each test takes about two minutes. With 1,500 stripes, about one run in 130 misses the fault.
+The last needs the binary of commit 5a180357. SHARDCOUNT_VERSION_2 names it.
 """
 import concurrent.futures
 import os

@@ -41,7 +41,7 @@ def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
     assert outcome(cluster, "SELECT count(*) FROM flows") == [[10]]
 
 
-@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone", marks=open_bug(1085)), pytest.param(False, id="control")])
+@pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone"), pytest.param(False, id="control")])
 def test_no_stripe_stays_unreadable(start_cluster, is_gone):
     cluster = start_cluster(peers=20, flags=["--stripe-rows", 20])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")
@@ -62,3 +62,19 @@ def test_no_stripe_stays_unreadable(start_cluster, is_gone):
     is_readable = within(20, lambda: not cluster.status()["stripes"]["unreadable"])
     is_drained = within(20, lambda: cluster.request(f"/v1/peers/p{end.others[-1]}/drain", "") == {"groups": 0, "stripes": 0, "votes": False})
     assert (is_readable, is_drained) == (True, True)
+
+
+@open_bug(1085)
+def test_nor_does_that_of_a_look_up_table(start_cluster):
+    cluster = start_cluster(flags=[*PATIENT, "--stripe-rows", 10])
+    run(cluster, "CREATE LOOKUP TABLE sites (k INT, name VARCHAR)")
+    cluster.deliver("sites", "k,name\n" + "".join(f"{k},a\n" for k in range(10)))
+    run(cluster, "ALTER TABLE sites ADD COLUMN closes_the_stripe INT")
+    eventually(lambda: all(files(cluster, peer, "fragments/[0-9]*") for peer in range(14)), "a sealed stripe")
+    end = LostEnd(cluster)
+    run(cluster, "DROP TABLE sites PURGE")
+    eventually(lambda: not any(files(cluster, peer, "fragments/*") for peer in range(14)), "its fragments to go")
+
+    end.recover()
+
+    assert outcome(cluster, "SELECT name FROM sites") == "unknown_table"

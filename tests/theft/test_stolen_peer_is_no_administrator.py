@@ -32,6 +32,8 @@ def test_a_root_token_that_only_one_peer_knows_changes_nothing(start_cluster):
     cluster.restart(stolen, wait=False)
     thief = {"peer": stolen, "token": FORGED}
     eventually(lambda: cluster.listens(stolen), "the peer to start")
+    logs = list(cluster.directory.glob("logs/*.log"))
+    eventually(lambda: any(f"p{stolen} has another `root_token`" in log.read_text() for log in logs), "the others to refuse it")
     tokens = cluster.request("/v1/tokens", peer=0)
 
     now = f"AS OF {cluster.status(peer=0)['snapshot']}"
