@@ -260,7 +260,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [930](930-unit-on-a-disk-of-its-own.md) | The systemd unit did not start on a disk of its own | Fixed |
 | [1001](1001-resumed-load-counts-rows-set-aside.md) | A resumed load counted rows that it had set aside | Fixed |
 | [1002](1002-ignored-new-column.md) | `ignore=*` dropped the values of a column that was just added | Fixed |
-| [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
+| [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Partly fixed |
 | [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Partly fixed |
 | [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
 | [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Fixed |
@@ -283,7 +283,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
-| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
+| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Partly fixed |
 | [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
@@ -366,9 +366,10 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Partly fixed |
 | [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
-| [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Fixed |
-| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Partly fixed |
+| [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Open |
+| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Open |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
+| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Open |
