@@ -16,12 +16,14 @@ The checkpoint keeps the ends of earlier terms, so a voter that comes back with 
 
 ## Why it was taken out
 
-Its tests passed. An independent tester then broke it twice in ten minutes.
+Its tests passed. An independent tester then broke it four times.
 
 | what happened | cause | to try |
 | --- | --- | --- |
 | After a blackout during the leap, 12 of 13 voters deleted their logs. A `chown -R` is enough to start a leap, and then there is no backup | The leap's checkpoint is written before its roster, so a voter took its own log for one that is later than the backup | Save the roster first, and set a log aside instead of deleting it |
 | With syncs of 20 ms, a restored cluster held 63 elections in a minute, and took no change | A new leader's first write is refused until a quorum has answered. The leader took that for an unknown outcome, and left Raft | Commit an empty entry first |
+| A second restore could land below a `recover` of the first, and a load then skipped rows again | `recovered_at` fell, and only a rise is refused | Refuse any other value |
+| psql's `\d` failed for tables that were made after a leap | Their oids passed 32 bits | Keep oids small |
 
 Nobody has tried whether a trial restore at other addresses, with its huge term, takes over the real cluster.
 

@@ -22,7 +22,7 @@ def test_a_listener_fills_a_column_once_the_alter_is_answered(start_cluster, fau
         if fault == "short_pause":
             cluster.freeze(PEER)
         time.sleep(1.1 if fault == "short_pause" else 0.6)
-        eventually(lambda: cluster.ask(f"ALTER TABLE {listener.table} ADD COLUMN IF NOT EXISTS {column} VARCHAR", peer=0), "the column")
+        eventually(lambda column=column: cluster.ask(f"ALTER TABLE {listener.table} ADD COLUMN IF NOT EXISTS {column} VARCHAR", peer=0), "the column")
         listener.send(b"<13>1 - web1 nginx 42 ID7 - after " + column.encode())
         cluster.thaw(PEER)
         time.sleep(0.6)
