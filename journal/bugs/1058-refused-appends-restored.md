@@ -7,7 +7,7 @@
 **Fix.** Before a writer answers with a refusal or with the reply to an earlier copy, it has members list its pieces as spent (`append::deliver::disown`).
 A cell tells no claims while over four of its peers are starting, and it also claims the stripes that it cannot read yet. Among several cells, a stripe that only a few have sealed is taken piece by piece, as it would be were those silent.
 
-**Cost.** Such a refusal or retry takes two more syncs on five members, and up to a second. Disowning begins when the upgrade is activated.
+**Cost.** Such a refusal or retry takes two more syncs on five members, and up to a second. It leaves a small file on each until that segment of the log is freed. Disowning begins when the upgrade is activated.
 
 **What is left.** A table of given-up rows may have an append that was refused while no member could write to its disk. It may have one twice if a retry got no answer, and five members of the other attempt are off. **Meanwhile.** Start all peers before `recover`.
 

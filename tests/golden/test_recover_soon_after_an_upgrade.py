@@ -4,7 +4,7 @@ from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended
 
 from cluster import eventually
 from known_issues import open_bug
-from recovery.lost_end import LostEnd, ask, await_search, by_every_route
+from recovery.lost_end import LostEnd, ask, await_search, by_every_route, given_up
 
 STRIPE_ROWS = 3000
 
@@ -43,4 +43,5 @@ def test_rows_that_the_first_release_stored_can_be_decoded(binary, tmp_path_fact
         golden.launch(*golden.members)
         eventually(lambda: golden.request("/v1/catalog/recover", "", peer=min(logs)), "a recovery")
         await_search(golden)
+        assert dict(given_up(golden)).get("in_flight")
         assert golden.status()["salvage"]["undecodable_rows"] == 0

@@ -75,7 +75,7 @@ class LostEnd:
         for file, content in self.logs.items():
             file.write_bytes(content)
         printed = recover_without_logs(self.cluster, self.stopped[4:], self.stopped)
-        await_search(self.cluster)
+        await_search(self.cluster, is_first=True)
         return printed
 
     def recover(self, blackout: bool = False) -> str:
@@ -83,8 +83,8 @@ class LostEnd:
         return self.resume()
 
 
-def await_search(cluster: Cluster) -> None:
-    """Waits until every peer that runs has been searched for given-up rows."""
+def await_search(cluster: Cluster, is_first: bool = False) -> None:
+    """Waits until every peer that runs has been searched for given-up rows. An earlier search may have covered the others."""
 
     def is_done() -> bool:
         now = cluster.status()
@@ -92,7 +92,7 @@ def await_search(cluster: Cluster) -> None:
         listed = {peer for cell in cells_now(cluster) for peer in cell}
         leaving = {int(peer[1:]) for peer in now["peers"]["draining"]}
         silent = len(cluster.dead & listed - leaving)
-        return bool(salvage) and not salvage["cells_searching"] and salvage["silent_peers"] in (0, silent)
+        return bool(salvage) and not salvage["cells_searching"] and salvage["silent_peers"] in (silent, silent if is_first else 0)
 
     eventually(is_done, "the search for given-up rows")
 

@@ -74,7 +74,12 @@ impl World {
             self.change("RESUME EXPIRY").await?;
             // Attempts that were cut short in a group which was given up look like rows of peers that are not listed.
             let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
-            if status.salvage.is_some_and(|salvage| salvage.unreadable_rows > 0) {
+            let unreadable = status.salvage.map_or(0, |salvage| salvage.unreadable_rows);
+            if unreadable > self.history.borrow().unacknowledged_rows() {
+                return Err(format!(
+                    "{unreadable} rows count as unreadable, which is more than were cut short"
+                ));
+            } else if unreadable > 0 {
                 self.change("PURGE TRASH").await?;
             }
         }

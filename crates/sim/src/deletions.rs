@@ -41,7 +41,9 @@ impl World {
             self.found().await?;
             self.whole().await?;
             match seed as usize % 10 {
-                script @ 0..6 => self.threaten_a_tail(THREATS[script / 2], script % 2 == 0).await,
+                script @ 0..6 => {
+                    self.threaten_a_tail(THREATS[script / 2], script % 2 == 0, seed % 40 >= 20).await
+                }
                 6 => self.append_late(PERIOD * 3 / 4).await,
                 7 => self.append_late(PERIOD * 2).await,
                 8 => self.fill_disks_after_a_drop().await,
@@ -53,7 +55,12 @@ impl World {
     }
 
     /// The threat comes before the tail `is_found`, or else after it was restored and before its members have copied it.
-    async fn threaten_a_tail(&self, threat: &[&str], is_found: bool) -> Result<(), String> {
+    async fn threaten_a_tail(
+        &self,
+        threat: &[&str],
+        is_found: bool,
+        awaits_report: bool,
+    ) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         self.append_once().await?;
         // A voter notes that an entry is committed only with later ones.
@@ -80,8 +87,9 @@ impl World {
         for id in &tables {
             self.change(&format!("UNDROP TABLE {NAME} ID {id} AS given_up_{id}")).await?;
         }
-        // By then the first search has reported.
-        self.sleep(self.dice.roll(6000..10_000)).await;
+        if awaits_report {
+            self.sleep(self.dice.roll(6000..10_000)).await;
+        }
         for statement in threat {
             self.change(statement).await?;
             self.sleep(self.dice.roll(8000..12_000)).await;

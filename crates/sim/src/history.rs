@@ -130,6 +130,13 @@ impl History {
         self.lost = lost;
     }
 
+    pub fn unacknowledged_rows(&self) -> u64 {
+        let batches = self.batches.iter().enumerate();
+        let unacknowledged =
+            batches.filter(|(number, it)| it.snapshot.is_none() && !self.given_up.contains(number));
+        unacknowledged.map(|(_, batch)| batch.rows.len() as u64).sum()
+    }
+
     pub fn acks(&self) -> impl Iterator<Item = (&Exchange<Send, Ack>, &Ack)> {
         self.appends.iter().filter_map(|append| Some((append, append.success()?)))
     }
