@@ -7,6 +7,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 - [Every bug, and its state](bugs/README.md)
 - [Leads that testers followed](leads.md)
+- [What the fixes of version 3 cost](costs-of-version-3.md)
 - [Freeing rows in one place](freeing-rows.md)
 - [One reading for a file](one-reading-for-a-file.md)
 - [What the fixes cost](costs-of-the-fixes.md)
