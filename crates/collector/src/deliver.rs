@@ -131,7 +131,7 @@ impl Producer {
     async fn table(&self) -> Arc<Table> {
         let mut pause = pauses();
         loop {
-            match self.peer.table_now(&self.table).await {
+            match self.peer.table_to_append_to(&self.table).await {
                 Ok(table) => return table,
                 Err(error) => self.warn(&error),
             }

@@ -236,6 +236,16 @@ impl Peer {
         self.fresh_view().await?.table(name).cloned().ok_or_else(|| Error::UnknownTable(name.into()))
     }
 
+    /// [`Self::table_now`] for a sender that no client watches. Without a quorum, its append counts as failed.
+    pub async fn table_to_append_to(&self, name: &str) -> Result<Arc<Table>, Error> {
+        let began = tokio::time::Instant::now();
+        let table = self.table_now(name).await;
+        if matches!(table, Err(Error::NoQuorum)) {
+            self.0.metrics.appends.record(&table, began.elapsed());
+        }
+        table
+    }
+
     async fn fresh_view(&self) -> Result<Arc<View>, Error> {
         Ok(self.0.catalog.view_at(self.0.catalog.latest().await?, None).await?)
     }
