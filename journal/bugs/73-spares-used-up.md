@@ -1,17 +1,23 @@
 # 73. A small cell uses up its spares, and its groups multiply
 
-**Partly fixed.** A test of repeated outages found it. On 18 peers, four were away for longer than the grace, and came back. Then another died, and its stripe stayed degraded with 17 peers up.
-On 20 peers, eight outages left up to 12 groups, which did not fold back. The check of promises also met it with drains alone: three were cancelled and three others begun, and one of those did not end.
+**Open.** No fix is possible while invariant 1 stands, and a slot is one peer's.
 
-**Cause.** A peer that had had one slot of a stripe never got another (`records::clashes`). So a stripe outlasted only as many replacements as its cell had peers beyond 14. Stripes with different pasts also need different groups.
+**How it showed.** On 18 peers, four were away for longer than the grace, and came back. Then another died, and its stripe stayed degraded with 17 peers up.
+On 20 peers, eight outages left up to 12 groups, which did not fold back.
 
-**Fix.** No rule of sight allows a second slot: for three to eight families, no two slots are blind to the same family in all ten slices. So invariant 1 changed, from what a peer is ever shown to what it holds, which is what the brief asks.
-When a stripe would stay short of a fragment, or with two on one machine, the failure detector has its former holders erase their old copies and their stashes of it (`peer::upkeep::vacate`).
-The catalog forgets the slot of one that has, and placement goes on as it always did. An old disk that brings the fragment back is reported like one that `recover` forgot.
-A peer that kept a secret copy could join its two slots. So this is not done for a drain or to fold groups, where no data is at risk.
+**Cause.** A peer that has had one slot of a stripe never gets another (`placement::clashes`).
 
-**Cost.** That weaker guard against a peer which records what it is sent. A new command, which waits until version 3 is finalized. Such slots of a stripe are repaired one after another.
+**Why it cannot be mended.** Each slot is blind to one family of each slice, and which one differs from slot to slot. A peer that has had two slots may have been shown every family of some
+slice, and so complete records. In the test each of the 17 living peers has had a slot, and none has had the dead peer's. Swapping does not help: whoever fills the empty slot gets a second one.
+The groups multiply for the same reason, since stripes with different pasts need different members. That costs only time, and there are never more groups than stripes.
 
-**What is left.** In a cell of under about 35 peers, many outages leave more groups than it needs, which slows queries. After many outages or drains, a drain can wait although peers are idle, and status counts `stripes.stranded`. **Meanwhile.** Add a new peer. Or stop the draining one, and its fragments are rebuilt on the idle peers.
+**The argument was checked.** For three to eight families, no two slots have the same blind family in all ten slices, so any second slot can complete records. With two families, slots 0, 2 and 8 see alike, and so do 1, 7 and 9,
+but the other eight store parity, and a second parity solves one slice more. So some slot would still be left unfilled. A record of what each peer was really shown would only put it off, until queries have shown each all that it may see.
+The one way out is to give the families of the empty slot to different idle peers, each of which may see its share. A group would then no longer be 14 peers, which the catalog, repair and every route rely on.
 
-**Tests.** `tests/test_spares_used_up.py`. Its last test is expected to fail, though the groups do fold back in some runs.
+**The true threshold.** A stripe outlasts as many replacements as its cell has peers beyond 14. A returning peer can always take its own slot back. A new peer ends it.
+`docs/promises.md` said "many faults", and now says this.
+
+**Tests.** `test_spares_used_up.py`, both expected to fail. The groups do fold back in some runs: in two of five on a busy machine.
+
+The check of promises also met it with drains alone. On 18 peers, three were cancelled and three others begun, and one of those did not end.

@@ -68,7 +68,6 @@ impl Command {
             | Command::RaiseFloor { .. }
             | Command::Holds { .. }
             | Command::HasHeld { .. }
-            | Command::Vacate { .. }
             | Command::FormGroup { .. }
             | Command::CloseGroup { .. }
             | Command::Move { .. }

@@ -171,9 +171,6 @@ impl Peer {
             Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() }
         };
         let scan = scan_of(stripe.group);
-        if !is_replacement {
-            self.0.reader.erase([stripe.id].into()).await;
-        }
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         // There may be ten only with the fragments that have arrived, and the move waits for this one.
