@@ -18,6 +18,11 @@ The one way out is to give the families of the empty slot to different idle peer
 **The true threshold.** A stripe outlasts as many replacements as its cell has peers beyond 14. A returning peer can always take its own slot back. A new peer ends it.
 `docs/promises.md` said "many faults", and now says this.
 
+**An attempt.** Commit 7b9bd3a3 gave a peer that had erased its old slot another, as a last resort. Its tests on real peers passed, and so did one whole run of the simulation.
+It was taken out again as the likeliest cause of [bug 1262](1262-stripe-lost-in-the-simulation.md).
+
+**What is left.** A cell of under about 35 peers can use up its spares while they are idle. Repair and drains then stop, so four more losses can lose a stripe, and groups multiply. **Meanwhile.** Add a new peer when status counts `stripes.stranded`.
+
 **Tests.** `test_spares_used_up.py`, both expected to fail. The groups do fold back in some runs: in two of five on a busy machine.
 
 The check of promises also met it with drains alone. On 18 peers, three were cancelled and three others begun, and one of those did not end.

@@ -373,3 +373,5 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Open |
+| [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Open |
+| [1263](1263-one-stripe-never-expires.md) | One unsealed stripe outlasted its retention in the simulation | Open |
