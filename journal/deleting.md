@@ -9,7 +9,7 @@ A piece that leaves the store's index is *dead*, and its bytes go when the log i
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends |
+| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends. So is one that was found at the start, until the voters have vouched that they forgot nothing (`salvage::doubt`) |
 | `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index. Pieces beyond the sealed appends, which `recover` cut off, are staged again |
 | `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one |
 | `Index::stage_synced`, `Log::rewrite` | an earlier copy of a record | The new copy has just been synced. A start, which cannot know that, keeps all copies ([bug 19](bugs/19-unsynced-copy.md)) |
@@ -23,7 +23,7 @@ Condemning deletes nothing. A fragment that is damaged or unreadable keeps its f
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `Chore::Discard`, of a stripe that is gone | its file or pieces | A view of the stripe's own cell, no older than a fresh read from the voters, lacks the stripe and lists this peer. Ids are never used twice, not even after `recover`. If a lost entry may have made the stripe, it must have been salvaged and purged, or the salvage must have ended. The floors and the tables that are left are noted on this disk first, if that takes under 3 s |
+| `Chore::Discard`, of a stripe that is gone | its file or pieces | A view of the stripe's own cell, no older than a fresh read from the voters, lacks the stripe and lists this peer. Ids are never used twice, not even after `recover`. If a lost entry may have made the stripe, it must have been salvaged and purged, or the salvage must have ended. One that the voters may have forgotten waits as its pieces would. The floors and the tables that are left are noted on this disk first, if that takes under 3 s |
 | `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too, and so do pieces of a stripe that has been folded. Only one that is damaged or incomplete does not |
 | `upkeep::strays` | a fragment of a cell that the peer has left | The same, by a fresh view of that cell |
 | `Store::publish` | the file that a new one replaces | The new one matches the digest and is synced before it is renamed. A file under the stripe's other name goes only after the directory is synced |

@@ -97,5 +97,5 @@ Find 1 is bug 1210, and so on.
 
 - `ops_load.py --upgrade N` is written, and has never got as far as the upgrade.
 - An HTTP head of 140,000 bytes got 200, where 59 says 128 KiB (once).
-- From the code: a second `recover` that cuts back forgets a whole producer, with its fence and its note (`Producers::forget_after`). A sender that goes on from its note would send kept rows again.
+- From the code: a second `recover` that cuts back forgets a whole producer, with its fence and its note (`Producers::forget_after`). A sender that goes on from its note would send kept rows again. That is [bug 1320](bugs/1320-second-recover-forgets-a-producer.md).
 - A guess: a restore or a recovery may let a spent invitation work again (65).

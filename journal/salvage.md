@@ -33,7 +33,7 @@ Taking every piece that ten peers have would restore many rows twice:
 | source | remedy |
 | --- | --- |
 | A hedged append has pieces in two groups. While the catalog is down, each retry of each producer leaves 14 more, and nothing dooms them | A piece has a *batch id*, which a producer's retries share. One piece of each batch is taken |
-| A retry may go to a peer of another cell | The cells' searchers compare their batch ids. One that cannot reach another for two minutes takes its own pieces |
+| A retry may go to a peer of another cell | The cells' searchers compare their batch ids. One that cannot reach another leaves its loose pieces until that cell answers, or is being removed |
 | A sealed stripe's pieces stay in the log until their segment is freed, and a restart stages them again | A member lists a stripe's appends in `spent/` before its pieces die, and deletes the list after the segments |
 | The same goes for pieces that were doomed long ago | The catalog keeps the groups' floors as of the cut |
 

@@ -7,11 +7,9 @@ import pytest
 
 from cluster import eventually
 from installation import install, within  # noqa: F401
-from known_issues import open_bug
 from test_recover_finds_the_best_log import voters_without
 
 
-@open_bug(428, every_time=False)
 @pytest.mark.parametrize("peers, retirees", [(19, 4), (15, 0)], ids=["retired_arbiters", "few_voters"])
 def test_the_cluster_serves_again(install, peers, retirees):
     cluster = install(peers)

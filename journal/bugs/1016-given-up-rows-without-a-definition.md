@@ -5,6 +5,7 @@
 **Cause.** A member acknowledged a piece after a second at most, whether or not it had noted the table's new columns and labels. And the pieces of f03f0682 name no definition at all.
 
 **Fix.** The members of five slots acknowledge only once the note is synced. For f03f0682 there is no fix: its fragments do not name their table, and its labels were only in the lost entries. A guess would restore other values.
+Two lost ends that gave the next label to different strings leave the same bytes on every disk, and that release is past changing.
 
 **Cost.** The first append with a new label or column waits for those five to have a view and the note.
 

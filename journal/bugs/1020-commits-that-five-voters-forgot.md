@@ -1,11 +1,17 @@
 # 1020. The sound pieces of a commit that five voters forgot are deleted
 
-**Open.** Found by a review of the project's documents. Five voters got back an older log, and the four that had the commit started late. All 14 pieces were deleted, and the next blackout cleared the alarm.
+**Partly fixed.** Found by a review of the project's documents. Five voters got back an older log, and the four that had the commit started late. All 14 pieces were deleted, and the next blackout cleared the alarm.
 
-**Cause.** Members keep the pieces of an unknown append only after a `recover`, and the alarm is only in memory.
+**Cause.** Members kept the pieces of an unknown append only after a `recover`, and the alarm was only in memory.
 
-**Fix.** None was tried.
+**Fix.** The alarm now opens a salvage and holds expiry, as `recover` does (`records::state::forgotten`). Peers keep it on disk until `RESUME EXPIRY`.
+That alone would come too late: members dropped the pieces within a second, and the alarm comes only with the late voters. So a peer that starts keeps its loose pieces, and its files of stripes that the catalog lacks,
+until the voters of before have vouched for the catalog (`peer::salvage::doubt`). It has those stripes' ids reserved, and keeps their labels beside the ones that get the same numbers.
 
-**What is left.** If over four voters go back to older logs, the last appends are deleted though their pieces are sound, and a restart of all peers clears the alarm. **Meanwhile.** Alert on `shardcount_catalog_lost_snapshot`, and send those appends again.
+Members cannot note commits themselves, since an append is acknowledged before they hear of it. So if no voter remembers, its pieces look just like those of an append that a blackout cut short, and every blackout under load leaves such pieces.
 
-**Tests.** `recovery/test_commits_that_five_voters_forgot.py`.
+**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay for the trash's period. An alarm holds expiry.
+
+**What is left.** If over four voters go back to older logs, and no peer that remembers the last appends is back within a day, those are deleted though their pieces are sound. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
+
+**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last test shows what is left, and `simulate 40 --deletions`.

@@ -6,9 +6,12 @@
 
 **Fix.** It asks the peers which tokens their later lists lack (`catalog::recovery::revocations`). Another peer's list only takes tokens away, since that peer may be stolen.
 That first failed after a blackout that cost the one peer who knew its `catalog/`. So each peer also keeps a copy beside its fragments.
+Each peer also lists the tokens that it has seen revoked, and revokes them again if it finds them valid after a recovery.
 
-**Cost.** A stolen peer can have tokens revoked by a recovery. At first it could stop the recovery too, so it takes five peers to revoke the token that runs it.
+One peer's word cannot stop a recovery: a peer that alone remembers a revocation looks just like a stolen one that has made it up, and a cluster that is down has no other way out. A restore brings back the tokens of its backup, as it does all else.
 
-**What is left.** A peer that starts only after a `recover` or a restore does not repeat the revocations of tokens that it knows. A revoked administrator can run `recover` if under five peers remember. **Meanwhile.** Check `shardcount token list` afterwards, and revoke them again.
+**Cost.** From a recovery until its given-up rows are purged, a stolen peer can revoke any token but the last administrator's. At first it could stop the recovery too, so it takes five peers to refuse the token that runs it.
 
-**Tests.** `recovery/test_what_recover_leaves.py` and `recovery/test_revoked_tokens.py`.
+**What is left.** A revoked administrator can run `recover` if under five peers remember the revocation. The token is revoked again within seconds of that. **Meanwhile.** Start every peer that you can while the catalog is down.
+
+**Tests.** `recovery/test_what_recover_leaves.py` and `recovery/test_revoked_tokens.py`, whose last case shows what is left.

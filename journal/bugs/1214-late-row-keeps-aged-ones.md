@@ -4,7 +4,13 @@
 
 **Cause.** A row that arrives behind the horizon must have its day in the trash, and a table's floor cannot pass over it.
 
-**Fix.** None yet. Letting full disks purge the late row would bring 1004 back. Freeing the stripes after it takes a second floor in the catalog's records.
+**Fix.** None. Each way that was thought through trades a refused append for something worse:
+
+- Letting full disks purge the late row brings 1004 back.
+- Freeing only the stripes after it leaves a hole in time. A longer retention brings rows back by moving one bound, so it would either stop at the hole, which loses the late row all the same, or show those rows of the hole that share stripes with others.
+- Refusing such rows on arrival would fail senders with a backlog on every day on which the disks are not full.
+
+A hole that queries, rollups and old snapshots all respect would do, and takes a new format of the catalog.
 
 **Cost.** None.
 

@@ -1,11 +1,12 @@
 # 1263. One unsealed stripe outlasted its retention in the simulation
 
-**Open.** The simulation found it at commit 9d2af418, as `simulate 169 --alter`. With four of 15 peers destroyed and after a blackout, one unsealed stripe stayed, though the trash was empty and no search was open.
+**Fixed.** The simulation found it at commit 9d2af418, as `simulate 169 --alter`. With four of 15 peers destroyed and after a blackout, one unsealed stripe stayed, though the trash was empty and no search was open.
 
-**Cause.** Not known. The clocks had a lead of 14 hours, which delays expiry.
+**Cause.** The check was wrong, and not the cluster. No tick was committed for 84 s of faults, and the blackout then stopped every stopwatch. Such time delays expiry, as [retention.md](../../docs/retention.md#clocks) says.
+The stripe had rows of second 81, which were thus due at 165. The check allows for that delay, but read it at 95, before the first tick after the blackout had recorded it. It gave up at 155.
 
-**Fix.** None has been tried yet.
+**Fix.** Before it gives up, the check reads the delay again, and waits for just as much as that has grown.
 
-**What is left.** After a blackout with peers lost, one simulated stripe was not freed when its rows should have expired. **Meanwhile.** None.
+**Cost.** None.
 
-**Tests.** None fails at this commit.
+**Tests.** That seed, at that commit, passes with only this change of the check.

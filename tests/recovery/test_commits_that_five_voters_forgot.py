@@ -1,17 +1,22 @@
 """Commits are lost past four bad disks. Their rows must not be deleted, and the alarm must last."""
 import shutil
+import time
 from pathlib import Path
+
+import pytest
 
 from cluster import eventually
 from installation import within
 from known_issues import open_bug
-from trash.trash_helpers import count, in_trash
+from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status
 
 
-def lose_commits(cluster, shelf):
+def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None):
     """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound."""
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
-    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.ask("CREATE TABLE t (a INT, b VARCHAR)")
+    if kept:
+        cluster.deliver("t", "a,b\n" + "1,kept\n" * kept)
     state = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it["leader"] and it, "all voters")
     voters = [int(voter[1:]) for voter in sorted(state["voters"], key=lambda voter: voter != state["leader"])]
     mindful, forgetful, behind = voters[:4], voters[4:9], voters[9:]
@@ -19,31 +24,65 @@ def lose_commits(cluster, shelf):
         with cluster.while_frozen(peer):
             shutil.copytree(catalog(peer), shelf / str(peer))
     cluster.kill(*behind)
-    cluster.deliver("t", "a,b\n1,2\n", peer=mindful[0])
+    for rows in lost:
+        cluster.deliver("t", "a,b\n" + "2,lost\n" * rows, peer=mindful[0])
     cluster.kill(*cluster.healthy())
     for peer in forgetful:
         shutil.rmtree(catalog(peer))
         shutil.copytree(shelf / str(peer), catalog(peer))
     cluster.restart(*(cluster.dead - set(mindful)), wait=False)
     within(40, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS u (a INT, b INT)", timeout_ms=3000))
+    meanwhile()
     cluster.restart(*mindful)
     cluster.await_whole()
 
 
-@open_bug(1020, every_time=False)
-def test_rows_whose_commit_five_voters_forgot_are_kept_or_go_to_the_trash(start_cluster, tmp_path):
-    cluster = start_cluster(peers=22, flags=["--grace-seconds", 3600])
+def alarm(cluster):
+    return status(cluster)["catalog"]["lost_snapshot"]
+
+
+def black_out(cluster):
+    living = cluster.healthy()
+    cluster.kill(*living)
+    cluster.restart(*living)
+
+
+@pytest.mark.parametrize("kept, lost, blacks_out", [(0, [1], False), (0, [10, 10, 3], True), (4, [6] * 8, False)], ids=["pieces", "stripes", "a_tail"])
+def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp_path, kept, lost, blacks_out):
+    cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10])
+
+    def go_on():
+        for rows in (10, 10, 1):
+            cluster.deliver("t", "a,b\n" + "3,later\n" * rows)
+        if blacks_out:
+            black_out(cluster)
+        time.sleep(3)
+
+    lose_commits(cluster, tmp_path, kept, lost, go_on)
+    eventually(lambda: given_up(cluster) == [("t", sum(lost))], "the rows to be found")
+    cluster.await_whole()
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert by_every_route(cluster, "SELECT max(a), b, count(*) FROM lost GROUP BY b") == [[2, "lost", sum(lost)]]
+    assert by_every_route(cluster, "SELECT b, count(*) FROM t GROUP BY b ORDER BY b") == [["kept", kept]] * bool(kept) + [["later", 21]]
+
+
+def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_path):
+    cluster = start_cluster(peers=22, flags=PATIENT)
     lose_commits(cluster, tmp_path)
-    assert within(20, lambda: count(cluster, "t") == 1 or in_trash(cluster, "t")), cluster.status()["catalog"]
+    eventually(lambda: alarm(cluster) and given_up(cluster), "the alarm")
+    cluster.await_whole()
+    black_out(cluster)
+    assert within(20, lambda: alarm(cluster))
+
+    ask(cluster, "RESUME EXPIRY")
+    assert within(20, lambda: alarm(cluster) is None)
+    await_search(cluster)
+    ask(cluster, "PURGE TRASH")
+    assert within(20, lambda: status(cluster)["salvage"] is None and not any(files(cluster, peer, "fragments/[0-9]*") for peer in range(22)))
 
 
 @open_bug(1020, every_time=False)
-def test_the_alarm_for_that_loss_outlasts_a_blackout(start_cluster, tmp_path):
-    cluster = start_cluster(peers=22, flags=["--grace-seconds", 3600])
-    lose_commits(cluster, tmp_path)
-    alarm = lambda: cluster.status()["catalog"]["lost_snapshot"]
-    if count(cluster, "t") == 0:
-        eventually(alarm, "the alarm")
-        cluster.kill(*cluster.healthy())
-        cluster.restart(*range(22))
-        assert within(20, alarm)
+def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(peers=22, flags=PATIENT)
+    lose_commits(cluster, tmp_path, meanwhile=lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead])
+    assert within(20, lambda: given_up(cluster))

@@ -5,7 +5,6 @@ import pytest
 
 from cluster import eventually
 from installation import within
-from known_issues import open_bug
 from operator_tools import PATIENT, LostEnd, outcome, run, status
 from recovery.lost_end import files
 
@@ -64,7 +63,6 @@ def test_no_stripe_stays_unreadable(start_cluster, is_gone):
     assert (is_readable, is_drained) == (True, True)
 
 
-@open_bug(1085)
 def test_nor_does_that_of_a_look_up_table(start_cluster):
     cluster = start_cluster(flags=[*PATIENT, "--stripe-rows", 10])
     run(cluster, "CREATE LOOKUP TABLE sites (k INT, name VARCHAR)")

@@ -1,6 +1,8 @@
 """A revocation that only another peer remembers outlasts `recover`, and takes no other token along."""
 import json
 
+import pytest
+
 from cluster import eventually, refused
 from installation import within
 from known_issues import open_bug
@@ -21,7 +23,6 @@ def test_only_the_revoked_token_is_lost_with_the_end_of_the_log(start_cluster):
     assert refused(eventually, lambda: cluster.ask("SELECT 1", token=leaver), "a reply").code == "unauthorized"
 
 
-@open_bug(1101)
 def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluster):
     cluster = start_cluster(flags=PATIENT)
     cluster.request("/v1/tokens", json.dumps({"name": "leaver", "role": "read"}))
@@ -31,10 +32,29 @@ def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluste
     eventually(lambda: any(b"later" in file.read_bytes() for file in files(cluster, end.others[0], "catalog/tokens")), "the list to be saved")
     cluster.kill(*end.others)
     end.stop(blackout=False)
-    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/tokens")]:
+    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/*tokens")]:
         copy.unlink()
 
     end.resume()
     cluster.restart(*end.others)
 
     assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))
+
+
+@pytest.mark.parametrize("is_refused", [False, pytest.param(True, marks=open_bug(1101))], ids=["it_is_revoked_again", "it_is_refused"])
+def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked(start_cluster, is_refused):
+    cluster = start_cluster(flags=PATIENT)
+    token = cluster.request("/v1/tokens", json.dumps({"name": "leaver", "role": "admin"}))["token"]
+    end = LostEnd(cluster)
+    cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
+    assert refused(cluster.ask, "SELECT 1", token=token, peer=end.others[0]).code == "unauthorized"
+    end.stop(blackout=False)
+    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/*tokens")]:
+        copy.unlink()
+    cluster.command = lambda *_: eventually(lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token), "a reply")
+
+    if is_refused:
+        assert refused(end.resume).code == "unauthorized"
+    else:
+        end.resume()
+        assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))

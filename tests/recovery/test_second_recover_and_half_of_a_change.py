@@ -1,8 +1,9 @@
 """A second `recover` from a checkpoint of the end that the first gave up keeps no half of a replacement or of a stored answer."""
+import json
+
 import pytest
 
-from cluster import eventually
-from known_issues import open_bug
+from cluster import eventually, refused
 from operator_tools import PATIENT, LostEnd, await_search, outcome, replace, run
 from recovery.lost_end import await_sealed, cells_now, files, recover_without_logs, voters_now
 
@@ -12,12 +13,17 @@ def test_it_keeps_what_the_first_recovery_kept(start_cluster, checkpoint):
     cluster = start_cluster(peers=22, flags=PATIENT)
     run(cluster, "CREATE LOOKUP TABLE routes (id INT, name VARCHAR)")
     cluster.deliver("routes", "id,name\n1,kept\n")
+    run(cluster, "CREATE TABLE t (a INT, b INT)")
+    send = lambda sequence, generation=5: cluster.request(f"/v1/tables/t/rows?producer=feed&sequence={sequence}&generation={generation}", "a,b\n1,1\n", content_type="text/csv")
+    place = lambda: cluster.request("/v1/tables/t/producers/fence", json.dumps({"producer": "feed", "generation": 0}))
+    eventually(lambda: send(1), "an acknowledgement")
     answers = lambda: [outcome(cluster, sql) for sql in ("SELECT name FROM routes", "SELECT count(*) FROM summary")]
     end = LostEnd(cluster)
 
     def change():
         replace(cluster, "routes", "id,name\n1,given up\n")
         run(cluster, "CREATE TABLE summary AS SELECT 1 AS a, 2 AS b")
+        eventually(lambda: send(2), "an acknowledgement")
 
     if checkpoint:
         change()
@@ -39,9 +45,13 @@ def test_it_keeps_what_the_first_recovery_kept(start_cluster, checkpoint):
 
     print(cluster.status()["trash"])
     assert answers() == [[["kept"]], "unknown_table"]
+    if checkpoint:
+        assert refused(place).code == "unknown_snapshot", "a sender that is told of no append would send the kept rows again"
+    assert refused(eventually, lambda: send(2, generation=4), "a reply").code == "stale_generation"
+    eventually(lambda: send(2), "an acknowledgement")
+    assert (outcome(cluster, "SELECT count(*) FROM t"), place()["generation"]) == ([[2]], 5)
 
 
-@open_bug(1059, every_time=False)
 def test_it_gives_the_same_appends_up_in_a_cell_that_has_no_note_of_the_first(start_cluster):
     cluster = start_cluster(peers=28, flags=[*PATIENT, "--cell-size", 14, "--stripe-rows", 10])
     cell = cells_now(cluster)[1]

@@ -368,12 +368,12 @@ impl Catalog {
         self.0.seat.is_caught_up()
     }
 
-    /// A snapshot that was committed and then lost, if this peer knows of one. That takes over 4 losses.
-    pub fn lost_snapshot(&self) -> Option<Snapshot> {
-        self.0.seat.alarm()
+    /// For snapshots that were committed and then lost. That takes over 4 losses.
+    pub fn alarm(&self) -> &consensus::Alarm {
+        &self.0.seat.alarm
     }
 
-    /// Like [`Catalog::lost_snapshot`], but it asks the voters too, for at most a second.
+    /// The latest snapshot in the alarm of this peer or of a voter. It asks for at most a second.
     pub async fn survey_lost_snapshot(&self) -> Option<Snapshot> {
         self.0.seat.survey_alarms().await
     }
@@ -396,6 +396,11 @@ impl Catalog {
     /// Whether a peer that was drained by that snapshot is still an arbiter. As a rule that ends within a second.
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
         Ok(self.0.link.within(PROPOSAL_LIMIT, self.0.arbiters.is_leaving_the_panel(peer, drained)).await?)
+    }
+
+    /// A recovery leaves one voter. This waits until there are 13 again, or no more are coming.
+    pub async fn await_voters(&self) {
+        self.0.recovery.await_voters().await;
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this

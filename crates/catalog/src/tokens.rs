@@ -10,7 +10,8 @@ use std::sync::Arc;
 use format::{Kind, files, v22};
 use host::Host;
 use layout::Snapshot;
-use records::Access;
+use parking_lot::Mutex;
+use records::{Access, Author};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -19,6 +20,10 @@ use crate::views::Views;
 const FILE: Kind<Tokens> = Kind { name: "tokens", version: 23, upgrade: v22::carried::<v22::Tokens, _> };
 /// A copy that outlasts the loss of `catalog/`, as the revoked peers do. It lets nobody in, and only tells a recovery what was revoked.
 const COPY: Kind<Tokens> = Kind { name: "recovery/tokens", ..FILE };
+
+/// The tokens that this peer has seen revoked, oldest first. No list tells those from tokens that were granted after it.
+const REVOKED: Kind<Vec<Author>> = Kind::first("recovery/revoked-tokens", 23);
+const MOST_REVOKED: usize = 4096;
 
 /// The tokens as of one snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,14 +38,16 @@ pub(crate) struct TokenFile {
     /// What the disk had at the start.
     saved: Option<Tokens>,
     copy: Option<Tokens>,
+    pub revoked: Mutex<Vec<Author>>,
 }
 
 impl TokenFile {
     pub async fn open(host: Host, views: Arc<Views>) -> io::Result<TokenFile> {
         let disk = host.disk().clone();
-        let read = move || [FILE, COPY].map(|file| files::read(&*disk, file));
-        let [saved, copy] = host.blocking(read).await;
-        Ok(TokenFile { host, views, saved: saved?.pop(), copy: copy?.pop() })
+        let read = move || ([FILE, COPY].map(|file| files::read(&*disk, file)), files::read(&*disk, REVOKED));
+        let ([saved, copy], revoked) = host.blocking(read).await;
+        let revoked = revoked?.pop().unwrap_or_default().into();
+        Ok(TokenFile { host, views, saved: saved?.pop(), copy: copy?.pop(), revoked })
     }
 
     /// The latest list that this peer has anywhere.
@@ -60,8 +67,16 @@ impl TokenFile {
         }
     }
 
+    fn note_revoked(&self, before: &Access, now: &Access) {
+        let mut revoked = self.revoked.lock();
+        revoked.extend(before.authors().filter(|&token| now.role_of(token).is_none()));
+        let excess = revoked.len().saturating_sub(MOST_REVOKED);
+        revoked.drain(..excess);
+    }
+
     pub async fn keep(self: Arc<Self>) {
         let (mut views, mut saved) = (self.views.watch(), self.saved.clone().map(|it| it.access));
+        let mut before = self.saved.clone().or(self.copy.clone());
         loop {
             let changed = views.wait_for(|view| {
                 view.snapshot().0 > 0 && !saved.as_ref().is_some_and(|it| it.has_tokens_of(view.access()))
@@ -72,7 +87,16 @@ impl TokenFile {
             saved = Some(access.clone());
             let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot(), access });
             let mut kinds = (view.gate().floor >= format::V3).then_some(COPY).into_iter().chain([FILE]);
-            let write = move || kinds.try_for_each(|file| files::replace(&*disk, file, [&tokens]).map(drop));
+            let earlier = before
+                .replace(tokens.clone())
+                .filter(|it| it.snapshot < view.snapshot() && !view.has_lost(it.snapshot));
+            earlier.into_iter().for_each(|earlier| self.note_revoked(&earlier.access, view.access()));
+            let revoked = Some(self.revoked.lock().clone())
+                .filter(|it| !it.is_empty() && view.gate().floor >= format::V3);
+            let write = move || {
+                let noted = revoked.iter().try_for_each(|it| files::replace(&*disk, REVOKED, [it]).map(drop));
+                kinds.try_for_each(|file| files::replace(&*disk, file, [&tokens]).map(drop)).and(noted)
+            };
             if let Err(error) = self.host.blocking(write).await {
                 tracing::warn!(%error, "cannot save the list of tokens");
                 saved = None;
@@ -89,6 +113,7 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(FILE);
+        format::shape::check(REVOKED);
         format::shape::check_upgrade::<v22::Tokens, _>(v22::VERSION, FILE);
     }
 }

@@ -31,3 +31,4 @@ pub use seat::{Orders, Owner, Seat, SeatConfig};
 
 /// The fewest with which a log bears both 4 voters that are out and 4 bad disks: see `raft::quorum`.
 pub const VOTERS: usize = 3 * layout::log::LOSSES + 1;
+pub use seat::alarm::Alarm;

@@ -135,6 +135,11 @@ impl Host {
         self.machine.wall_clock()
     }
 
+    /// Since any fixed moment. A time server that slews the wall clock speeds up the timers too, but not this.
+    pub fn unadjusted_time(&self) -> Duration {
+        self.machine.unadjusted_time().unwrap_or_else(|| self.first_tick.elapsed())
+    }
+
     /// How many times faster than the timers a right wall clock runs. Only a simulation has more than 1.
     pub fn wall_clock_pace(&self) -> u32 {
         self.machine.wall_clock_pace()

@@ -17,6 +17,10 @@ pub trait Machine: Send + Sync + 'static {
     fn wall_clock_pace(&self) -> u32 {
         1
     }
+    /// Since any fixed moment, by a clock that no time server speeds up. `None` if the timers' own is as good.
+    fn unadjusted_time(&self) -> Option<Duration> {
+        None
+    }
     fn cores(&self) -> usize;
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);
@@ -90,6 +94,11 @@ impl Machine for LocalMachine {
     /// Only the pool can keep to a share of the processor.
     fn allows_haste(&self) -> bool {
         !self.pool.is_throttled() && self.queue_wait(Tier::Short).is_zero()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn unadjusted_time(&self) -> Option<Duration> {
+        ClockId::CLOCK_MONOTONIC_RAW.now().ok().map(Duration::from)
     }
 
     fn thread_time(&self) -> Duration {

@@ -93,6 +93,8 @@ struct Parts {
     forgotten_slots: parking_lot::Mutex<BTreeMap<StripeId, Slot>>,
     /// The stripes that are gone or handed over, of which it only waits to delete what it has.
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
+    alarm: salvage::Alarm,
+    doubt: salvage::Doubt,
     metrics: metrics::Metrics,
 }
 
@@ -109,6 +111,7 @@ impl Peer {
         let floor = catalog::check_saved_gate(&host, program).await?;
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, zone, seeds, settings, .. } = config.clone();
+        let take_up_alarm = salvage::Alarm::load(&host, &store).await?;
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
@@ -126,6 +129,7 @@ impl Peer {
             settings: settings.catalog,
         };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
+        let (alarm, doubt) = take_up_alarm(&catalog);
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
         let grace = Duration::from_millis(settings.grace_ms);
@@ -139,6 +143,8 @@ impl Peer {
             reader,
             engine,
             writer,
+            alarm,
+            doubt,
             intake: Default::default(),
             stopwatch: Default::default(),
             witnessed: Default::default(),

@@ -190,6 +190,11 @@ impl Peer {
         Ok(recovery.await.unwrap_or(Err(catalog::RecoverError::DidNotStart))?)
     }
 
+    /// See [`catalog::Catalog::await_voters`].
+    pub async fn await_voters(&self) {
+        self.0.catalog.await_voters().await;
+    }
+
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
         let asked = self.begin_change(order).await?;

@@ -91,7 +91,7 @@ impl Peer {
             (
                 "catalog_lost_snapshot",
                 "Above 0 if commits up to this snapshot are known to be lost",
-                self.0.catalog.lost_snapshot().unwrap_or_default().0 as f64,
+                self.0.catalog.alarm().lost().unwrap_or_default().0 as f64,
             ),
             ("ready", "1 once it is in a cell and, if it is a voter, votes", self.is_ready().into()),
             ("statements_running", "Statements that it is the root of", self.0.running.count() as f64),

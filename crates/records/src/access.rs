@@ -119,12 +119,21 @@ impl Access {
         match author {
             Author::Peer => Some(Role::Admin),
             Author::Root => (!self.root_revoked).then_some(Role::Admin),
-            Author::Token(start) => {
-                let least = Fingerprint(std::array::from_fn(|byte| start.get(byte).copied().unwrap_or(0)));
-                let (token, &(_, role, _)) = self.tokens.get_next(&least)?;
-                token.0.starts_with(&start).then_some(role)
-            }
+            Author::Token(start) => Some(self.token_from(start)?.1),
         }
+    }
+
+    pub fn name_of_author(&self, author: Author) -> Option<&str> {
+        match author {
+            Author::Peer => None,
+            Author::Root => (!self.root_revoked).then_some(ROOT_TOKEN),
+            Author::Token(start) => Some(&self.token_from(start)?.0),
+        }
+    }
+
+    fn token_from(&self, start: [u8; 8]) -> Option<&(String, Role, Verifier)> {
+        let least = Fingerprint(std::array::from_fn(|byte| start.get(byte).copied().unwrap_or(0)));
+        self.tokens.get_next(&least).filter(|(token, _)| token.0.starts_with(&start)).map(|(_, it)| it)
     }
 
     pub fn name_of(&self, token: Fingerprint, root: Fingerprint) -> Option<&str> {
@@ -184,7 +193,7 @@ impl Access {
         self.invitations.get(&ticket).filter(|invitation| now < invitation.expires)
     }
 
-    pub(crate) fn check(&self, change: &AccessChange) -> Result<(), Refusal> {
+    pub fn check(&self, change: &AccessChange) -> Result<(), Refusal> {
         let role_of = |wanted: &str| self.tokens().find(|&(name, _)| name == wanted).map(|(_, role)| role);
         let refusal = match change {
             AccessChange::Grant { name, .. } if name == ROOT_TOKEN || role_of(name).is_some() => {

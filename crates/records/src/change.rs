@@ -102,6 +102,10 @@ pub enum CellChange {
     TailDropped(StripeId),
     /// These stripes stay. None of them is folded.
     TableDroppedBut(TableId, Vec<StripeId>),
+    /// Members may have sealed this closed stripe with further appends.
+    Cut(StripeId),
+    /// Forgotten entries may have given these serial numbers to stripes.
+    Reserved(std::ops::Range<u64>),
 }
 
 impl Change {
@@ -218,6 +222,11 @@ impl Holdings {
             CellChange::SearchEnded => {
                 (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
             }
+            CellChange::Cut(id) => {
+                self.stripes.update(id, |it| it.keeps_name = true);
+                self.cut.insert((self.stripes[id].name(), self.stripes[id].last));
+            }
+            CellChange::Reserved(ref serials) => self.lost_serials.push(serials.clone()),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();

@@ -279,6 +279,13 @@ pub enum Command {
         draft: TableId,
         rows: Option<u64>,
     },
+    /// A member has files of these stripes with appends that the catalog lacks. No later append takes their place.
+    Reserve {
+        cell: CellId,
+        stripes: Vec<StripeId>,
+    },
+    /// The alarm for lost commits has been raised. See `state::forgotten`.
+    NoteForgotten,
 }
 
 /// A change whose request does not say when it was sent.
@@ -469,6 +476,8 @@ pub enum Refusal {
     MayBeLate,
     #[error("the draft has {rows} rows")]
     OtherRows { rows: u64 },
+    #[error("a recovery has lost the record of the producer's last kept append")]
+    PlaceLost,
 }
 
 /// A command as it is stored in the log.

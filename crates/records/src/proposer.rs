@@ -40,15 +40,17 @@ impl Command {
             | Command::EndDrain { .. }
             | Command::Remove { .. }
             | Command::Upgrade(_)
-            | Command::Access(
-                AccessChange::Grant { .. } | AccessChange::RevokeToken { .. } | AccessChange::Invite { .. },
-            ) => Proposer::Administrator,
+            | Command::Access(AccessChange::Grant { .. } | AccessChange::Invite { .. }) => {
+                Proposer::Administrator
+            }
 
             Command::Expire { .. }
             | Command::DeleteExpired { .. }
             | Command::Purge { .. }
             | Command::Tick(_)
-            | Command::Access(AccessChange::RevokePeer(_)) => Proposer::PeerWithGrounds,
+            | Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
+                Proposer::PeerWithGrounds
+            }
 
             Command::SetPanels(_) => Proposer::Leader,
             Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,
@@ -73,6 +75,8 @@ impl Command {
             | Command::Move { .. }
             | Command::Fold { .. }
             | Command::Salvage(_)
+            | Command::Reserve { .. }
+            | Command::NoteForgotten
             | Command::Rechain(_)
             | Command::AbandonRollup { .. } => Proposer::AnyPeer,
         }

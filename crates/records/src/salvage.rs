@@ -20,7 +20,7 @@ use crate::{CellId, Common, Floor, Members, View};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
-    /// The first snapshot after the last recovery.
+    /// The first snapshot after the last recovery, or that at which the catalog heard of the alarm for lost commits.
     pub since: Snapshot,
     /// At least this much time has passed since.
     pub age: Duration,
@@ -121,6 +121,10 @@ impl Cuts {
 }
 
 impl Salvage {
+    pub(crate) fn follows_a_recovery(&self) -> bool {
+        !self.serials.is_empty()
+    }
+
     /// `None` until the cell has been searched since the last recovery.
     pub fn remainder(&self, cell: CellId) -> Option<Remainder> {
         Some(self.cells.get(&cell)?.1)
@@ -148,6 +152,15 @@ impl Remainder {
 }
 
 impl Common {
+    /// Whether the open salvage also looks for commits that the voters forgot. Those have no snapshots of their own.
+    pub fn salvages_forgotten(&self) -> bool {
+        self.salvage.as_ref().map(|salvage| salvage.since) > self.lost.last().map(|lost| lost.end)
+    }
+
+    pub(crate) fn has_unconfirmed_loss(&self) -> bool {
+        self.salvages_forgotten() && self.clock.is_recovered
+    }
+
     /// What the open salvage has left, in each cell that has peers.
     pub fn remainders(&self) -> impl Iterator<Item = Remainder> {
         let cells = self.cells.iter().filter(|(_, peers)| !peers.is_empty());
@@ -167,7 +180,9 @@ impl View {
         let salvage = self.salvage().filter(|_| CellId::of_stripe(id) == self.cell)?;
         let kept = match self.stripe(id) {
             Some(stripe) => {
-                self.holdings.cut.contains(&(stripe.name(), stripe.last)).then_some(stripe.appends)
+                let is_sought = salvage.follows_a_recovery() || Some(stripe.last) > self.recovered_at();
+                (is_sought && self.holdings.cut.contains(&(stripe.name(), stripe.last)))
+                    .then_some(stripe.appends)
             }
             None => {
                 let mut lost = salvage.serials.iter().chain(&self.holdings.lost_serials);
@@ -175,6 +190,11 @@ impl View {
             }
         };
         kept.filter(|_| !self.has_salvaged(id))
+    }
+
+    /// Whether lost entries may have given this id to a stripe, so that the catalog gives it to none.
+    pub fn is_reserved(&self, id: StripeId) -> bool {
+        self.holdings.lost_serials.iter().any(|lost| lost.contains(&CellId::serial_of(id)))
     }
 
     /// Whether a search may yet find given-up appends in this stripe's files. They may be newer than its kept rows, and
@@ -198,7 +218,7 @@ impl View {
         let was_undecided = self.holdings.floors_at_cut.get(&group).is_some_and(|&floor| floor <= born);
         self.salvage().is_some_and(|salvage| born < salvage.since)
             && CellId::of_group(group) == self.cell
-            && (was_undecided || self.has_lost(born))
+            && (was_undecided || self.has_lost(born) || self.common.salvages_forgotten())
     }
 
     /// Whether the open salvage has taken what was given up of this stripe.

@@ -84,9 +84,15 @@ impl World {
             }
         }
         // Time that nobody could count, as in a blackout, delays expiry by its length. That is never more than the run's.
-        let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
-        self.sleep((status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE)).min(self.now()))
-            .await;
+        let faults_lasted = self.now();
+        let delay = async || {
+            let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
+            Ok::<_, String>(
+                (status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE)).min(faults_lasted),
+            )
+        };
+        let known = delay().await?;
+        self.sleep(known).await;
         // A minority of a cell's clocks may expire nothing, and the dead count. The operator removes no more of
         // them than it takes for the clocks that are not behind to be over half.
         let timely = self.running().into_iter().filter(|&peer| !clocks.is_behind(peer)).count();
@@ -95,7 +101,11 @@ impl World {
             self.eventually("a peer that is gone is removed", removed).await?;
         }
         let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
-        self.eventually("the catalog has no stripes", no_stripes).await?;
+        if let Err(overdue) = self.eventually("the catalog has no stripes", &no_stripes).await {
+            // The delay shows only with the first tick after a blackout.
+            self.sleep(delay().await?.saturating_sub(known)).await;
+            no_stripes().await.ok_or(overdue)?;
+        }
         self.answer(self.any_running(), Question::CENSUS, None).await?;
         let has_data = |peer| {
             let file = self.site(peer).disk.sizes().into_keys().find(|name| is_data(name));

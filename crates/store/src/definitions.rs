@@ -27,6 +27,13 @@ impl Store {
     pub async fn keep_definition(&self, new: Definition, recovered_at: Snapshot) -> Result<(), StoreError> {
         let (disk, name) = (self.0.host.disk().clone(), format!("{}-{recovered_at}", new.table.id));
         let keep = move || match DEFINITIONS.read(&*disk, &name) {
+            // The catalog has gone back without a recovery, and given the same numbers to other columns or labels.
+            Ok(old)
+                if !old.table.decodes(&new.table.edition()) && !new.table.decodes(&old.table.edition()) =>
+            {
+                DEFINITIONS.write(&*disk, &format!("{name}-{}", old.snapshot), &old)?;
+                DEFINITIONS.write(&*disk, &name, &new)
+            }
             Ok(old) if old.snapshot > new.snapshot || old.table == new.table => Ok(()),
             _ => DEFINITIONS.write(&*disk, &name, &new),
         };

@@ -63,7 +63,7 @@ impl Store {
         self.0.caches.forget(open.generation);
     }
 
-    /// Lists the sound pieces that were born before `until`, and the sealed fragments with more appends than `kept` says.
+    /// Lists the sound pieces that were born before `until` or are withheld, and the sealed fragments with more appends than `kept` says.
     pub async fn inventory(
         &self,
         until: Snapshot,
@@ -74,11 +74,15 @@ impl Store {
             // In one step, so that a stripe which is being sealed shows either its pieces or its file.
             let (records, stripes) = {
                 let index = store.0.index.lock();
-                (index.records(), index.stripes.clone())
+                let mut records = index.records();
+                records.retain(|it| it.born < until || index.withheld.contains_key(&it.append));
+                (records, index.stripes.clone())
             };
             let piece = |record: &Record| {
                 let Staged { append, group, born, provenance, piece, .. } = record.read().ok()?;
-                let summary = piece.directory.summary();
+                // A withheld piece is older than the salvage, whatever number a forgotten history gave to its birth.
+                let (summary, born) =
+                    (piece.directory.summary(), born.min(Snapshot(until.0.saturating_sub(1))));
                 Some((append, FoundPiece { slot: piece.slot, group, born, provenance, summary }))
             };
             let fragment = |held: Held| {
@@ -87,7 +91,7 @@ impl Store {
                 store.describe(&sealed.name, kept).ok()
             };
             Inventory {
-                pieces: records.iter().filter(|it| it.born < until).filter_map(|it| piece(it)).collect(),
+                pieces: records.iter().filter_map(|it| piece(it)).collect(),
                 fragments: stripes.into_values().filter_map(fragment).collect(),
                 spent: SPENT.all(&**store.0.host.disk()),
             }

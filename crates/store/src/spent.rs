@@ -4,7 +4,7 @@
 //! a `recover` the catalog cannot tell it from a piece whose commit was given up, and its rows would be restored twice.
 //! So each stripe's pieces are listed before they die. Without the list no row is lost, and so nothing fails for want of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use format::Kind;
 use layout::{AppendId, Entry, Snapshot, StripeId};
@@ -45,15 +45,38 @@ impl Shared {
 }
 
 impl Store {
-    /// Lists a loose piece that its writer will never commit, under no stripe and no snapshot. Says whether it has.
-    pub async fn note_disowned(&self, append: AppendId) -> bool {
-        let Some(record) = self.0.index.lock().loose(append).cloned() else { return false };
-        let segments = record.places().iter().map(|place| place.segment.number).collect();
-        let appends = vec![(Entry { append, snapshot: Snapshot(0) }, None)];
-        let (shared, spent) = (self.0.clone(), Spent { stripe: StripeId(0), appends, segments });
+    /// The staged pieces that no list has, with when each was born.
+    pub async fn unspent_pieces(&self) -> BTreeMap<AppendId, Snapshot> {
+        let (mut staged, disk) = (self.staged_where(|_, _| true), self.0.host.disk().clone());
+        if !staged.is_empty() {
+            let lists = self.0.host.blocking(move || SPENT.all(&*disk)).await;
+            lists.iter().flat_map(|it| &it.appends).for_each(|(entry, _)| _ = staged.remove(&entry.append));
+        }
+        staged.into_iter().map(|(append, (_, born))| (append, born)).collect()
+    }
+
+    /// Lists a piece that its writer will never commit, under no stripe and no snapshot. Says whether it has.
+    /// One that `was_synced` and is not loose has been dropped, and may still be in any segment.
+    pub async fn note_disowned(&self, append: AppendId, was_synced: bool) -> bool {
+        let (shared, record) = (self.0.clone(), self.0.index.lock().loose(append).cloned());
         let write = move || {
-            let _alone = shared.publishing.lock();
-            SPENT.write(&**shared.host.disk(), &format!("disowned-{}", append.0), &spent).is_ok()
+            let (_alone, disk) = (shared.publishing.lock(), &**shared.host.disk());
+            let segments = match record {
+                Some(record) => Some(record.places().iter().map(|place| place.segment).collect()),
+                None => Segment::list(disk).ok().filter(|_| was_synced),
+            };
+            let Some(segments) = segments else { return false };
+            let (appends, segments) = (
+                vec![(Entry { append, snapshot: Snapshot(0) }, None)],
+                segments.iter().map(|it| it.number).collect(),
+            );
+            SPENT
+                .write(
+                    disk,
+                    &format!("disowned-{}", append.0),
+                    &Spent { stripe: StripeId(0), appends, segments },
+                )
+                .is_ok()
         };
         self.0.host.blocking(write).await
     }

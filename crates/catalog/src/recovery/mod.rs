@@ -4,9 +4,11 @@
 //! - `claim` lets one of several recoveries win.
 //! - `tail` says how much of a log is kept beyond the entries that are known to be committed.
 //! - `note` keeps what every peer must remember of deletions, in case the end of the log is given up.
+//! - `cuts` does the same for what earlier recoveries gave up in other cells.
 //! - `floor` finds out whether an upgrade was finalized in that end, and `revocations` which tokens it revoked.
 
 mod claim;
+mod cuts;
 mod floor;
 mod note;
 mod recover;
@@ -57,7 +59,11 @@ impl Recovery {
         self.link.spawn(self.clone().keep_note());
         self.link.serve(self, Recovery::tell_deleted);
         self.link.serve(self, Recovery::tell_cuts);
+        self.link.spawn(self.clone().keep_all_cuts());
+        self.link.serve(self, Recovery::tell_all_cuts);
+        self.link.serve(self, Recovery::tell_dropped_lookups);
         self.link.serve(self, Recovery::tell_floor);
         self.link.serve(self, Recovery::tell_revoked);
+        self.link.spawn(self.clone().repeat_revocations());
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::{Kind, files, v22};
+use format::{Kind, V3, files, v22};
 use futures::{StreamExt, stream};
 use layout::log::{EntryId, TermEnds};
 use layout::{PARITY, Snapshot, TableId};
@@ -27,6 +27,8 @@ use super::Recovery;
 const FILE: Kind<Note> = Kind::first(files::RECOVERY_NOTE, 23);
 /// Catalog 22 had the floors here. They serve a recovery that is run before the upgraded peers have had a view.
 const OLD_FILE: Kind<v22::Periods> = Kind::first("periods", v22::VERSION);
+/// The names of the look-up tables in use or in the trash, as of the note or later.
+const LOOKUPS: Kind<BTreeSet<String>> = Kind::first("recovery/lookups", 23);
 const ASK_LIMIT: Duration = Duration::from_secs(3);
 /// A disk that is too full for the note must still be able to delete.
 const WRITE_LIMIT: Duration = Duration::from_secs(3);
@@ -131,6 +133,23 @@ impl Request for TellDeleted {
     const NAME: &'static str = "catalog.tell_deleted";
 }
 
+/// A look-up table's id also goes when it is replaced and that version is purged. Its name and its views must then stay.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TellDroppedLookups {
+    kept: EntryId,
+    tables: BTreeMap<TableId, String>,
+}
+
+impl Request for TellDroppedLookups {
+    type Reply = Vec<TableId>;
+    const NAME: &'static str = "catalog.tell_dropped_lookups";
+}
+
+fn lookups_of(view: &View) -> BTreeSet<String> {
+    let tables = view.tables().chain(view.trash().map(|it| &it.table));
+    tables.filter(|table| table.schema.is_lookup()).map(|table| table.name.clone()).collect()
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TellCuts;
 
@@ -150,9 +169,17 @@ impl Recovery {
                 _ = views.wait_for(|view| self.note.borrow().is_behind(view)) => {}
                 _ = wanted.wait_for(|&wanted| wanted > saved) => {}
             }
-            let note = Note::of(&self.views.view());
-            let disk = self.link.host.disk().clone();
-            match self.link.host.blocking(move || files::replace(&*disk, FILE, [&note]).map(|_| note)).await {
+            let (view, disk) = (self.views.view(), self.link.host.disk().clone());
+            let write = move || {
+                let (note, lookups) = (Note::of(&view), [lookups_of(&view)]);
+                if view.gate().floor >= V3
+                    && !files::read(&*disk, LOOKUPS).is_ok_and(|saved| saved == lookups)
+                {
+                    files::replace(&*disk, LOOKUPS, &lookups)?;
+                }
+                files::replace(&*disk, FILE, [&note]).map(|_| note)
+            };
+            match self.link.host.blocking(write).await {
                 Ok(note) => drop(self.note.send_replace(note)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot note how far rows have been deleted");
@@ -180,7 +207,10 @@ impl Recovery {
         self.link.host.blocking(check).await.map(drop)
     }
 
-    async fn read<T: serde::de::DeserializeOwned + Send + 'static>(&self, file: Kind<T>) -> Option<T> {
+    pub(super) async fn read<T: serde::de::DeserializeOwned + Send + 'static>(
+        &self,
+        file: Kind<T>,
+    ) -> Option<T> {
         let disk = self.link.host.disk().clone();
         self.link.host.blocking(move || files::read(&*disk, file).ok()?.pop()).await
     }
@@ -198,6 +228,17 @@ impl Recovery {
         Some(self.own_notes().await.map(|note| note.deleted_after(&asked)).collect())
     }
 
+    pub async fn tell_dropped_lookups(
+        self: Arc<Self>,
+        _: PeerId,
+        asked: TellDroppedLookups,
+    ) -> Option<Vec<TableId>> {
+        let (note, names) = (self.read(FILE).await?, self.read(LOOKUPS).await?);
+        let trash =
+            asked.tables.into_iter().filter(|(_, name)| !names.contains(name)).map(|(id, _)| id).collect();
+        Some(note.deleted_after(&TellDeleted { kept: asked.kept, trash }).purged)
+    }
+
     pub async fn tell_cuts(self: Arc<Self>, _: PeerId, _: TellCuts) -> Option<Cuts> {
         Some(self.own_notes().await.map(|note| note.cuts).fold(Cuts::default(), Cuts::union))
     }
@@ -209,14 +250,18 @@ impl Recovery {
         request: R,
     ) -> Vec<R::Reply> {
         let connected = self.link.net.connected().into_iter().map(|(peer, _)| peer);
-        let ask = |peer| self.link.within(ASK_LIMIT, self.link.call(peer, request.clone()));
-        let replies = stream::iter(BTreeSet::from_iter(peers.chain(connected))).map(ask);
-        let replies: Vec<_> = replies.buffer_unordered(super::search::MOST_AT_ONCE).collect().await;
-        replies.into_iter().flatten().flatten().collect()
+        self.ask_each(peers.chain(Vec::from_iter(connected)), request).await
     }
 
-    pub async fn noted_cuts(&self, peers: impl Iterator<Item = PeerId>) -> Cuts {
-        self.ask_all(peers, TellCuts).await.into_iter().fold(Cuts::default(), Cuts::union)
+    pub(super) async fn ask_each<R: Request + Clone + Sync>(
+        &self,
+        peers: impl Iterator<Item = PeerId>,
+        request: R,
+    ) -> Vec<R::Reply> {
+        let ask = |peer| self.link.within(ASK_LIMIT, self.link.call(peer, request.clone()));
+        let replies = stream::iter(BTreeSet::from_iter(peers)).map(ask);
+        let replies: Vec<_> = replies.buffer_unordered(super::search::MOST_AT_ONCE).collect().await;
+        replies.into_iter().flatten().flatten().collect()
     }
 
     /// `kept` is the last entry of `state`.
@@ -224,12 +269,18 @@ impl Recovery {
         &self,
         state: &State,
         kept: EntryId,
-        peers: impl Iterator<Item = PeerId>,
+        peers: impl Iterator<Item = PeerId> + Clone,
     ) -> Deleted {
-        // A look-up table's id also goes when a replaced version is purged, and its views must then stay.
-        let logs = state.common.tables.values().filter(|it| !it.schema.is_lookup()).map(|it| it.id);
-        let trash = state.common.trash.keys().copied().chain(logs).collect();
-        Deleted::beyond_repair(self.ask_all(peers, TellDeleted { kept, trash }).await)
+        let (lookups, logs): (Vec<_>, Vec<_>) =
+            state.common.tables.values().partition(|it| it.schema.is_lookup());
+        let trash = state.common.trash.keys().copied().chain(logs.iter().map(|it| it.id)).collect();
+        let tables = BTreeMap::from_iter(lookups.iter().map(|it| (it.id, it.name.clone())));
+        let mut notes = self.ask_all(peers.clone(), TellDeleted { kept, trash }).await;
+        if !tables.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
+            let dropped = self.ask_all(peers, TellDroppedLookups { kept, tables }).await;
+            notes.extend(dropped.into_iter().map(|purged| Deleted { purged, floors: Vec::new() }));
+        }
+        Deleted::beyond_repair(notes)
     }
 }
 
@@ -241,6 +292,8 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(FILE);
+        format::shape::check(LOOKUPS);
+        format::shape::check(super::super::cuts::FILE);
     }
 
     #[test]

@@ -5,14 +5,18 @@
 //! peers that try this at once, `claim` lets one go on.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, without_those_left_behind};
+use consensus::{
+    GAP, Heard, Image, LogId, RETRY, Roster, VOTERS, best, surely_best, without_those_left_behind,
+};
+use futures::TryFutureExt;
 use layout::Snapshot;
 use layout::log::EntryId;
 use net::PeerId;
+use records::panel::Panel;
 use records::{Access, Author, Command, Cuts, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -31,6 +35,9 @@ const TOKENS_FRESH: Duration = Duration::from_secs(2);
 const START_LIMIT: Duration = Duration::from_secs(20);
 /// A voter that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail and then succeed.
 const MOST_COPIES: usize = 3;
+const MOST_DRAWS: usize = 3;
+/// As a rule a voter is added in under a second.
+const NEXT_VOTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Recovered {
@@ -138,6 +145,7 @@ impl Recovery {
             self.surviving_access(&state, peers(), |token| token == operator),
         );
         state.common.access = access?;
+        self.pass_over_the_silent(&mut state, panels.ids().collect()).await;
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
@@ -152,6 +160,36 @@ impl Recovery {
         let term = (vote.leader_id.term + GAP).max(index);
         self.start_from(term, index, alone, state).await?;
         Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
+    }
+
+    /// The kept log may list peers as up that are long gone. They would be made arbiters before any detector has missed them.
+    async fn pass_over_the_silent(&self, state: &mut State, mut asked: BTreeSet<PeerId>) {
+        for _ in 0..MOST_DRAWS {
+            let wanted = Panel::wanted(&state.common).0.into_iter().map(|arbiter| arbiter.id);
+            let newcomers = Vec::from_iter(wanted.filter(|&peer| asked.insert(peer)));
+            let heard = self.seat.survey(newcomers.clone()).await;
+            newcomers
+                .into_iter()
+                .filter(|peer| !heard.contains_key(peer))
+                .for_each(|peer| state.keep_down(peer));
+        }
+    }
+
+    /// Returns once all seats of the voters are filled, or no more are being filled.
+    pub async fn await_voters(&self) {
+        let (mut rosters, mut seated) = (self.link.rosters(), 0);
+        let count = |roster: &Option<Arc<Roster>>| roster.as_ref().map_or(0, |it| it.voters.len());
+        while seated < VOTERS {
+            let more = rosters.wait_for(|roster| count(roster) > seated).map_ok(|roster| count(&roster));
+            let Ok(Ok(more)) = self.link.within(NEXT_VOTER, more).await else { return };
+            seated = more;
+        }
+        let are_ready = async {
+            while !consensus::marks::all_voters_ready(&self.link).await {
+                sleep(RETRY).await;
+            }
+        };
+        _ = self.link.within(NEXT_VOTER, are_ready).await;
     }
 
     /// A read would not do, since it needs no leader.

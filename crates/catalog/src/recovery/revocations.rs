@@ -2,18 +2,24 @@
 //!
 //! Another peer's list only takes tokens away. That peer may be stolen, and must not make itself an administrator.
 //! Nor must it stop the recovery, or shut its operator out. So it takes five peers to revoke that one token.
+//!
+//! A peer that was off meanwhile repeats the revocations that it knows of, for as long as the leader takes its word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use consensus::Backoff;
 use format::V3;
 use layout::Snapshot;
 use layout::log::LOSSES;
-use net::{PeerId, Request};
-use records::{Access, Author, Role, State};
+use net::{PeerId, Request, timing};
+use records::{Access, AccessChange, Author, Command, Proposal, Role, State, View};
 use serde::{Deserialize, Serialize};
 
 use super::{RecoverError, Recovery};
+
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// Asks which of the tokens that were valid at a snapshot are missing from a later list.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +34,29 @@ impl Request for TellRevoked {
 }
 
 impl Recovery {
+    pub async fn repeat_revocations(self: Arc<Self>) {
+        let (mut views, mut pause) = (self.views.watch(), Backoff::up_to(LONGEST_PAUSE));
+        let undone = |view: &View| {
+            let (access, revoked) = (view.access(), self.tokens.revoked.lock());
+            let names = revoked.iter().filter_map(|&token| access.name_of_author(token));
+            let changes = names.map(|name| AccessChange::RevokeToken { name: name.into() });
+            Vec::from_iter(changes.filter(|change| access.check(change).is_ok()))
+        };
+        let is_due =
+            |view: &Arc<View>| view.is_recovering() && view.gate().floor >= V3 && !undone(view).is_empty();
+        while let Ok((born, changes)) =
+            views.wait_for(is_due).await.map(|view| (view.snapshot(), undone(&view)))
+        {
+            for change in changes {
+                let proposal = Proposal::new(self.link.host.random(), born, Command::Access(change));
+                if let Ok(verdict) = self.outbox.send(proposal) {
+                    _ = self.link.within(timing::DECISION, verdict).await;
+                }
+            }
+            tokio::time::sleep(pause.next_pause()).await;
+        }
+    }
+
     pub async fn tell_revoked(self: Arc<Self>, _: PeerId, asked: TellRevoked) -> Option<Vec<Author>> {
         let later = self.tokens.for_recovery().filter(|own| own.snapshot > asked.valid_at);
         let is_revoked = |&token: &_| later.as_ref().is_some_and(|it| it.access.role_of(token).is_none());

@@ -15,6 +15,7 @@ use layout::Snapshot;
 use layout::log::{EntryId, TermEnds};
 use net::{Request, timing};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::{Owner, Seat};
@@ -22,6 +23,44 @@ use crate::raft::ids::log_id;
 use crate::{Backoff, Checkpoint, Image, LogId, StateMachine, Voter};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Alarm {
+    lost: watch::Sender<Option<Snapshot>>,
+    /// Each check of this peer's own log holds a clone.
+    checks: Arc<()>,
+}
+
+impl Alarm {
+    /// A committed snapshot that this peer knows to be lost.
+    pub fn lost(&self) -> Option<Snapshot> {
+        *self.lost.borrow()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Option<Snapshot>> {
+        self.lost.subscribe()
+    }
+
+    /// Whether this peer has yet to hear that the voters have all that its own log has committed.
+    pub fn is_checking(&self) -> bool {
+        Arc::strong_count(&self.checks) > 1
+    }
+
+    pub fn raise(&self, snapshot: Snapshot) {
+        if self.lost.send_if_modified(|lost| std::mem::replace(lost, Some(snapshot).max(*lost)) != *lost) {
+            tracing::error!(
+                %snapshot,
+                "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
+                 see docs/recovery.md"
+            );
+        }
+    }
+
+    /// Ends it, unless more has been lost than was `confirmed`.
+    pub fn clear(&self, confirmed: Option<Snapshot>) {
+        self.lost.send_if_modified(|lost| *lost <= confirmed && lost.take().is_some());
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CheckCommit {
@@ -59,7 +98,9 @@ impl<S: StateMachine> Seat<S> {
     /// Asks in the background until a voter can tell.
     pub(super) fn check_commit(self: &Arc<Self>, image: &Image<S>, committed: LogId) {
         let (node, question) = (self.clone(), CheckCommit::of(image, committed));
+        let checking = self.alarm.checks.clone();
         let check = async move {
+            let _until_it_ends = checking;
             let mut pause = Backoff::up_to(LONGEST_PAUSE);
             loop {
                 match node.ask_if_lost(&question).await {
@@ -110,27 +151,12 @@ impl<S: StateMachine> Seat<S> {
     }
 
     pub(super) fn raise_alarm_at(&self, index: u64) {
-        let snapshot = Snapshot(index);
-        let mut alarm = self.alarm.lock();
-        if *alarm >= Some(snapshot) {
-            return;
-        }
-        *alarm = Some(snapshot);
-        tracing::error!(
-            %snapshot,
-            "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
-             see docs/recovery.md"
-        );
+        self.alarm.raise(Snapshot(index));
     }
 
     /// Has the voters check a follower's history, which ends in `last`.
     pub async fn report_history(&self, last: EntryId, term_ends: TermEnds) {
         self.ask_if_lost(&CheckCommit { committed: log_id(last), last, term_ends }).await;
-    }
-
-    /// A committed snapshot that this peer knows to be lost.
-    pub fn alarm(&self) -> Option<Snapshot> {
-        *self.alarm.lock()
     }
 
     /// The highest lost snapshot that this peer or a voter knows of.
@@ -139,7 +165,7 @@ impl<S: StateMachine> Seat<S> {
             timeout(timing::ANSWER_FOR_STATUS, self.survey([voter])).await.ok()?.get(&voter)?.alarm
         };
         let heard = join_all(self.link.voters_by_health().into_iter().map(ask)).await;
-        heard.into_iter().flatten().chain(*self.alarm.lock()).max()
+        heard.into_iter().flatten().chain(self.alarm.lost()).max()
     }
 }
 

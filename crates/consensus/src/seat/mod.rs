@@ -2,7 +2,7 @@
 //!
 //! A peer that has left keeps its files: after a blackout they help to show that somebody's disk is old.
 
-mod alarm;
+pub(crate) mod alarm;
 mod fence;
 mod fetch;
 #[cfg(test)]
@@ -18,7 +18,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::Snapshot;
 use layout::log::EntryId;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
@@ -78,8 +77,7 @@ pub struct Seat<S: StateMachine> {
     orders: mpsc::Sender<Image<S>>,
     /// The term that it has promised to a fence. Locked while Raft starts, so that no promise is missed.
     promised: Arc<tokio::sync::Mutex<u64>>,
-    /// A committed snapshot that it knows to be lost.
-    alarm: Mutex<Option<Snapshot>>,
+    pub alarm: alarm::Alarm,
 }
 
 /// To be handed to [`Seat::start`].

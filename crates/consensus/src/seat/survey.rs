@@ -129,7 +129,7 @@ impl<S: StateMachine> Seat<S> {
             roster: self.link.roster(),
             leads: voter.as_ref().is_some_and(|voter| voter.leads()),
             moved: self.moved_members(),
-            alarm: *self.alarm.lock(),
+            alarm: self.alarm.lost(),
             ledger: voter.map(|voter| voter.ledger()).or_else(|| self.stored.lock().clone()),
         }
     }

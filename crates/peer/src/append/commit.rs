@@ -24,6 +24,7 @@ pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
         Refusal::VoterFull => Error::DisksFull,
         Refusal::LookupFull => lookup::full(table),
         Refusal::TableExists => crate::define::name_taken(&table.name),
+        Refusal::PlaceLost => Error::Recovered,
         Refusal::Overtaken => Error::Overtaken,
         Refusal::Revoked => Error::Unauthorized,
         Refusal::UnknownTable => Error::UnknownTable(table.name.clone()),

@@ -163,7 +163,7 @@ impl Peer {
             if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
         let mut attempts = Vec::new();
         let written = self.write(table, rows, &digests, envelope, &mut attempts).await;
-        self.disown(&attempts, &written).await;
+        let written = self.disown(&attempts, written).await;
         let ack = match (written, producer) {
             (Err(Error::StaleSequence { latest }), Some((name, sequence)))
                 if latest == *sequence && envelope.ignores_unknown =>

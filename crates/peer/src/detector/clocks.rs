@@ -138,6 +138,31 @@ impl Reading {
     }
 }
 
+/// Notices clocks that gain too little between two ticks for that to be told from a delay.
+#[derive(Default)]
+pub(super) struct Drift {
+    /// The least by which they have been ahead of [`host::Host::unadjusted_time`], with the gains that ticks have recorded.
+    offset: Option<i64>,
+}
+
+impl Drift {
+    /// Makes a jump of what they have gained, once that adds up to more than a delay.
+    pub fn count_in(&mut self, mut tick: Tick, reading: &Reading, unadjusted: Duration) -> Tick {
+        let offset = |time: Option<i64>| Some(time?.saturating_sub(reading.micros(unadjusted)));
+        let (least, most) = (offset(reading.agreed.least), offset(reading.agreed.most));
+        let before = self.offset.filter(|_| tick.jump == 0 && tick.cell == reading.clock.keeper);
+        let gained = least.zip(before).map_or(0, |(now, before)| now.saturating_sub(before));
+        self.offset = if gained <= reading.micros(MOST_DELAY) {
+            before.into_iter().chain(most).min()
+        } else {
+            // More than this would have been a jump to all, so it is this machine that has stood still.
+            tick.jump = gained.min(reading.micros(USUAL_GAP));
+            least
+        };
+        tick
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use layout::{HOUR, MINUTE};
@@ -216,6 +241,22 @@ mod tests {
         let after_an_hour = Reading { passed: Duration::from_hours(1), ..reading(Some(HOUR), Some(HOUR)) };
         let tick = after_an_hour.tick_after(USUAL_GAP, CellId(0)).unwrap();
         assert_eq!((tick.passed, tick.jump), (USUAL_GAP + MOST_DELAY, 0));
+    }
+
+    #[test]
+    fn small_gains_add_up_to_a_lead_and_noise_does_not() {
+        let lead = |error_ms: fn(i64) -> i64| {
+            let (mut drift, tick) =
+                (Drift::default(), reading(Some(MINUTE), None).tick_after(USUAL_GAP, CellId(0)));
+            let jump = |round: i64| {
+                let time = round * MINUTE + error_ms(round) * 1000;
+                let reading = reading(Some(time - 9000), Some(time + 9000));
+                drift.count_in(tick.unwrap(), &reading, Duration::from_mins(round as u64)).jump
+            };
+            (0..=3000).map(jump).sum::<i64>()
+        };
+        assert!((49 * MINUTE..=50 * MINUTE).contains(&lead(|round| round * 1000)));
+        assert_eq!(lead(|round| round % 3 * 900), 0);
     }
 
     #[test]

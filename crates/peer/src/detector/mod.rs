@@ -165,6 +165,7 @@ impl Peer {
         );
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
+        let mut drift = clocks::Drift::default();
         let watched = self.0.catalog.view().cell();
         let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
         while called.borrow().by_senior <= began && belongs() {
@@ -207,7 +208,9 @@ impl Peer {
                 let reading = self.read_clocks(&view, &answers);
                 let lacks_room =
                     purge::lacks_room(&view, |peer| answers.get(&peer).is_some_and(|it| it.is_full));
-                commands.extend(reading.tick(&view, purger.least_age(lacks_room)).map(Command::Tick));
+                let (tick, now) =
+                    (reading.tick(&view, purger.least_age(lacks_room)), self.0.host.unadjusted_time());
+                commands.extend(tick.map(|tick| Command::Tick(drift.count_in(tick, &reading, now))));
                 commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
                 commands.extend(purger.plan(&view, lacks_room));
                 proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));

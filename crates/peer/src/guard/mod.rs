@@ -134,7 +134,9 @@ impl Leader {
                 .is_some_and(|retention| floor <= self.purger.due_floor(&view, retention, true)),
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.
-            Command::Access(AccessChange::RevokePeer(_)) => view.is_recovering(),
+            Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
+                view.is_recovering()
+            }
             _ => false,
         }
     }

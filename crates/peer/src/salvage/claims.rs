@@ -87,13 +87,13 @@ impl Peer {
     pub(super) async fn exchange_claims(&self, view: &View, claims: Claims) -> (BTreeSet<BatchId>, bool) {
         let (from, batches) = (view.cell(), claims.in_pieces.clone());
         self.0.claims.send_replace(claims);
-        let others = view.cells().filter(|&cell| cell != from && !batches.is_empty());
-        let ask = |cell| {
-            let request = TellClaims { of: (cell, view.recovered_at()?), from, batches: batches.clone() };
-            Some(timeout(LONGEST_ANSWER, self.0.net.call(searcher(view, cell)?, request)))
+        let may_answer = |cell| view.peers_of(cell).any(|peer| peer.up || !peer.draining);
+        let others = view.cells().filter(|&cell| cell != from && !batches.is_empty() && may_answer(cell));
+        let ask = async |cell| {
+            let request = TellClaims { of: (cell, view.salvage()?.since), from, batches: batches.clone() };
+            timeout(LONGEST_ANSWER, self.0.net.call(searcher(view, cell)?, request)).await.ok()?.ok()?
         };
-        let replies = join_all(Vec::from_iter(others.filter_map(ask))).await;
-        let replies = Vec::from_iter(replies.into_iter().map(|reply| reply.ok()?.ok()?));
+        let replies = join_all(Vec::from_iter(others.map(ask))).await;
         (replies.iter().flatten().flatten().copied().collect(), replies.iter().all(Option::is_some))
     }
 }

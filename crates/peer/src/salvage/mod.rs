@@ -4,11 +4,14 @@
 //! - `survey` adds up what a cell's peers have.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
+//! - `doubt` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
 
+mod alarm;
 mod claims;
+mod doubt;
 mod notes;
 mod plan;
 mod survey;
@@ -18,20 +21,22 @@ use std::time::Duration;
 
 use catalog::{CellId, Command, Outcome, View, seniority};
 use host::{Priority, vital};
-use layout::Snapshot;
+use layout::PARITY;
 use net::PeerId;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::alarm::Alarm;
 pub(crate) use self::claims::Claims;
+pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// After another cell has been silent for this long, its pieces may be lost, so this cell takes its own of the same batches.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// After another cell has been silent for this long, this one reports without its loose pieces, which may be retries of that cell's.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// How far the rows that `recover` gave up have been brought into the trash. See [`catalog::Remainder`].
 #[derive(Clone, Debug, Default, Serialize)]
@@ -73,17 +78,32 @@ fn searcher(view: &View, cell: CellId) -> Option<PeerId> {
     view.peers_of(cell).filter(|peer| peer.up).map(|peer| peer.id).min_by_key(|&peer| seniority(peer))
 }
 
-/// The recovery, and the cell's peers with whether each is up, if it is this peer's turn to search.
-fn duty(view: &View, me: PeerId) -> Option<(Snapshot, Vec<(PeerId, bool)>)> {
+/// Each may hide rows, and so may have claimed batches that it cannot take.
+fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
+    let is_dark = |cell| {
+        view.peers_of(cell).filter(|peer| !peer.up && !peer.draining).count() > PARITY
+            || view
+                .salvage()
+                .and_then(|it| it.remainder(cell))
+                .is_some_and(|left| left.silent_peers > PARITY as u64)
+    };
+    view.cells().filter(|&cell| cell != view.cell() && is_dark(cell)).collect()
+}
+
+/// All that calls for a new search when it changes, if it is this peer's turn.
+fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
     let since = view.salvage()?.since;
-    let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up)));
-    (searcher(view, view.cell()) == Some(me)).then_some((since, peers))
+    let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining)));
+    (searcher(view, view.cell()) == Some(me)).then(|| (since, peers, other_cells_in_the_dark(view)))
 }
 
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
         self.serve_claims();
+        self.serve_doubts();
+        tokio::spawn(self.clone().end_doubt());
+        tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().keep_definitions()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
@@ -116,9 +136,12 @@ impl Peer {
             return None;
         }
         unanswered_since.take_if(|_| all_answered);
+        elsewhere.extend(loose.iter().filter(|_| !all_answered));
+        let is_sure = all_answered && other_cells_in_the_dark(&view).is_empty();
         self.0.claims.send_modify(|claims| elsewhere = claims.decide(&loose, &elsewhere));
-        let finds =
-            host.compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere)).await;
+        let finds = host
+            .compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere, is_sure))
+            .await;
         let remainder = finds.remainder;
         // A search that missed some peers knows less than an earlier one that missed none.
         let stays_done = remainder.silent_peers > 0 && reported.is_some_and(|it| it.is_searched());

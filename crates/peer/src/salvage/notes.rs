@@ -99,7 +99,7 @@ impl Peer {
                 .definitions
                 .kept
                 .send_modify(|kept| kept.retain(|&table, _| view.table_by_id(table).is_some()));
-            if view.salvage().is_some() {
+            if view.salvage().is_some() || self.0.doubt.lasts_in(&view) {
                 continue;
             }
             let needed = move |it: &Definition| {

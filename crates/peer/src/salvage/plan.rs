@@ -45,15 +45,19 @@ pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
     let mut plan = with_sealed_stripes(view, survey, usize::MAX);
     // More peers than that could hide a committed append altogether. Those that are down may be so for long.
     let starting = view.peers_of(view.cell()).filter(|peer| peer.up && !survey.answered.contains(&peer.id));
-    let sees_all = starting.count() <= PARITY;
-    let of = view.recovered_at().filter(|_| sees_all).map(|since| (view.cell(), since));
+    let sees_all = starting.count() <= PARITY && plan.finds.remainder.silent_peers < DATA as u64;
+    let of = view.salvage().filter(|_| sees_all).map(|salvage| (view.cell(), salvage.since));
     let in_stripes = &plan.settled_batches | &plan.awaited;
     Claims { of, in_stripes, in_pieces: Arc::new(plan.take_pieces()) }
 }
 
-/// It leaves out the pieces of the batches that are taken `elsewhere`.
-pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchId>) -> Finds {
+/// It leaves out the pieces of the batches that are taken `elsewhere`. Unless that `is_sure`, their rows count as unreadable.
+pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchId>, is_sure: bool) -> Finds {
     let mut plan = with_sealed_stripes(view, survey, MOST_APPENDS);
+    let rows =
+        survey.pieces.iter().filter_map(|(&append, it)| Some((plan.batch_of(append)?, it.0.summary.rows)));
+    let waiting = BTreeMap::from_iter(rows.filter(|(batch, _)| !is_sure && elsewhere.contains(batch)));
+    plan.finds.remainder.unreadable_rows += waiting.values().sum::<u64>();
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
     plan.finds
@@ -91,6 +95,7 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         .values()
         .rev()
         .for_each(|(fragment, holders)| plan.take_sealed(fragment, holders.clone()));
+    plan.await_hidden_stripes();
     plan
 }
 
@@ -118,8 +123,10 @@ impl<'a> Plan<'a> {
         }
         for (name, appends) in &survey.spent {
             let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
+            let remembered = view.salvages_after(name.id).filter(|_| view.common().salvages_forgotten());
             appends
                 .iter()
+                .take(remembered.map_or(usize::MAX, |appends| appends as usize))
                 .filter(|it| is_listed(&it.0))
                 .for_each(|&(entry, batch)| self.settle(entry.append, batch));
         }
@@ -210,6 +217,22 @@ impl<'a> Plan<'a> {
         let may_have_had =
             |peer: &PeerId| holders.contains_key(peer) || !self.survey.with_pieces.contains(peer);
         self.view.group(piece.group).is_none_or(|group| group.members.iter().all(may_have_had))
+    }
+
+    /// Silent members may have sealed a piece of which too few are left. Their stripe could then be taken only whole.
+    fn await_hidden_stripes(&mut self) {
+        let silent = self.finds.remainder.silent_peers as usize;
+        for (&append, (piece, holders)) in self.survey.pieces.iter().filter(|_| silent > PARITY) {
+            if let Some(batch) = self.batch_of(append)
+                && (DATA.saturating_sub(silent)..DATA).contains(&holders.len())
+                && !self.is_settled(append, Some(batch))
+                && self.view.salvages_piece(piece.group, piece.born)
+                && self.may_be_acknowledged(piece, holders)
+                && self.awaited.insert(batch)
+            {
+                self.finds.remainder.unreadable_rows += piece.summary.rows;
+            }
+        }
     }
 
     /// Returns their batches.

@@ -66,15 +66,17 @@ pub(super) struct Member {
     /// For each kind of chore, how many are running, and the stripes that were due, the most endangered last.
     kinds: [(usize, Vec<StripeId>); 3],
     lined_up: Instant,
+    is_in_doubt: bool,
 }
 
 impl Member {
     pub fn new(peer: Peer) -> Member {
         let (view, tasks, running, kinds) = Default::default();
-        Member { peer, view, tasks, running, kinds, lined_up: Instant::now() }
+        Member { peer, view, tasks, running, kinds, lined_up: Instant::now(), is_in_doubt: false }
     }
 
     pub async fn run(mut self) {
+        self.peer.set_aside_doubtful().await;
         let store = self.peer.0.store.clone();
         let (mut views, mut damage) = (self.peer.0.catalog.watch(), store.damaged());
         let mut misses = store.missed();
@@ -96,7 +98,7 @@ impl Member {
                     self.follow();
                     self.review_newcomers();
                     self.peer.0.net.set_refilling(self.is_refilling());
-                    let commands = abandoned.sweep(&store, &self.view, Instant::now());
+                    let commands = abandoned.sweep(&store, &self.view, &self.peer.0.doubt, Instant::now());
                     if tidying.is_empty() {
                         let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
                         let has_all = can_tell && self.has_all();
@@ -181,8 +183,10 @@ impl Member {
                 view.tails().count(),
             )
         };
+        let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, self.peer.0.doubt.lasts_in(&self.view));
         if earlier.snapshot().0 == 0
             || earlier.cell() != self.view.cell()
+            || was_in_doubt != self.is_in_doubt
             || salvage(&earlier) != salvage(&self.view)
         {
             self.review_store();

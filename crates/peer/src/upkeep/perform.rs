@@ -84,7 +84,8 @@ impl Peer {
                 store.take_apart(id);
                 return None;
             }
-            return (store.has_any_of(id) && !view.is_copied(id)).then_some(Chore::Discard);
+            let is_spare = !view.is_copied(id) && !self.0.doubt.spares_stripe(view, id);
+            return (store.has_any_of(id) && is_spare).then_some(Chore::Discard);
         };
         if let Some(slot) = self.forgotten_slot(view, stripe) {
             return Some(Chore::ReportForgotten(slot));

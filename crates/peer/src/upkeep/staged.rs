@@ -2,7 +2,8 @@
 //!
 //! Time only decides when to ask. A piece is dropped only once the catalog has made its commit impossible, and only
 //! by a view that does not have it in any stripe that is still to be sealed here. One from before a `recover` may
-//! have been committed by an entry that is lost, so it is withheld for as long as the salvage is open.
+//! have been committed by an entry that is lost, so it is withheld for as long as the salvage is open. So is one that
+//! the voters may have forgotten, for as long as that is in [`Doubt`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,8 @@ use catalog::{CellId, Command, Group, View};
 use layout::{GroupId, Snapshot};
 use store::Store;
 use tokio::time::Instant;
+
+use crate::salvage::Doubt;
 
 /// An append that takes longer than this to commit is refused, and has to be sent again.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -21,8 +24,8 @@ pub(super) fn is_doomed(born: Snapshot, seen: Snapshot, group: Option<&Group>) -
 }
 
 /// A view lacks all other cells' groups, so it dooms only its own cell's pieces.
-pub(super) fn drop_doomed(store: &Store, view: &View) {
-    if view.salvage().is_none() {
+pub(super) fn drop_doomed(store: &Store, view: &View, doubt: &Doubt) {
+    if view.salvage().is_none() && !doubt.lasts_in(view) {
         store.stage_withheld();
     }
     let mut doomed = store.staged_where(|_, _| true);
@@ -41,7 +44,9 @@ pub(super) fn drop_doomed(store: &Store, view: &View) {
     for stripe in view.open_stripes().filter(|stripe| store.is_sealed(stripe.id)) {
         stripe.entries(0).into_iter().flatten().for_each(|entry| _ = doomed.remove(&entry.append));
     }
-    let given_up = doomed.iter().filter(|&(_, &(group, born))| view.salvages_piece(group, born));
+    let given_up = doomed.iter().filter(|&(&append, &(group, born))| {
+        view.salvages_piece(group, born) || doubt.spares_piece(view, append)
+    });
     store.withhold(given_up.map(|(&append, _)| append));
     store.drop_staged(|append, _, _| doomed.contains_key(&append));
 }
@@ -56,8 +61,8 @@ pub(super) struct Abandoned {
 
 impl Abandoned {
     /// Every stripe must have been extended by `view`. Returns the floors to raise.
-    pub fn sweep(&mut self, store: &Store, view: &View, now: Instant) -> Vec<Command> {
-        drop_doomed(store, view);
+    pub fn sweep(&mut self, store: &Store, view: &View, doubt: &Doubt, now: Instant) -> Vec<Command> {
+        drop_doomed(store, view, doubt);
         if self.looked.is_some_and(|looked| now - looked < PATIENCE) {
             return Vec::new();
         }

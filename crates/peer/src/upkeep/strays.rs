@@ -68,7 +68,7 @@ impl Peer {
             }
         }
         // This peer is in none of the cell's groups, so no piece is waiting to be joined to a stripe.
-        drop_doomed(&self.0.store, &view);
+        drop_doomed(&self.0.store, &view, &self.0.doubt);
         Ok(())
     }
 

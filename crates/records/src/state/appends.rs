@@ -192,6 +192,9 @@ impl State {
             producer.generation = Some(Arc::new(Generation { number, ..earlier }));
             self.producers.record(table, name, producer.clone());
         }
+        if producer.has_lost_its_place() {
+            return Err(Refusal::PlaceLost);
+        }
         Ok(Outcome::Fenced(producer.fenced()))
     }
 

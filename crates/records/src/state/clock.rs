@@ -64,12 +64,14 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    /// Follows [`Self::skip`]. See [`crate::Hold::Recover`].
-    pub fn hold_after_recovery(&mut self) {
-        self.common.clock = Clock { is_recovered: true, held_at: self.snapshot, ..self.common.clock };
+    /// See [`crate::Hold::Recover`].
+    pub(super) fn hold_after_loss(&mut self) {
+        let clock = Clock { is_recovered: true, held_at: self.snapshot, ..self.common.clock };
+        self.change_common(CommonChange::Clock(clock));
         // Any period may have been longer, so a row behind a horizon is refused, and not taken for expired.
-        for table in self.common.retentions.clone().keys() {
-            self.common.retentions[table].is_held = self.common.retentions[table].period.is_some();
+        for (table, mut retention) in self.common.retentions.clone() {
+            retention.is_held = retention.period.is_some();
+            self.change_common(CommonChange::Retention(table, Box::new(retention)));
         }
     }
 }

@@ -7,6 +7,7 @@ mod appends;
 mod arrivals;
 mod cells;
 mod clock;
+mod forgotten;
 mod free;
 mod gate;
 mod groups;
@@ -215,6 +216,8 @@ impl State {
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
             Command::Salvage(finds) => self.salvage(*finds),
+            Command::Reserve { cell, stripes } => self.reserve(cell, stripes),
+            Command::NoteForgotten => self.note_forgotten(),
             Command::Tick(tick) => self.tick(tick),
             Command::ResumeExpiry => self.resume_expiry(born),
             Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),

@@ -20,6 +20,8 @@ use crate::{Author, Behind, Commit, Fenced, Generation, Outcome};
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
 const GENERATION_BYTES: u64 = 64;
+/// In place of the sequence of a producer with no append on record, if it may have made some.
+const UNKNOWN: u64 = u64::MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Producer {
@@ -46,6 +48,10 @@ impl Producer {
 
     pub fn has_appended(&self) -> bool {
         self.snapshot > Snapshot(0)
+    }
+
+    pub fn has_lost_its_place(&self) -> bool {
+        !self.has_appended() && self.sequence == UNKNOWN
     }
 
     pub fn fenced(&self) -> Fenced {
@@ -176,11 +182,25 @@ impl Producers {
         names.len() as u64
     }
 
-    /// Forgets those whose latest commit is after `cut`, so that a retry of it is stored again.
-    pub fn forget_after(&mut self, cut: Snapshot) {
+    /// Forgets each latest commit that is after `cut`, so that a retry of it is stored again. The fence stays. Nobody knows the
+    /// commit before it any more, and version 2 can say so only by forgetting the producer.
+    pub fn forget_after(&mut self, cut: Snapshot, gate: format::Gate) {
         for (table, before) in self.0.clone() {
-            let later = before.by_name.iter().filter(|(_, producer)| producer.snapshot > cut);
-            later.for_each(|(name, _)| self.0[&table].remove(name));
+            for (name, producer) in before.by_name.iter().filter(|(_, producer)| producer.snapshot > cut) {
+                self.0[&table].remove(name);
+                let fence = producer
+                    .generation
+                    .as_ref()
+                    .map(|it| Generation { number: it.number, ..Generation::default() });
+                let blank = Producer::without_appends(producer.author);
+                if gate.floor >= format::V3 {
+                    self.record(
+                        table,
+                        name,
+                        Producer { sequence: UNKNOWN, generation: fence.map(Arc::new), ..blank },
+                    );
+                }
+            }
         }
     }
 

@@ -71,7 +71,8 @@ impl State {
         let mut serials = earlier.map_or_else(Vec::new, |salvage| salvage.serials);
         serials.push(self.serial + 1..self.serial + gap + 1);
         self.skip(gap);
-        self.hold_after_recovery();
+        self.hold_after_loss();
+        self.changes.clear();
         self.common.cuts.push(kept);
         self.common.salvage = Some(Salvage { since: self.snapshot, serials, ..Salvage::default() });
     }
@@ -80,6 +81,12 @@ impl State {
     pub fn keep_purged(&mut self, table: TableId) {
         _ = self.drop_table(table, true, true);
         _ = self.purge(crate::Purged::Table(table), self.snapshot);
+        self.changes.clear();
+    }
+
+    /// For a peer that has not answered a recovery.
+    pub fn keep_down(&mut self, peer: PeerId) {
+        _ = self.update_peer(peer, |peer| peer.up = false);
         self.changes.clear();
     }
 
@@ -112,7 +119,7 @@ impl State {
         }
         self.undo_tables_after(cut);
         self.common.salvage.get_or_insert_default();
-        self.producers.forget_after(cut);
+        self.producers.forget_after(cut, self.common.gate);
         for (id, table) in self.common.tables.clone().into_iter().filter(|(_, it)| it.schema.altered() > cut)
         {
             self.common.tables[&id] =

@@ -100,7 +100,8 @@ impl State {
                 self.put_retention(id, retention)?;
             }
             Purged::Unsalvaged => {
-                let is_searched = self.common.remainders().all(|left| left.is_searched());
+                let is_searched = self.common.remainders().all(|left| left.is_searched())
+                    && !self.common.has_unconfirmed_loss();
                 if self.common.salvage.is_some() && (is_searched || !self.spares_needed_rows()) {
                     self.free_unsalvaged();
                 }

@@ -1,14 +1,15 @@
 //! Telling members which of their pieces will never be committed.
 //!
 //! After a `recover`, a search takes every loose piece for a given-up append. So before a writer answers with a refusal, or
-//! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough.
+//! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough. Without any, the
+//! rows may yet turn up among given-up ones, so the client is not told that they were refused.
 
 use std::time::Duration;
 
 use catalog::Members;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{AppendId, GroupId, PARITY, Snapshot, TableId};
+use layout::{AppendId, DATA, GroupId, PARITY, Snapshot, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 
@@ -16,12 +17,17 @@ use super::Attempt;
 use crate::{Ack, Error, Peer};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_IF_WHOLE: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-struct Disown(AppendId);
+struct Disown {
+    append: AppendId,
+    /// Whether enough pieces are known to be synced for a search to restore it.
+    is_whole: bool,
+}
 
 impl Request for Disown {
-    /// Whether it has the piece, and has listed it.
+    /// Whether it has listed the piece.
     type Reply = bool;
     const NAME: &'static str = "peer.disown";
 }
@@ -29,31 +35,37 @@ impl Request for Disown {
 impl Peer {
     pub(super) fn serve_disowning(&self) {
         let (store, turn) = (self.0.store.clone(), std::sync::Arc::new(tokio::sync::Mutex::new(())));
-        self.0.net.serve(move |_, Disown(append)| {
+        self.0.net.serve(move |_, Disown { append, is_whole }| {
             let (store, turn) = (store.clone(), turn.clone());
             async move {
                 // A slow disk must not take a thread for each.
-                let Ok(turn) = tokio::time::timeout(LONGEST_WAIT, turn.lock_owned()).await else {
+                let Ok(turn) = tokio::time::timeout(LONGEST_WAIT_IF_WHOLE, turn.lock_owned()).await else {
                     return false;
                 };
-                let note = tokio::spawn(async move { (store.note_disowned(append).await, turn) });
+                let note = tokio::spawn(async move { (store.note_disowned(append, is_whole).await, turn) });
                 note.await.is_ok_and(|(is_noted, _)| is_noted)
             }
         });
     }
 
-    /// Disowns those of an append's `attempts` that its `outcome` rules out.
-    pub(in crate::append) async fn disown(&self, attempts: &[Attempt], outcome: &Result<Ack, Error>) {
-        let is_ruled_out = |attempt: &&Attempt| match outcome {
+    /// Disowns those of an append's `attempts` that its `outcome` rules out. Returns what the client may be told.
+    pub(in crate::append) async fn disown(
+        &self,
+        attempts: &[Attempt],
+        outcome: Result<Ack, Error>,
+    ) -> Result<Ack, Error> {
+        let is_ruled_out = |attempt: &&Attempt| match &outcome {
             Ok(ack) => ack.snapshot <= attempt.born,
             Err(error) => !matches!(error, Error::NoQuorum | Error::Timeout),
         };
         let disown = |attempt: &Attempt| {
             let mut members = attempt.members;
             members.sort_by_key(|&member| attempt.awaited().any(|awaited| awaited == member));
-            self.disown_at(members, attempt.append)
+            self.disown_at(members, attempt.append, attempt.synced.len() >= DATA)
         };
-        futures::future::join_all(Vec::from_iter(attempts.iter().filter(is_ruled_out).map(disown))).await;
+        let are_gone =
+            futures::future::join_all(Vec::from_iter(attempts.iter().filter(is_ruled_out).map(disown))).await;
+        outcome.map_err(|refusal| if are_gone.contains(&false) { Error::NoQuorum } else { refusal })
     }
 
     /// For a commit that got the reply of one `at` a snapshot after its birth, which may have been its own first delivery.
@@ -74,19 +86,22 @@ impl Peer {
                     && stripe.entries(0).is_none_or(|mut entries| entries.any(|it| it.append == append))
             });
         if let Some(group) = view.group(group).filter(|_| !may_be_own) {
-            self.disown_at(group.members, append).await;
+            self.disown_at(group.members, append, true).await;
         }
     }
 
     /// Tells the first five, and waits for one. The others' lists are wanted in case that disk is lost.
-    async fn disown_at(&self, members: Members, append: AppendId) {
+    /// Fails if it `is_whole`, and none has listed it.
+    async fn disown_at(&self, members: Members, append: AppendId, is_whole: bool) -> bool {
+        let wait = if is_whole { LONGEST_WAIT_IF_WHOLE } else { LONGEST_WAIT };
         let tell = |&member: &PeerId| {
             let net = self.0.net.clone();
-            tokio::spawn(async move { net.within(LONGEST_WAIT, net.call(member, Disown(append))).await })
+            tokio::spawn(async move { net.within(wait, net.call(member, Disown { append, is_whole })).await })
         };
-        if self.0.net.gate().active >= format::V3 {
-            let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
-            replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true)))))).await;
+        if self.0.net.gate().active < format::V3 {
+            return true;
         }
+        let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
+        replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true)))))).await || !is_whole
     }
 }

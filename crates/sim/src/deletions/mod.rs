@@ -2,7 +2,10 @@
 //!
 //! Chance hardly brings these about. The seed chooses the script, and the dice its rows, peers and timing.
 
+mod late;
+
 use layout::{PARITY, Snapshot};
+use net::PeerId;
 use peer::{Error, Options, Peer, Settings};
 
 use crate::clients::{order_at, run_sql};
@@ -41,6 +44,13 @@ impl World {
             self.found().await?;
             self.whole().await?;
             match seed as usize % 10 {
+                script if seed % 50 >= 40 => match script % 5 {
+                    0 => self.forget_commits().await,
+                    1 => self.find_rows_late(true).await,
+                    2 => self.find_rows_late(false).await,
+                    3 => self.recover_beside_a_later_disk().await,
+                    _ => self.append_under_a_purge().await,
+                },
                 script @ 0..6 => {
                     self.threaten_a_tail(THREATS[script / 2], script % 2 == 0, seed % 40 >= 20).await
                 }
@@ -63,21 +73,17 @@ impl World {
     ) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         self.append_once().await?;
-        // A voter notes that an entry is committed only with later ones.
-        for mark in 0..3 {
-            self.change(&format!("CREATE VIEW mark_{mark} AS SELECT 1 AS one")).await?;
-            self.sleep(500).await;
-        }
+        self.mark_as_committed().await?;
         let logs = nemesis.copy_four_logs().await;
         let acknowledged = || self.history.borrow().acks().map(|(_, ack)| ack.rows as usize).sum::<usize>();
         while acknowledged() < STRIPE_ROWS {
             self.append_once().await?;
         }
-        let has = |peer, dir: &str| self.site(peer).disk.sizes().keys().any(|name| name.starts_with(dir));
-        let only_files = async || self.peers().all(|peer| !has(peer, "log/")).then_some(());
+        let only_files = async || self.peers().all(|peer| !self.has_file(peer, "log/")).then_some(());
         self.eventually("the sealed pieces are gone", only_files).await?;
 
-        let members = self.peers().filter(|peer| has(*peer, "fragments/") && !logs.contains_key(peer));
+        let members =
+            self.peers().filter(|peer| self.has_file(*peer, "fragments/") && !logs.contains_key(peer));
         let off = self.dice.some(if is_found { 0 } else { PARITY as u64 + 1 }, members);
         nemesis.go_back_to(&logs, true);
         self.cramp_disks(is_found);
@@ -102,6 +108,26 @@ impl World {
         self.restore_given_up(tables).await
     }
 
+    /// A voter notes that an entry is committed only with later ones.
+    async fn mark_as_committed(&self) -> Result<(), String> {
+        for mark in 0..3 {
+            self.change(&format!("CREATE VIEW mark_{mark} AS SELECT 1 AS one")).await?;
+            self.sleep(500).await;
+        }
+        Ok(())
+    }
+
+    fn has_file(&self, peer: PeerId, prefix: &str) -> bool {
+        self.site(peer).disk.sizes().keys().any(|name| name.starts_with(prefix))
+    }
+
+    async fn let_expire(&self, rows: &[table::Row]) -> Result<(), String> {
+        self.fill(NAME, 1, rows).await?.map_err(|error| error.to_string())?;
+        self.change(THREATS[0][0]).await?;
+        let has_expired = async || self.status(self.any_peer()).await.filter(|it| !it.trash.is_empty());
+        self.eventually("the rows have expired", has_expired).await.map(drop)
+    }
+
     fn cramp_disks(&self, is_cramped: bool) {
         self.peers().for_each(|peer| self.site(peer).disk.set_cramped(is_cramped));
     }
@@ -109,10 +135,7 @@ impl World {
     /// The same rows come again `after` they have expired. If they are acknowledged, they get a whole period too.
     async fn append_late(&self, after: Millis) -> Result<(), String> {
         let [first, late] = [0, 1].map(|batch| table::invent(&self.dice, batch, 0, false));
-        self.fill(NAME, 1, &first).await?.map_err(|error| error.to_string())?;
-        self.change(THREATS[0][0]).await?;
-        let has_expired = async || self.status(self.any_peer()).await.filter(|it| !it.trash.is_empty());
-        self.eventually("the rows have expired", has_expired).await?;
+        self.let_expire(&first).await?;
         self.sleep(after).await;
         if let Err(Error::BadRows(_)) = self.fill(NAME, 2, &late).await? {
             return Ok(());

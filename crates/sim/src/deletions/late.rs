@@ -1,0 +1,108 @@
+//! More scripts of `--deletions`, in which disks go back or come late.
+
+use std::collections::BTreeMap;
+
+use layout::PARITY;
+use net::PeerId;
+
+use super::{PERIOD, STRIPE_ROWS, THREATS};
+use crate::disk::Image;
+use crate::nemesis::Nemesis;
+use crate::table::{self, NAME};
+use crate::world::World;
+
+impl World {
+    fn disks(&self) -> BTreeMap<PeerId, Image> {
+        self.peers().map(|peer| (peer, self.site(peer).disk.after_power_loss())).collect()
+    }
+
+    /// The voters forget a sealed stripe and a loose append. Four remember, and start late.
+    pub(super) async fn forget_commits(&self) -> Result<(), String> {
+        let (before, mut rows) = (self.disks(), 0);
+        for sequence in 1.. {
+            let (is_last, batch) = (rows >= STRIPE_ROWS, table::invent(&self.dice, 0, 0, false));
+            self.fill(NAME, sequence, &batch).await?.map_err(|error| error.to_string())?;
+            rows += batch.len();
+            if is_last {
+                break;
+            }
+        }
+        self.mark_as_committed().await?;
+        let mindful = Nemesis::new(self).copy_four_logs().await;
+        for (peer, mut disk) in self.disks() {
+            if !mindful.contains_key(&peer) {
+                disk.retain(|name, _| !name.starts_with("catalog/"));
+                disk.extend(
+                    before[&peer].clone().into_iter().filter(|(name, _)| name.starts_with("catalog/")),
+                );
+            }
+            self.swap_disk(peer, disk);
+        }
+        self.peers().filter(|peer| !mindful.contains_key(peer)).for_each(|peer| self.start(peer));
+        self.change("CREATE VIEW went_on AS SELECT 1 AS one").await?;
+        self.sleep(3000).await;
+        mindful.keys().for_each(|&peer| self.start(peer));
+        self.await_salvage().await?;
+        self.change("UNDROP TABLE flows AS forgotten").await?;
+        self.expect_rows("forgotten", None, rows).await.map(drop)
+    }
+
+    /// Five holders of a given-up append start late. Either they were `drained` and the trash's period is over, or another
+    /// append was found in time and is nearly due.
+    pub(super) async fn find_rows_late(&self, drained: bool) -> Result<(), String> {
+        let nemesis = Nemesis::new(self);
+        self.mark_as_committed().await?;
+        let logs = nemesis.copy_four_logs().await;
+        self.append_once().await?;
+        let mut off =
+            Vec::from_iter(self.peers().filter(|&it| self.has_file(it, "log/") && !logs.contains_key(&it)));
+        off.sort_by_key(|&peer| self.has_file(peer, "catalog/checkpoint"));
+        off.truncate(PARITY + 1);
+        off.iter().for_each(|&peer| self.cut_power(peer));
+        if !drained {
+            self.append_once().await?;
+        }
+        nemesis.go_back_to(&logs, true);
+        let lost = nemesis.recover_from(&logs, &off).await.ok_or("`recover` never succeeded")?;
+        self.history.borrow_mut().lose(lost);
+        self.change("RESUME EXPIRY").await?;
+        for &peer in off.iter().filter(|_| drained) {
+            self.within(1000, self.drain(self.any_running(), peer, true)).await;
+        }
+        self.sleep(if drained { 2 * PERIOD } else { PERIOD * 3 / 4 }).await;
+        off.iter().for_each(|&peer| self.start(peer));
+        self.sleep(PERIOD * 3 / 4).await;
+        let trash = self.eventually("a status", async || self.status(self.any_running()).await).await?.trash;
+        self.restore_given_up(trash.iter().map(|entry| entry.id).collect()).await
+    }
+
+    /// A backup undoes a purge, of which one disk still has a note when `recover` asks.
+    pub(super) async fn recover_beside_a_later_disk(&self) -> Result<(), String> {
+        let nemesis = Nemesis::new(self);
+        self.change("CREATE TABLE slip AS SELECT 1 AS a, 2 AS b").await?;
+        self.mark_as_committed().await?;
+        let (logs, backup) = (nemesis.copy_four_logs().await, self.disks());
+        let later = self.peers().find(|&peer| self.has_file(peer, "log/") && !logs.contains_key(&peer));
+        self.change("DROP TABLE slip PURGE").await?;
+        self.sleep(3000).await;
+        backup
+            .into_iter()
+            .filter(|&(peer, _)| Some(peer) != later)
+            .for_each(|(peer, disk)| self.swap_disk(peer, disk));
+        nemesis.go_back_to(&logs, true);
+        nemesis.recover_from(&logs, &[]).await.ok_or("`recover` never succeeded")?;
+        self.expect_rows("slip", None, 1).await.map(drop)
+    }
+
+    /// Rows arrive behind the horizon after a purge was decided, and before it is committed.
+    pub(super) async fn append_under_a_purge(&self) -> Result<(), String> {
+        let [first, late] = [0, 1].map(|batch| table::invent(&self.dice, batch, 0, false));
+        self.let_expire(&first).await?;
+        let decided = self.expect_rows(NAME, None, 0).await?.unwrap_or_default();
+        self.fill(NAME, 2, &late).await?.map_err(|error| error.to_string())?;
+        self.execute(self.any_running(), &format!("{} AS OF {decided}", THREATS[0][2])).await;
+        self.sleep(PERIOD / 4).await;
+        self.change("ALTER TABLE flows RESET (retention)").await?;
+        self.expect_rows("flows WHERE batch = 1", None, late.len()).await.map(drop)
+    }
+}
