@@ -2,6 +2,6 @@
 
 **Fixed.** An independent tester of the tools for operators saw an old snapshot change its answer, and a full disk purge a slip.
 
-Only a commit noted the times of its rows, so a horizon seemed to pass none. A salvage now notes the span of each stripe. Tables that version 2 salvaged have no such note.
+Only a commit noted the times of its rows, so a horizon seemed to pass none. A salvage now notes the span of each stripe. A second tester found that this left out what was salvaged before the upgrade was final. Finalizing now notes those.
 
-**Test.** `tests/recovery/test_retention_of_given_up_rows.py`.
+**Tests.** `recovery/test_retention_of_given_up_rows.py` and `golden/test_recover_soon_after_an_upgrade.py`.

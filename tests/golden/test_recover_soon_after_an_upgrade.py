@@ -4,20 +4,26 @@ from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended
 
 from cluster import eventually
 from known_issues import open_bug
+from operator_tools import outcome
 from recovery.lost_end import LostEnd, ask, await_search, by_every_route, given_up
+from trash.trash_helpers import aged, count, keep
 
 STRIPE_ROWS = 3000
+
+
+def serve(golden):
+    for peer in golden.peers:
+        peer["argv"] = [golden.binary, "peer", "--config", peer["file"]]
+    golden.launch(*golden.members)
+    golden.await_serving()
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
 def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as golden:
-        for peer in golden.peers:
-            peer["argv"] = [binary, "peer", "--config", peer["file"]]
         # The command would find that the certificates name the addresses of the capture.
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
-        golden.launch(*golden.members)
-        golden.await_serving()
+        serve(golden)
         golden.check_last_appends()
         end, cells = LostEnd(golden), golden.facts["cells"]
         sealed = lambda: {file.name for peer in golden.members for file in golden.fragments(peer)}
@@ -31,6 +37,24 @@ def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
         # The retry of the append that was in flight may have left pieces, which come back too.
         census = f"SELECT sequence, count(*) FROM lost WHERE sequence <= {golden.facts['acknowledged']} GROUP BY 1"
         assert by_every_route(golden, census) == [[-1, STRIPE_ROWS * len(cells)]]
+
+
+def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_final(binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
+        serve(golden)
+        ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
+        end = LostEnd(golden)
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+        golden.deliver("timed", aged(40, 1))
+        end.recover()
+        for step in ("activate", "finalize"):
+            eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
+        ask(golden, "UNDROP TABLE timed AS back")
+        first = ask(golden, "SELECT count(*) FROM back")
+        keep(golden, "back", "30 days")
+        eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "back") == 1, "the old row to expire")
+        ask(golden, "PURGE EXPIRED FROM back")
+        assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
 
 
 @open_bug(1016)

@@ -175,7 +175,7 @@ impl Peer {
     async fn may_need_unlisted(&self, view: &View, peer: PeerId) -> Result<bool, Error> {
         Ok(match self.stripes_kept_by(peer).await {
             Some(0) => false,
-            Some(_) => self.status().await?.stripes.degraded > 0,
+            Some(_) => view.salvage().is_some() || self.status().await?.stripes.degraded > 0,
             None if view.access().is_revoked(peer) || view.recovered_at().is_none() => false,
             None => self.status().await?.stripes.unreadable > 0,
         })

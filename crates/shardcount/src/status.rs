@@ -141,7 +141,10 @@ fn describe(status: &Value) {
         );
     }
     for (key, what) in [
-        ("cells_searching", "cells are still searching for rows that the recovery gave up"),
+        (
+            "cells_searching",
+            "cells are still searching for rows that the recovery gave up: add peers if one has under 14",
+        ),
         ("silent_peers", "peers have not been searched for rows that the recovery gave up: start them"),
         (
             "undecodable_rows",

@@ -47,6 +47,11 @@ impl Store {
         index.withheld.extend(appends.into_iter().filter_map(|append| index.staged.remove_entry(&append)));
     }
 
+    pub fn has_loose_pieces(&self) -> bool {
+        let index = self.0.index.lock();
+        !index.staged.is_empty() || !index.withheld.is_empty()
+    }
+
     /// Undoes every [`Store::withhold`].
     pub fn stage_withheld(&self) {
         let index = &mut *self.0.index.lock();

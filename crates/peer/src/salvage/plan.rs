@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table, WIDTH};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
@@ -60,6 +60,9 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.finds.remainder.unreadable_rows += waiting.values().sum::<u64>();
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
+    // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
+    let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
+    plan.finds.remainder.has_more |= is_short && plan.finds.remainder.unreadable_rows > 0;
     plan.finds
 }
 

@@ -54,8 +54,11 @@ impl Peer {
     }
 
     fn count_kept(&self) -> usize {
-        let spare = self.0.spare_stripes.lock();
+        let (spare, view) = (self.0.spare_stripes.lock(), self.0.catalog.view());
+        // No search asks a peer whose joining was given up.
+        let is_unsearched = view.salvage().is_some() && view.peer(self.id()).is_none();
         self.0.store.stripes().iter().filter(|stripe| !spare.contains(stripe)).count()
+            + usize::from(is_unsearched && self.0.store.has_loose_pieces())
     }
 
     /// Of how many stripes a peer has something that it has not handed over. `None` if it does not answer.

@@ -61,6 +61,13 @@ impl Arrivals {
         }
     }
 
+    /// As [`Self::note`], for rows that may have come before those that it has.
+    pub fn note_earlier(&mut self, mut rows: Vec<(Range<i64>, Snapshot)>, horizon: i64) {
+        rows.extend(self.0.drain(..).map(|run| (run.times, run.first)));
+        rows.sort_by_key(|&(_, first)| first);
+        rows.into_iter().for_each(|(times, first)| self.note(&[times], horizon, first));
+    }
+
     /// Forgets the rows before a new horizon. If there were any, this gives their earliest time and snapshot.
     pub fn expire(&mut self, horizon: i64) -> Option<(i64, Snapshot)> {
         let passed = self.0.iter().take_while(|run| run.times.start < horizon);

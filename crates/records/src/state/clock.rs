@@ -73,5 +73,12 @@ impl State {
             retention.is_held = retention.period.is_some();
             self.change_common(CommonChange::Retention(table, Box::new(retention)));
         }
+        for (_, mut trashed) in self.common.trash.clone() {
+            let Some(retention) = trashed.retention.as_mut().filter(|it| it.period.is_some()) else {
+                continue;
+            };
+            retention.is_held = true;
+            self.put_in_trash(trashed);
+        }
     }
 }

@@ -59,6 +59,7 @@ impl State {
             _ => return Err(Refusal::Outdated),
         };
         if gate != self.common.gate {
+            self.note_earlier_finds(gate.floor);
             self.change_common(CommonChange::Gate(gate));
         }
         Ok(Outcome::Done)
@@ -82,6 +83,8 @@ impl State {
     /// Follows [`Self::recover`]. A lost entry may have raised the floor to what some peer has `noted`. Another may have
     /// reverted, and the peers may have gone back to their older programs since, so no later version stays active.
     pub fn keep_gate(&mut self, noted: Option<Version>) {
-        self.common.gate = Gate::at(noted.into_iter().fold(self.common.gate.floor, Version::max));
+        let floor = noted.into_iter().fold(self.common.gate.floor, Version::max);
+        self.note_earlier_finds(floor);
+        self.common.gate = Gate::at(floor);
     }
 }

@@ -3,6 +3,7 @@
 //! Rows join only a table that is still in the trash. Once it has been restored or purged, later finds get another, so no
 //! answer ever changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,6 +76,25 @@ impl State {
         let trashed = &self.common.trash[&table];
         if trashed.at < self.snapshot {
             self.put_in_trash(Trashed { at: self.snapshot, age: Duration::ZERO, ..trashed.clone() });
+        }
+    }
+
+    /// Comes just before the floor rises to `floor`. Version 2 noted no times of its finds, which keep their names and so are never folded.
+    pub(super) fn note_earlier_finds(&mut self, floor: format::Version) {
+        if self.spares_needed_rows() || floor < format::V3 {
+            return;
+        }
+        let mut finds = BTreeMap::<_, Vec<_>>::new();
+        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.iter());
+        for stripe in stripes.filter(|it| it.keeps_name && it.first == it.last) {
+            let times =
+                stripe.summary.time.map(|(first, last)| (first..last.saturating_add(1), stripe.first));
+            finds.entry(stripe.table).or_default().extend(times);
+        }
+        for (table, rows) in finds {
+            let trashed = self.common.trash.get(&table).and_then(|it| it.retention.as_ref());
+            let horizon = self.common.retentions.get(&table).or(trashed).map_or(i64::MIN, |it| it.horizon());
+            Arc::make_mut(self.arrivals.entry(table).or_default()).note_earlier(rows, horizon);
         }
     }
 
