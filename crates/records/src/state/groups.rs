@@ -39,12 +39,16 @@ impl State {
         id
     }
 
-    /// The cell of these peers, if they can be a group.
-    pub(super) fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
+    /// `None` unless they are 14 distinct peers of one cell.
+    pub(super) fn common_cell(&self, members: &Members) -> Option<CellId> {
         let cell = |peer| self.common.peers.get(peer).map(|peer| peer.cell);
         let fits = |(place, peer)| cell(peer) == cell(&members[0]) && !members[..place].contains(peer);
-        let cell = cell(&members[0]).filter(|_| members.iter().enumerate().all(fits));
-        let view = self.view(cell.ok_or(Refusal::UnsafeMembers)?);
+        cell(&members[0]).filter(|_| members.iter().enumerate().all(fits))
+    }
+
+    /// The cell of these peers, if they can be a group.
+    pub(super) fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
+        let view = self.view(self.common_cell(members).ok_or(Refusal::UnsafeMembers)?);
         if members.iter().any(|&peer| view.is_drained(peer)) {
             return Err(Refusal::Outdated);
         }

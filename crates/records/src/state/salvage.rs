@@ -99,8 +99,14 @@ impl State {
     }
 
     fn fits(&self, view: &View, find: &Find) -> bool {
+        // A peer that is being drained gets no new seat, unless it has the rows already.
+        let cell = if self.spares_needed_rows() {
+            self.common_cell(&find.members)
+        } else {
+            self.cell_of(&find.members).ok()
+        };
         let has_group = view.groups().any(|group| group.members == find.members)
-            || self.cell_of(&find.members) == Ok(view.cell) && view.homes().next().is_some();
+            || cell == Some(view.cell) && view.homes().next().is_some();
         has_group
             && match find.rows {
                 Found::Stripe { name, .. } => view.salvages_after(name.id) == Some(0),
