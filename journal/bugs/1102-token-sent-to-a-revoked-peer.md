@@ -1,11 +1,14 @@
-# 1102. Commands send an administrator's token to a revoked peer
+# 1102. Commands sent an administrator's token to a revoked peer
 
-**Open.** Found by a review of the project's documents. With a second copy of `cluster.json`, 5 of 100 commands sent the token to the thief.
+**Fixed.** Found by a review of the project's documents. With a second copy of `cluster.json`, 5 of 100 commands sent the token to the thief.
 
-**Cause.** `revoke` mends only the file that it was run with, and a revoked peer's certificate stays valid.
+**Cause.** `revoke` mended only the file that it was run with, and a revoked peer's certificate stays valid.
 
-**Fix.** None was tried.
+**Fix.** Before a command shows its token, it pings seven of the file's peers, and the first three replies say who is revoked (`client/src/revoked.rs`). Every request passes that check in the transport.
+A peer is left out if two name it. One would not do: a thief could then name all the others, and so draw every token to itself.
+Addresses in `--peer` have no ids, and are asked as they are given.
 
-**What is left.** A command that uses an older copy of `cluster.json` may send its token to a revoked peer's address. **Meanwhile.** Run `revoke` with each copy, or hand out the new file.
+**Cost.** Up to seven more handshakes for each command, and a second if under three peers answer. A client with no token can learn the ids of revoked peers.
+Peers that have missed a revocation cannot name it, which is [bug 53](53-revoked-peer-gets-in.md).
 
-**Tests.** The last of `theft/test_admitted_leaks.py`.
+**Tests.** The last of `theft/test_admitted_leaks.py`, and those of `client/src/revoked.rs`.

@@ -12,6 +12,7 @@ mod description;
 mod race;
 mod replies;
 mod retry;
+mod revoked;
 mod transport;
 mod trust;
 
@@ -78,9 +79,14 @@ impl Client {
 
     /// With an authority it speaks TLS.
     pub fn trusting(authority: Option<Trust>, addresses: Vec<String>, token: &str) -> Client {
+        Client::wary(authority, addresses, Vec::new(), token)
+    }
+
+    /// It shows the token to no peer that others say is revoked. `ids` are those of the peers at `addresses`, if known.
+    pub fn wary(authority: Option<Trust>, addresses: Vec<String>, ids: Vec<String>, token: &str) -> Client {
         assert!(!addresses.is_empty(), "a client needs a peer");
         Client {
-            transport: Arc::new(Transport::new(addresses, token, authority)),
+            transport: Arc::new(Transport::new(addresses, ids, token, authority)),
             budget: Arc::new(Budget::full()),
             policy: Policy::RELAXED,
             home: 0,

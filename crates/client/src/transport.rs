@@ -1,5 +1,6 @@
 //! One attempt at one peer, and whether that peer is alive.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,11 +15,11 @@ use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde_json::Value;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::trust::{Trust, tls_config};
-use crate::{Failure, PING};
+use crate::{Failure, PING, revoked};
 
 const LARGEST_REPLY: usize = 1 << 30;
 /// To all peers together.
@@ -66,10 +67,13 @@ pub struct Transport {
     scheme: &'static str,
     authorization: String,
     peers: Vec<Peer>,
+    /// Those of `peers`, or none.
+    ids: Vec<String>,
+    revoked: OnceCell<BTreeSet<usize>>,
 }
 
 impl Transport {
-    pub fn new(addresses: Vec<String>, token: &str, trust: Option<Trust>) -> Transport {
+    pub fn new(addresses: Vec<String>, ids: Vec<String>, token: &str, trust: Option<Trust>) -> Transport {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_keepalive(Some(PROBE_EVERY));
@@ -90,6 +94,8 @@ impl Transport {
             scheme,
             authorization: format!("Bearer {token}"),
             peers: addresses.into_iter().map(peer).collect(),
+            ids,
+            revoked: OnceCell::new(),
         }
     }
 
@@ -99,7 +105,16 @@ impl Transport {
 
     /// The body of a successful reply.
     pub async fn send(&self, peer: usize, request: &Request) -> Result<Bytes, Failure> {
+        if self.revoked.get_or_init(|| self.ask_who_is_revoked()).await.contains(&peer) {
+            let (address, cause) = (self.peers[peer].address.clone(), "that peer is revoked".into());
+            return Err(Failure::Unreachable { address, cause, connected: false });
+        }
         self.send_through(&self.pool, peer, request).await
+    }
+
+    async fn ask_who_is_revoked(&self) -> BTreeSet<usize> {
+        let question = Request::get(revoked::PATH);
+        revoked::among(&self.ids, |peer| self.send_through(&self.ping_pool, peer, &question)).await
     }
 
     async fn send_through(
@@ -116,7 +131,7 @@ impl Transport {
         };
         let mut head = hyper::Request::builder();
         // Pings go to many peers, and need no token.
-        if request.path != PING {
+        if !request.path.starts_with(PING) {
             head = head.header(AUTHORIZATION, &self.authorization);
         }
         let request = head

@@ -316,6 +316,11 @@ impl Peer {
         tokio::spawn(host::vital(self.0.net.clone().keep_asking_witnesses(known)));
     }
 
+    /// As far as this peer has heard.
+    pub fn revoked_peers(&self) -> Vec<PeerId> {
+        self.0.catalog.view().access().revoked().collect()
+    }
+
     /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.
     ///
     /// A revocation is for good, so this peer tells the catalog again of any that `recover` has given up, for as

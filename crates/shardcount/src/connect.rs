@@ -43,19 +43,19 @@ impl Connect {
         self.client_without(None)
     }
 
-    /// Leaves out the peer of this id, if `cluster.json` lists it. Those that it marks as revoked are asked only if `--peer` names them.
+    /// Leaves out the peer of this id, if `cluster.json` lists it. Those that are revoked are asked only if `--peer` names them.
     pub fn client_without(&self, shunned: Option<&str>) -> anyhow::Result<Client> {
-        let (mut peers, mut token) = (self.peer.clone(), self.token.clone());
+        let (mut peers, mut ids, mut token) = (self.peer.clone(), Vec::new(), self.token.clone());
         let mut authority = self.authority.as_deref().map(read_authority).transpose()?;
         if let Some(path) = self.description() {
             let description = Description::read(&path)?;
             authority = authority.or(description.authority);
             token.get_or_insert(description.token);
             if peers.is_empty() {
-                let trusted = description.peers.iter().filter(|peer| !peer.revoked);
-                peers = trusted.map(|peer| peer.http.clone()).collect();
-            }
-            if let Some(shunned) = description.peers.iter().find(|peer| Some(&*peer.id) == shunned) {
+                let trusted =
+                    description.peers.iter().filter(|peer| !peer.revoked && Some(&*peer.id) != shunned);
+                (peers, ids) = trusted.map(|peer| (peer.http.clone(), peer.id.clone())).unzip();
+            } else if let Some(shunned) = description.peers.iter().find(|peer| Some(&*peer.id) == shunned) {
                 peers.retain(|address| *address != shunned.http);
             }
             ensure!(!peers.is_empty(), "only revoked peers are left to ask; name another with --peer");
@@ -63,6 +63,6 @@ impl Connect {
         let (Some(token), false) = (token, peers.is_empty()) else {
             bail!("say where the cluster is: --cluster DIR/cluster.json, or --peer HOST:PORT and --token");
         };
-        Ok(Client::trusting(authority, peers, &token).anywhere())
+        Ok(Client::wary(authority, peers, ids, &token).anywhere())
     }
 }

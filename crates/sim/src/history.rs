@@ -76,6 +76,8 @@ pub struct History {
     pub restored: Option<Vec<Vec<Answer>>>,
     /// Each retention that was asked for, in microseconds, and when.
     pub retentions: Vec<(Millis, i64)>,
+    /// How long expired rows are kept, even on full disks.
+    pub least_stay: Millis,
     /// For each that may have been longer than the one before it, the snapshots at which it may have taken effect.
     pub restorations: Vec<RangeInclusive<Snapshot>>,
     /// Of the tables that `--trash` adds.

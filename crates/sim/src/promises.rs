@@ -241,11 +241,13 @@ fn expired_ranges(history: &History) -> Option<String> {
     })
 }
 
-/// Whether an append was refused for a row that a retention may have let expire, and whose time may have been purged.
+/// Whether an append was refused for a row that cannot be kept: it expired so long ago that its time may have been
+/// purged, or one retention let it expire and another one keeps it.
 fn is_behind_an_old_horizon(history: &History, append: &Exchange<Send, peer::Ack>) -> bool {
-    let periods = history.retentions.iter().filter(|(when, _)| *when <= append.time.end).map(|it| it.1);
-    let Some(shortest) = periods.min() else { return false };
-    let horizon = row_time(append.time.end + IDLE_STEP) - shortest;
+    let periods = || history.retentions.iter().filter(|(when, _)| *when <= append.time.end).map(|it| it.1);
+    let Some(shortest) = periods().min() else { return false };
+    let stay = if periods().max() > Some(shortest) { 0 } else { history.least_stay };
+    let horizon = row_time((append.time.end + IDLE_STEP).saturating_sub(stay)) - shortest;
     matches!(append.error(), Some(Error::BadRows(_)))
         && history.batches[append.request.batch].rows.iter().any(|row| row.ts < horizon)
 }

@@ -132,7 +132,8 @@ impl World {
         };
         let sites = (0..peers + newcomers).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
-        let (history, has_drops, now, sleepers) = Default::default();
+        let (has_drops, now, sleepers) = Default::default();
+        let history = RefCell::new(History { least_stay: settings.expiry_delay_ms, ..History::default() });
         World {
             dice,
             wires,

@@ -71,7 +71,7 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
     let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory), host });
     let tokenless = Router::new()
-        .route("/v1/ping", get(async || Json(serde_json::json!({}))))
+        .route("/v1/ping", get(ping))
         .route("/v1/ready", get(ready))
         .route("/v1/join", post(access::join));
     let public = tokenless.clone().fallback(async || Refusal::bad_request(USE_TLS)).with_state(front.clone());
@@ -192,6 +192,16 @@ async fn refuse_parameters(request: axum::extract::Request, next: Next) -> Respo
     }
     let advice = format!("{} takes no parameters in its URL; give any keys in its JSON body", uri.path());
     Refusal::bad_request(advice).into_response()
+}
+
+async fn ping(State(front): State<Arc<Front>>, uri: Uri) -> Json<serde_json::Value> {
+    Json(match uri.query() {
+        Some("revoked") => {
+            let revoked = Vec::from_iter(front.peer.revoked_peers().iter().map(ToString::to_string));
+            serde_json::json!({ "revoked": revoked })
+        }
+        _ => serde_json::json!({}),
+    })
 }
 
 async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {
