@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually, own_address
-from known_issues import open_bug
 from trash.trash_helpers import FAKETIME
 
 
@@ -41,7 +40,7 @@ def test_a_backlog_keeps_its_own_times(start_cluster, offset):
     assert not moved, f"{len(moved)} of 300 were stored with another time: {set(moved)} s later"
 
 
-@pytest.mark.parametrize("offset", [pytest.param(400 * 86400, marks=open_bug(1004, every_time=False)), -400 * 86400], ids=["ahead", "control_behind"])
+@pytest.mark.parametrize("offset", [400 * 86400, -400 * 86400], ids=["ahead", "control_behind"])
 def test_records_get_the_clusters_time(start_cluster, offset):
     cluster, address = listener(start_cluster, offset)
     cluster.restart(13)
@@ -53,3 +52,16 @@ def test_records_get_the_clusters_time(start_cluster, offset):
     rows = sorted(cluster.rows("SELECT DISTINCT message, ts FROM syslog"))
     wrong = [n for n, (sent, ts) in enumerate(rows) if abs(datetime.fromisoformat(ts).replace(tzinfo=UTC).timestamp() - float(sent)) > 120]
     assert not wrong, f"{len(wrong)}: {wrong}"
+
+
+@pytest.mark.parametrize("offset", [400 * 86400, -400 * 86400], ids=["ahead", "behind"])
+def test_records_that_come_before_the_cluster_answers_get_its_time_and_its_year(start_cluster, offset):
+    cluster, address = listener(start_cluster, offset)
+    with cluster.while_frozen(*range(13)):
+        cluster.restart(13, wait=False)
+        link, sent = eventually(lambda: socket.create_connection(address), "the port"), datetime.now(UTC)
+        link.sendall(f"<13>Jan  4 09:15:00 sw7 app: no zone\n<13>{sent:%b %d %H:%M:%S} UTC sw7 app: no year\n".encode())
+        time.sleep(15)
+    eventually(lambda: cluster.rows("SELECT count(*) FROM syslog") == [[2]], "the records")
+    for message, ts in cluster.rows("SELECT DISTINCT message, ts FROM syslog"):
+        assert abs(datetime.fromisoformat(ts) - sent).total_seconds() < 10, message

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import CSV, NDJSON, Refused, eventually
-from known_issues import open_bug
 
 
 def send(cluster, table, body, query, kind=CSV):
@@ -52,7 +51,7 @@ def test_undrop_brings_a_version_back_with_its_producers(cluster, case):
     assert cluster.rows(f"SELECT n FROM {case}_back") == [[7]]
 
 
-@pytest.mark.parametrize("then", [*(pytest.param(it, marks=open_bug(1207)) for it in ("replace", "undrop", "unfit")), "forget", "second_column", "control"])
+@pytest.mark.parametrize("then", ["replace", "undrop", "unfit", "forget", "second_column", "control"])
 def test_a_retry_with_an_ignored_key_gets_the_first_reply(cluster, then):
     table, query = f"i_{then}", "ignore=*&producer=p&sequence=1"
     cluster.ask(f"CREATE LOOKUP TABLE {table} (k INT, v INT)")
@@ -69,7 +68,7 @@ def test_a_retry_with_an_ignored_key_gets_the_first_reply(cluster, then):
     assert send(cluster, table, '{"v": 2, "k": 1, "x": 3.5}', query, NDJSON) == first
 
 
-@pytest.mark.parametrize("added", [pytest.param("meanwhile", marks=open_bug(1207, every_time=False)), "control_afterwards"])
+@pytest.mark.parametrize("added", ["meanwhile", "control_afterwards"])
 def test_also_if_the_column_came_while_the_first_copy_was_being_stored(cluster, added):
     cluster.ask(f"CREATE TABLE {added} (k INT, v INT)")
     with ThreadPoolExecutor() as pool:
@@ -80,3 +79,20 @@ def test_also_if_the_column_came_while_the_first_copy_was_being_stored(cluster, 
                 first.result()
             cluster.ask(f"ALTER TABLE {added} ADD c{n} INT")
             assert first.result() == send(cluster, added, (json.dumps({f"c{n}": 3, "k": 1}) + "\n") * 2000, query, NDJSON)
+
+
+@pytest.mark.parametrize("kind", ["", "LOOKUP"])
+def test_only_the_same_rows_are_a_retry_whichever_copy_ignores_names(cluster, kind):
+    table, lax, strict = f"mixed_{kind.lower()}", "ignore=*&producer=p&sequence=", "producer=p&sequence="
+    cluster.ask(f"CREATE {kind} TABLE {table} (k INT, v INT)")
+    first = send(cluster, table, "k,x\n1,3\n", lax + "1")
+    assert send(cluster, table, "k\n1\n", strict + "1") == first
+    cluster.ask(f"ALTER TABLE {table} ADD x INT")
+    assert send(cluster, table, "k\n1\n", strict + "1") == first
+    for body, query in ("k,v\n1,2\n", lax), ("k,x\n1,3\n", strict), ("k,x\n2,3.5\n", lax), ("k,v\n1,2.5\n", lax):
+        assert send(cluster, table, body, query + "1") == "stale_sequence"
+    assert send(cluster, table, "k,x\n1,3.5\n", lax + "2") == "bad_rows"
+    second = send(cluster, table, "k\n5\n", strict + "2")
+    assert send(cluster, table, "k,y\n5,6\n", lax + "2") == second
+    assert send(cluster, table, "k,x\n5,6.5\n", lax + "2") == "stale_sequence"
+    assert cluster.rows(f"SELECT count(*), count(v), count(x) FROM {table}") == [[2, 0, 0]]

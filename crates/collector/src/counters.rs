@@ -69,6 +69,7 @@ pub struct Counters {
     /// Whether it has stopped while a sender still wrote.
     pub has_left_unread: AtomicBool,
     pub trail: Arc<Trail>,
+    pub started: Instant,
 }
 
 impl Counters {
@@ -79,6 +80,7 @@ impl Counters {
             labels,
             inode,
             trail,
+            started: Instant::now(),
             received: Counter::default(),
             stored: Counter::default(),
             dropped: Default::default(),

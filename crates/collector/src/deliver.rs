@@ -4,7 +4,6 @@
 //! been committed. So it is stored once. A restarted listener goes on from the sequence that the catalog knows, and needs
 //! neither a clock nor a file for that.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,13 +11,13 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use layout::Table;
-use peer::{EarlyTime, Error, Peer};
-use tokio::time::sleep;
+use peer::{Error, Peer};
+use tokio::time::{Instant, sleep};
 
 use crate::counters::{Counters, Loss, Seldom};
 use crate::queue::Batches;
-use crate::record::{self, Record, Time};
-use crate::totals;
+use crate::record::{self, Record};
+use crate::{dating, totals};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
@@ -51,27 +50,20 @@ pub async fn run(
     name: String,
     mut batches: Batches,
     mut totals: totals::Log,
-    opened: EarlyTime,
     counters: Arc<Counters>,
 ) {
     let (table_id, warnings) = Default::default();
     let (producer, mut next) = (Producer { peer, table, table_id, name, warnings }, None);
-    // So many of the next records may have come before the peer had heard of the cluster's time.
-    let mut early = 0;
     while let Some(mut batch) = batches.next().await {
         let mut sequence = match next {
             Some(sequence) => sequence,
             None => {
                 let (first, past) = producer.first_sequence().await;
                 totals.resume((producer.table().await.id.0, producer.name.clone()), past).await;
-                early = counters.received.get() as usize;
                 first
             }
         };
-        if early > 0 {
-            redate(batch.iter_mut().take(early), producer.peer.early_error(opened));
-            early = early.saturating_sub(batch.len());
-        }
+        producer.date(&mut batch, counters.started).await;
         counters.lose(Loss::NoBaseline, totals.subtract(&mut batch));
         let stored = loop {
             match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
@@ -88,14 +80,6 @@ pub async fn run(
         batches.release(batch);
     }
     totals.close().await;
-}
-
-/// Corrects the times that the peer's own clock gave, if that was wrong.
-fn redate<'a>(records: impl Iterator<Item = &'a mut Record>, error: Option<(Range<i64>, i64)>) {
-    let Some((wrong, by)) = error else { return };
-    for record in records.filter(|record| record.is_dated_here && wrong.contains(&record.time.micros())) {
-        record.time = Time::from_micros((record.time.micros() + by).into()).unwrap_or(record.time);
-    }
 }
 
 fn pauses() -> impl FnMut() -> tokio::time::Sleep {
@@ -127,6 +111,20 @@ where
 }
 
 impl Producer {
+    async fn date(&self, batch: &mut [Record], started: Instant) {
+        let mut pause = pauses();
+        let now = loop {
+            match self.peer.checked_now().await {
+                Some(now) => break now,
+                None => self.warn(&Error::TooFewPeers),
+            }
+            pause().await;
+        };
+        let (run_for, pace) = (started.elapsed(), self.peer.host().wall_clock_pace());
+        let time_after = |elapsed| dating::time_of(now - run_for.saturating_sub(elapsed) * pace);
+        batch.iter_mut().for_each(|record| dating::correct(record, time_after));
+    }
+
     /// A missing table is waited for, like missing peers.
     async fn table(&self) -> Arc<Table> {
         let mut pause = pauses();

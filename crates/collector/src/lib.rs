@@ -12,6 +12,7 @@
 
 mod config;
 mod counters;
+mod dating;
 mod deliver;
 mod duplicates;
 mod framing;
@@ -112,11 +113,11 @@ impl Listeners {
         };
         let file = SavedFile::new(&listener, trail::KIND.name, host);
         let trail = Arc::new(Trail::read(&file).await?);
-        let ((queue, batches), opened) = (queue::bounded(), peer.early_time());
+        let (queue, batches) = queue::bounded();
         let counters =
             receive::start(listener, exporters, trail, queue, peer.clone(), self.stopping.clone(), runtime)
                 .map_err(|error| StartError::Bind(address, error))?;
-        let delivery = deliver::run(peer.clone(), table, producer, batches, totals, opened, counters.clone());
+        let delivery = deliver::run(peer.clone(), table, producer, batches, totals, counters.clone());
         self.tasks.spawn(host::vital(trail::keep(file, counters.clone(), delivery)));
         self.counters.push(counters);
         Ok(())

@@ -26,11 +26,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::counters::{Counters, Loss, Seldom};
+use crate::dating::time_of;
 use crate::duplicates::Duplicates;
 use crate::framing::{self, Frame, Framing};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
-use crate::record::{Record, Time};
+use crate::record::Record;
 use crate::saved::ExportersFile;
 use crate::trail::Trail;
 use crate::{Listener, Protocol};
@@ -53,7 +54,6 @@ struct Receiver {
     queue: Queue,
     counters: Arc<Counters>,
     peer: Peer,
-    started: Instant,
     stopping: CancellationToken,
     /// When it noticed that it is stopping.
     stopped: OnceLock<Instant>,
@@ -73,19 +73,9 @@ pub fn start(
 ) -> io::Result<Arc<Counters>> {
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
     let receiver = |inode| {
-        let (counters, started) = (Arc::new(Counters::new(&listener, inode, trail)), Instant::now());
+        let counters = Arc::new(Counters::new(&listener, inode, trail));
         let (stopped, warnings_of_rates, warnings_of_room) = Default::default();
-        Receiver {
-            listener,
-            queue,
-            counters,
-            peer,
-            started,
-            stopping,
-            stopped,
-            warnings_of_rates,
-            warnings_of_room,
-        }
+        Receiver { listener, queue, counters, peer, stopping, stopped, warnings_of_rates, warnings_of_room }
     };
     if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
@@ -113,7 +103,7 @@ impl Receiver {
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
-                file.save_if_due(exporters, self.started.elapsed());
+                file.save_if_due(exporters, self.counters.started.elapsed());
             }
             let arrived = tokio::select! {
                 biased;
@@ -140,7 +130,7 @@ impl Receiver {
         }
         drop(socket);
         if let (Some(file), Parser::Netflow(exporters)) = (file, &mut parser) {
-            file.close(exporters, self.started.elapsed()).await;
+            file.close(exporters, self.counters.started.elapsed()).await;
         }
     }
 
@@ -248,15 +238,17 @@ impl Receiver {
     ) -> Vec<Record> {
         let Some(numbered) = parser.numbered(bytes) else { return self.parse(parser, bytes, sender) };
         let parse = || self.parse(parser, bytes, sender);
-        duplicates.parse_once((sender, bytes), numbered, self.started.elapsed(), parse).unwrap_or_else(|| {
-            self.counters.lose(Loss::Duplicate, 1);
-            Vec::new()
-        })
+        duplicates
+            .parse_once((sender, bytes), numbered, self.counters.started.elapsed(), parse)
+            .unwrap_or_else(|| {
+                self.counters.lose(Loss::Duplicate, 1);
+                Vec::new()
+            })
     }
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {
-        let time = Time::from_micros(self.peer.time().into()).unwrap_or_default();
-        let (elapsed, given) = (self.started.elapsed(), self.listener.given_rates(sender.ip()));
+        let time = time_of(self.peer.host().wall_clock());
+        let (elapsed, given) = (self.counters.started.elapsed(), self.listener.given_rates(sender.ip()));
         let arrival = Arrival { sender, time, elapsed, given };
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));

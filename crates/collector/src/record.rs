@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray,
 use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, SchemaRef};
 
+use crate::dating::Supplied;
 use crate::totals::Running;
 
 /// Microseconds since 1970, in the years 1 to 9999.
@@ -26,8 +27,7 @@ impl Time {
 #[derive(Debug, PartialEq)]
 pub struct Record {
     pub time: Time,
-    /// Whether that is its time of arrival, and not one that its sender gave.
-    pub is_dated_here: bool,
+    pub supplied: Supplied,
     pub sender: IpAddr,
     pub content: Content,
 }

@@ -1,19 +1,39 @@
 //! Replacing a look-up table's rows at one snapshot: a draft is begun, filled by appends, and put in the table's place.
+//!
+//! In the catalog a table takes over its draft's id. Clients know a draft by another, since the table's own id would
+//! otherwise pass for a repetition of its last replacement, and be confirmed.
 
 use std::sync::Arc;
 
-use catalog::{Command, Outcome, Refusal, draft_name};
+use catalog::{Command, Outcome, Refusal, draft_name, is_draft};
 use layout::{Snapshot, Table, TableId};
 use sql::Mistake;
 
 use crate::define::too_many_columns;
 use crate::{Error, Order, Peer};
 
+/// Added to a draft's id. No table has one so high, and the sum is still exact as a double.
+const DRAFT_MARK: u64 = 1_000_000_000_000_000;
+
+/// The inverse of [`Peer::id_for_clients`].
+pub fn id_from_client(id: u64) -> TableId {
+    TableId(id.checked_sub(DRAFT_MARK).unwrap_or(id))
+}
+
 fn read_by_a_view(table: &Table) -> Error {
     Error::Mistaken(Mistake::HasDependents, format!("a view reads {}; drop it first", draft_name(table.id)))
 }
 
 impl Peer {
+    pub fn id_for_clients(&self, table: &Table) -> u64 {
+        table.id.0 + if is_draft(table) { self.draft_mark() } else { 0 }
+    }
+
+    /// Older peers would not know a marked id.
+    fn draft_mark(&self) -> u64 {
+        if self.0.catalog.view().gate().floor >= format::V3 { DRAFT_MARK } else { 0 }
+    }
+
     /// The error for a change whose table the catalog no longer has in use. If it was replaced, its name has never been unknown.
     pub(crate) async fn why_gone(&self, table: &Table) -> Error {
         match self.fresh_view().await {
@@ -31,11 +51,11 @@ impl Peer {
     }
 
     /// Makes an empty table with the same columns, and gives its name and its id. The table's earlier draft is dropped.
-    pub async fn begin_draft(&self, order: Order, name: &str) -> Result<(String, TableId), Error> {
+    pub async fn begin_draft(&self, order: Order, name: &str) -> Result<(String, u64), Error> {
         let asked = self.begin_change(order).await?;
         let table = self.lookup_table(name).await?;
         match self.change(asked, Command::BeginDraft { table: table.id }).await?.1 {
-            Outcome::Table(draft) => Ok((draft_name(table.id), draft)),
+            Outcome::Table(draft) => Ok((draft_name(table.id), draft.0 + self.draft_mark())),
             Outcome::Refused(Refusal::TooMany) => Err(too_many_columns()),
             Outcome::Refused(Refusal::HasDependents) => Err(read_by_a_view(&table)),
             _ => Err(Error::Overtaken),
@@ -48,22 +68,31 @@ impl Peer {
         &self,
         order: Order,
         name: &str,
-        draft: TableId,
+        id: u64,
         rows: Option<u64>,
     ) -> Result<Snapshot, Error> {
         let asked = self.begin_change(order).await?;
-        let table = self.lookup_table(name).await?;
+        let (table, draft) = (self.lookup_table(name).await?, id_from_client(id));
         let (snapshot, outcome) =
             self.change(asked, Command::Replace { table: table.id, draft, rows }).await?;
         let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
         if refusal == Refusal::UnknownTable
             && let Some(earlier) = self.0.catalog.view_at(snapshot, None).await?.replaced_at(name, draft)
         {
-            return Ok(earlier);
+            // A draft from before the upgrade has no mark, and may have been put in place by this very request.
+            return if id >= self.draft_mark() || draft > table.id {
+                Ok(earlier)
+            } else {
+                Err(Error::BadRequest(format!(
+                    "{id} is the id that {name} got when it was replaced at snapshot {}; to replace it again, \
+                     give the id of its new draft",
+                    earlier.0
+                )))
+            };
         }
         let why = match refusal {
             Refusal::HasDependents => return Err(read_by_a_view(&table)),
-            _ if draft == table.id => format!("{} is its own id; give the id of its draft", draft.0),
+            _ if draft == table.id => format!("{id} is its own id; give the id of its draft"),
             Refusal::OtherRows { rows: had } => {
                 format!("its draft has {had} rows, and not {}", rows.unwrap_or(0))
             }
@@ -71,7 +100,7 @@ impl Peer {
                 "it has got rows since its draft was begun, or one of the two another column; begin again"
                     .into()
             }
-            _ => format!("it has no draft {}, perhaps since another was begun; begin again", draft.0),
+            _ => format!("it has no draft {id}, perhaps since another was begun; begin again"),
         };
         Err(Error::BadRequest(format!("{name} was not replaced: {why}")))
     }

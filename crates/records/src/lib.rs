@@ -55,7 +55,7 @@ pub use panel::{Panel, Panels};
 pub use placement::Loads;
 pub use proposer::Proposer;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
-pub use replaced::draft_name;
+pub use replaced::{draft_name, is_draft};
 pub use retention::{Expired, Floor, Retention, due_horizon};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use runs::Run;

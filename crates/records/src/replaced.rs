@@ -29,7 +29,7 @@ pub fn draft_name(table: TableId) -> String {
     format!("{DRAFT}{}", table.0)
 }
 
-pub(crate) fn is_draft(table: &Table) -> bool {
+pub fn is_draft(table: &Table) -> bool {
     table.name.starts_with(DRAFT)
 }
 

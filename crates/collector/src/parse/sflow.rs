@@ -16,6 +16,7 @@ use super::packet::{self, Layer};
 use super::sequence::{Missed, Numbered, Sequence};
 use super::{Arrival, Parsed, word};
 use crate::counters::Loss;
+use crate::dating::Supplied;
 use crate::rate::{Announced, Given, Rate};
 use crate::record::{Content, Flow, Record};
 
@@ -50,8 +51,8 @@ impl Agents {
         let Some((header, samples)) = header_and_samples(bytes) else { return vec![Err(Loss::Malformed)] };
         self.note_sequence(arrival.sender.ip(), header);
         let sender = agent(header).unwrap_or(arrival.sender.ip());
-        let record =
-            |flow| Record { time: arrival.time, is_dated_here: true, sender, content: Content::Flow(flow) };
+        let supplied = Supplied::All(arrival.elapsed);
+        let record = |flow| Record { time: arrival.time, supplied, sender, content: Content::Flow(flow) };
         let flows = samples.iter().filter(|it| matches!(word(it, 0), Some(COMPACT_SAMPLE | EXPANDED_SAMPLE)));
         flows.map(|sample| flow(header, sample, arrival.given).map(record)).collect()
     }

@@ -3,10 +3,10 @@
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 
-use super::Flaw;
 use super::text::Number;
+use super::{BodyError, Flaw};
 
 /// In a list of names to ignore: all that the table lacks.
 const ALL_UNKNOWN: &str = "*";
@@ -21,6 +21,15 @@ pub struct Reading {
     pub schema: SchemaRef,
     pub epoch: Option<Epoch>,
     pub ignored: Ignored,
+}
+
+impl Reading {
+    /// With only the columns before the one that the error blames.
+    pub(crate) fn before(&self, error: &BodyError) -> Option<Self> {
+        let BodyError::Value { column, .. } = error else { return None };
+        let earlier = &self.schema.fields()[..self.schema.column_with_name(column)?.0];
+        Some(Self { schema: Arc::new(Schema::new(earlier)), ..self.clone() })
+    }
 }
 
 impl From<SchemaRef> for Reading {

@@ -14,7 +14,9 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Ack, Admission, Arrival, Envelope, Error, Generation, Note, Permit, Role};
+use peer::{
+    Ack, Admission, Arrival, Envelope, Error, Generation, Note, Permit, Role, id_from_client, least_width,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -39,6 +41,8 @@ const FREE_ROOM: usize = 512 << 10;
 const USUAL_ROOM: usize = 4;
 /// Those that need more are read again with so many times as much.
 const ROOM_STEP: usize = 4;
+/// A retry is read again without at most so many columns that its values do not fit.
+const MOST_MISFITS: usize = 8;
 /// After this long, a client may have given up and sent its rows elsewhere, though no hang-up has arrived.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -85,7 +89,7 @@ pub async fn append(
         .into_iter()
         .flatten()
         .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
-    let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
+    let (table_id, producer) = (parameters.table_id.map(id_from_client), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
     // A peer that has just started knew of no revocations until it had the table.
@@ -218,17 +222,29 @@ impl Append {
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { permit, format, epoch, ignored, bytes, envelope } = self;
-        let reading = Reading { schema: table.schema.arrow(), epoch, ignored };
-        let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
+        let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
+        let mut reading = Reading { schema: table.schema.arrow(), epoch, ignored };
+        let (mut room, mut share, mut misfits) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None, Vec::new());
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {
             // A short Arrow stream may take long all the same.
             let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && share.is_none();
-            let (bytes, reading) = (bytes.clone(), reading.clone());
-            let decode = move || body::decode_within(format, &bytes, &reading, room);
+            let (bytes, how) = (bytes.clone(), reading.clone());
+            let decode = move || body::decode_within(format, &bytes, &how, room);
             match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
                 Err(BodyError::NeedsRoom) => room = room.saturating_mul(ROOM_STEP),
-                rows => break rows?,
+                Err(error) => {
+                    // A first copy may have passed over the value, before its name was a column.
+                    let narrower =
+                        reading.before(&error).filter(|it| it.schema.fields().len() >= least_width(table));
+                    misfits.push(error);
+                    match narrower.filter(|_| may_be_wider && misfits.len() <= MOST_MISFITS) {
+                        Some(narrower) => reading = narrower,
+                        None => return Err(misfits.swap_remove(0).into()),
+                    }
+                    continue;
+                }
+                Ok(rows) => break rows,
             }
             // Nobody waits for a share while holding one.
             drop(share.take());
@@ -239,6 +255,9 @@ impl Append {
             }
         };
         drop(bytes);
+        if let Some(misfit) = misfits.into_iter().next() {
+            return front.peer.recall_narrower(table, rows, &envelope).await?.ok_or(misfit.into());
+        }
         front.peer.append_admitted(admission, table, rows, &envelope).await
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::{MAX_PRODUCER_BYTES, Snapshot, TableId};
-use peer::{Fenced, Role};
+use layout::{MAX_PRODUCER_BYTES, Snapshot};
+use peer::{Fenced, Role, id_from_client};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -36,8 +36,10 @@ pub async fn fence(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name
     }
     let Fence { producer, generation, table_id } = read_as(Role::Append, &front, permit, body).await?;
     let name = name.map_err(Refusal::bad_request)?;
-    let Fenced { generation, sequence, snapshot } =
-        front.peer.fence(permit, (&name, table_id.map(TableId)), checked_name(producer)?, generation).await?;
+    let Fenced { generation, sequence, snapshot } = front
+        .peer
+        .fence(permit, (&name, table_id.map(id_from_client)), checked_name(producer)?, generation)
+        .await?;
     let latest = (snapshot.0 > 0)
         .then(|| json!({"sequence": sequence, "snapshot": snapshot.0, "note": generation.note.text()}));
     Ok(Json(json!({"generation": generation.number, "latest": latest})))

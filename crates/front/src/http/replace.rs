@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::TableId;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -16,7 +15,7 @@ use super::{Front, Ordered};
 
 pub async fn draft(State(front): State<Arc<Front>>, Ordered(order): Ordered, name: Name) -> Reply {
     let (table, id) = front.peer.begin_draft(order, &name.map_err(Refusal::bad_request)?).await?;
-    Ok(Json(json!({"table": table, "id": id.0})))
+    Ok(Json(json!({"table": table, "id": id})))
 }
 
 pub async fn replace(
@@ -33,5 +32,5 @@ pub async fn replace(
     }
     let (name, With { draft, rows }) =
         (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
-    Ok(Json(json!({"snapshot": front.peer.replace(order, &name, TableId(draft), rows).await?.0})))
+    Ok(Json(json!({"snapshot": front.peer.replace(order, &name, draft, rows).await?.0})))
 }

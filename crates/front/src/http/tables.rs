@@ -21,8 +21,8 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
     let table = front.peer.table_now(&name.map_err(Refusal::bad_request)?).await?;
     front.peer.confirm(permit)?;
     let column = |it: &Column| json!({"name": it.name, "type": it.ty.to_string(), "nullable": it.nullable});
-    let mut description =
-        json!({"id": table.id.0, "columns": table.schema.columns().iter().map(column).collect::<Value>()});
+    let columns = Value::from_iter(table.schema.columns().iter().map(column));
+    let mut description = json!({"id": front.peer.id_for_clients(&table), "columns": columns});
     description["recovered_at"] = front.peer.recovered_at().into();
     let (period, horizon) = front.peer.retention(&table);
     if let Some(period) = period {

@@ -21,6 +21,11 @@ pub(super) fn by_column(rows: RecordBatch) -> Vec<u64> {
     (0..).zip(rows.columns()).scan(rows.num_rows() as u64, add).collect()
 }
 
+/// The last of these digests, together with how many columns it is of.
+pub(super) fn with_width(by_column: &[u64]) -> u64 {
+    by_column.last().map_or(0, |&last| xxh3_64_with_seed(&(by_column.len() as u64).to_le_bytes(), last))
+}
+
 fn with_column(mut digest: u64, number: u32, column: &ArrayRef) -> u64 {
     let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
     if column.null_count() < column.len() {

@@ -10,6 +10,7 @@ mod deliver;
 mod digest;
 mod encode;
 mod lookup;
+mod retries;
 #[cfg(test)]
 pub(crate) mod tests;
 mod times;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, timeout};
 pub use self::admission::Admission;
 pub(crate) use self::commit::error_of;
 use self::deliver::{Attempt, Delivery};
+pub use self::retries::least_width;
 use self::times::Times;
 use crate::{Error, Peer, Permit};
 
@@ -165,11 +167,9 @@ impl Peer {
         let written = self.write(table, rows, &digests, envelope, &mut attempts).await;
         self.disown(&attempts, &written).await;
         let ack = match (written, producer) {
-            (Err(Error::StaleSequence { latest }), Some((name, sequence)))
-                if latest == *sequence && envelope.ignores_unknown =>
-            {
-                Box::pin(self.recall_without_new_columns(table, (count, &digests), (name, latest), envelope))
-                    .await
+            (Err(stale @ Error::StaleSequence { latest }), Some((_, sequence))) if latest == *sequence => {
+                let earlier = Box::pin(self.recall_by_width(table, count, &digests, envelope)).await;
+                earlier.and_then(|ack| ack.ok_or(stale))
             }
             (ack, _) => ack,
         };
@@ -200,30 +200,6 @@ impl Peer {
         permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token))
     }
 
-    /// For a sender whose unknown names are passed over. Its first copy was stored without the columns that were added
-    /// later, so its retry is compared without them. The `digests` are those of [`digest::by_column`].
-    async fn recall_without_new_columns(
-        &self,
-        table: &Table,
-        (rows, digests): (u64, &[u64]),
-        (name, latest): (&str, u64),
-        envelope: &Envelope,
-    ) -> Result<Ack, Error> {
-        let first = self.raise_generation(table, name.into(), 0, envelope.permit).await?.snapshot;
-        let added = self
-            .0
-            .catalog
-            .view()
-            .columns_added_after(table, first)
-            .iter()
-            .filter(|&&added| added <= table.schema.altered())
-            .count();
-        match digests.iter().rev().nth(added).filter(|_| added > 0) {
-            Some(&digest) => self.commit_nowhere(table, rows, digest, envelope, None).await,
-            None => Err(Error::StaleSequence { latest }),
-        }
-    }
-
     async fn write(
         &self,
         table: &Arc<Table>,
@@ -242,14 +218,15 @@ impl Peer {
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
         let runs = self.runs_of_times(table, &rows).await;
-        let digest = digests.last().copied().unwrap_or(0);
+        let digest = self.digest_to_commit(digests, envelope);
+        let of_rows = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.
         let altered = self.0.catalog.view().table_by_id(table.id).map(|table| table.schema.altered());
         let provenance = match altered.filter(|&at| at > Snapshot(0) && self.0.net.gate().floor >= format::V3)
         {
-            Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at, at))),
-            None => self.provenance(edition, producer.as_ref().map(|it| (it, digest, recovered_at))),
+            Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at, at))),
+            None => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at))),
         };
 
         let mut delivery =

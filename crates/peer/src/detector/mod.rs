@@ -35,7 +35,6 @@ use self::plan::Planner;
 pub(crate) use self::present::Witnessed;
 use self::probes::Readings;
 use self::purge::Purger;
-pub use self::stopwatch::EarlyTime;
 use self::stopwatch::Lap;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::stragglers::Stragglers;

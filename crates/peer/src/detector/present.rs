@@ -1,4 +1,4 @@
-//! The value of `now()`, which must not rest on one peer's clock.
+//! The value of `now()` and a listener's time of arrival, which must not rest on one peer's clock.
 //!
 //! A peer believes its own clock while that agrees with the catalog's last tick. If they differ, either may be wrong: the tick
 //! may be from before a blackout, or have been heard of late. So the peer asks others, and goes by the median until the next tick.
@@ -45,6 +45,11 @@ impl Peer {
     }
 
     pub async fn now(&self) -> SystemTime {
+        self.checked_now().await.unwrap_or_else(|| self.0.host.wall_clock())
+    }
+
+    /// `None` while this peer's clock is in doubt, and too few others answer.
+    pub async fn checked_now(&self) -> Option<SystemTime> {
         let (host, tick) = (&self.0.host, self.0.catalog.view().clock().ticked);
         let witnessed = self.0.witnessed.0.lock().filter(|(then, _)| *then == tick);
         let known = witnessed.map(|(_, moment)| moment).or(self
@@ -55,13 +60,13 @@ impl Peer {
         let moment = match known {
             Some(moment) => Some(moment),
             None if self.0.net.gate().active < format::V3 => {
-                return UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64);
+                return Some(UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64));
             }
             None => Box::pin(self.ask_the_time())
                 .await
                 .inspect(|&it| *self.0.witnessed.0.lock() = Some((tick, it))),
         };
-        moment.filter(|&it| !self.agrees_with(it)).map_or_else(|| host.wall_clock(), |it| self.carried_on(it))
+        moment.map(|it| if self.agrees_with(it) { host.wall_clock() } else { self.carried_on(it) })
     }
 
     fn carried_on(&self, (time, at): Moment) -> SystemTime {

@@ -3,8 +3,7 @@
 //! Every peer keeps this and tells the detector, so no time goes uncounted when the detector changes or restarts.
 //! With the time that the tick recorded, it also tells a peer that its own wall clock is wrong.
 
-use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use catalog::Clock;
@@ -43,8 +42,6 @@ struct Heard {
 pub(crate) struct Stopwatch {
     /// The last tick, and the one before it.
     heard: Arc<Mutex<[Option<Heard>; 2]>>,
-    /// When the first came that had a time.
-    first_time: Arc<OnceLock<Instant>>,
 }
 
 impl Stopwatch {
@@ -69,23 +66,16 @@ impl Stopwatch {
     }
 }
 
-/// A reading of [`Peer::time`], from when the peer may not have heard of the cluster's time yet.
-#[derive(Clone, Copy)]
-pub struct EarlyTime(i64, Instant);
-
 impl Peer {
     pub(super) fn start_stopwatch(&self) -> Stopwatch {
         let (catalog, host) = (self.0.catalog.clone(), self.0.host.clone());
-        let Stopwatch { heard, first_time } = self.0.stopwatch.clone();
+        let Stopwatch { heard } = self.0.stopwatch.clone();
         tokio::spawn(async move {
             let (mut clock, mut before) = (*catalog.placed().await.clock(), None);
             let mut views = catalog.watch();
             loop {
                 let last = Heard { clock, at: Instant::now(), wall: host.wall_clock() };
                 *heard.lock() = [Some(last), before.replace(last)];
-                if clock.time.is_some() {
-                    first_time.get_or_init(Instant::now);
-                }
                 let Ok(view) = views.wait_for(|view| view.clock().ticked != clock.ticked).await else {
                     return;
                 };
@@ -100,7 +90,7 @@ impl Peer {
     }
 
     /// In microseconds, by this peer's wall clock unless the cluster's clocks show that to be wrong.
-    pub fn time(&self) -> i64 {
+    pub(super) fn time(&self) -> i64 {
         let own = self.0.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
         self.time_in_place_of(own).unwrap_or(own)
     }
@@ -118,16 +108,5 @@ impl Peer {
         let (time, lead) = (ticked + since, last.clock.lead);
         let is_wrong = own < time - lead.max(0) - slack || is_fresh && own > time - lead.min(0) + slack;
         is_wrong.then_some(time)
-    }
-
-    pub fn early_time(&self) -> EarlyTime {
-        EarlyTime(self.time(), Instant::now())
-    }
-
-    /// The wrong times that this peer gave from `start` until it heard of the cluster's, and what must be added to them.
-    pub fn early_error(&self, EarlyTime(start, at): EarlyTime) -> Option<(Range<i64>, i64)> {
-        let (error, slack) = (self.time() - self.micros(at.elapsed()) - start, self.micros(MOST_ERROR));
-        let unaware = self.0.stopwatch.first_time.get()?.checked_duration_since(at)?;
-        (error.abs() > slack).then(|| (start..start + self.micros(unaware + MOST_DELAY), error))
     }
 }

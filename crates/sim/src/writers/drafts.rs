@@ -1,8 +1,8 @@
 //! Two loaders replace one look-up table again and again, and not always with care, while it is read at new and old snapshots.
 
 use futures::future::{join, try_join3};
-use layout::{Snapshot, TableId};
-use peer::{Ack, Error, Peer};
+use layout::Snapshot;
+use peer::{Ack, Error, Peer, id_from_client};
 
 use super::{Line, Reading};
 use crate::clients::{PATIENCE, order_at};
@@ -25,9 +25,10 @@ pub struct Version {
     pub replaced: Option<(Snapshot, Millis)>,
 }
 
-async fn send_part(peer: Peer, (name, id): (String, TableId), version: i64, part: i64) -> Result<Ack, Error> {
-    let draft =
-        Some(peer.table_now(&name).await?).filter(|it| it.id == id).ok_or(Error::UnknownTable(name))?;
+async fn send_part(peer: Peer, (name, id): (String, u64), version: i64, part: i64) -> Result<Ack, Error> {
+    let draft = Some(peer.table_now(&name).await?)
+        .filter(|it| it.id == id_from_client(id))
+        .ok_or(Error::UnknownTable(name))?;
     let rows = pairs(&[[version, part]; ROWS_A_PART as usize], &draft);
     peer.append(&draft, rows, Some(("loader".into(), part as u64))).await
 }

@@ -8,6 +8,7 @@ use super::message::Message;
 use super::times::Times;
 use super::{Moment, identity};
 use crate::counters::Loss;
+use crate::dating::Supplied;
 use crate::parse::packet::{self, Layer};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::{Announced, Rate};
@@ -168,7 +169,7 @@ impl Reading<'_> {
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record {
             time,
-            is_dated_here: false,
+            supplied: Supplied::Nothing,
             sender: self.arrival.sender.ip(),
             content: Content::Flow(flow),
         })

@@ -24,12 +24,14 @@ struct Tag<'a> {
 pub fn parts(whole: &str, arrival: Time) -> Parts<'_> {
     let text = whole.trim();
     let parts = match stamp::read(text, arrival) {
-        Some(stamp) => Some(Parts { micros: stamp.micros, ..after_time(&stamp) }),
+        Some(stamp) => {
+            Some(Parts { micros: stamp.micros, lacks_year: !stamp.has_year, ..after_time(&stamp) })
+        }
         None => of_cisco(text, arrival),
     };
     match parts.unwrap_or_default() {
-        Parts { micros, host: None, app: None, text: "", .. } => {
-            Parts { micros, text: whole, ..Parts::default() }
+        Parts { micros, lacks_year, host: None, app: None, text: "", .. } => {
+            Parts { micros, lacks_year, text: whole, ..Parts::default() }
         }
         parts => with_data(parts),
     }
@@ -74,7 +76,8 @@ fn of_cisco(mut rest: &str, arrival: Time) -> Option<Parts<'_>> {
             let has_zone = !stamp.has_colon && zone.ends_with(':') && !zone.contains(['%', '[']);
             let tag = plain_tag(after_zone).filter(|_| has_zone).or_else(|| plain_tag(stamp.rest));
             let is_header = card.is_some() || has_counter && stamp.has_colon || tag.is_some_and(is_mnemonic);
-            let parts = Parts { micros: stamp.micros, ..named(host, tag, stamp.rest) };
+            let parts =
+                Parts { micros: stamp.micros, lacks_year: !stamp.has_year, ..named(host, tag, stamp.rest) };
             return (is_header && (host.is_some() || tag.is_some())).then_some(parts);
         }
         if let Some(tag) = plain_tag(rest).filter(|&tag| is_mnemonic(tag)) {

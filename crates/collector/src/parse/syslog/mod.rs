@@ -8,6 +8,7 @@ use chrono::{DateTime, Utc};
 use syslog_loose::{Variant, decompose_pri, parse_message_with_year_exact_tz};
 
 use super::Arrival;
+use crate::dating::Supplied;
 use crate::record::{Content, Message, Record, Time};
 
 /// `user.notice`, which RFC 3164 (4.3.3) gives to a message without a priority.
@@ -19,6 +20,7 @@ const HIGHEST_PRIORITY: u8 = 191;
 struct Parts<'a> {
     /// Since 1970, if the message's time names a zone.
     micros: Option<i64>,
+    lacks_year: bool,
     host: Option<&'a str>,
     app: Option<&'a str>,
     pid: Option<&'a str>,
@@ -44,12 +46,12 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
         message: parts.text.trim_start_matches('\u{feff}').into(),
     };
     let time = parts.micros.map_or(Some(arrival.time), |micros| Time::from_micros(micros.into()))?;
-    Some(Record {
-        time,
-        is_dated_here: parts.micros.is_none(),
-        sender: arrival.sender.ip(),
-        content: Content::Message(message),
-    })
+    let supplied = match parts.micros {
+        None => Supplied::All(arrival.elapsed),
+        Some(_) if parts.lacks_year => Supplied::Year(arrival.elapsed),
+        Some(_) => Supplied::Nothing,
+    };
+    Some(Record { time, supplied, sender: arrival.sender.ip(), content: Content::Message(message) })
 }
 
 fn priority(text: &str) -> Option<(u8, &str)> {
@@ -72,7 +74,8 @@ fn rfc_5424(mut rest: &str) -> Option<Parts<'_>> {
     version?.parse::<u8>().ok().filter(|_| !rest.is_empty())?;
     let micros = time.map(DateTime::parse_from_rfc3339).transpose().ok()?.map(|time| time.timestamp_micros());
     let (data, text) = if first_word(rest).0 == "-" { (None, &rest[1..]) } else { data_and_text(rest) };
-    Some(Parts { micros, host, app, pid, msgid, data, text: text.strip_prefix([' ', '\t']).unwrap_or(text) })
+    let text = text.strip_prefix([' ', '\t']).unwrap_or(text);
+    Some(Parts { micros, lacks_year: false, host, app, pid, msgid, data, text })
 }
 
 /// Takes the structured data off the start of `rest`. If the library passes over an element, all of them stay in the text.

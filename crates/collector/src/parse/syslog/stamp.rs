@@ -2,9 +2,10 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, NaiveTime};
+use chrono::{FixedOffset, Month, NaiveDate, NaiveTime};
 use regex::{Captures, Regex};
 
+use crate::dating::in_nearest_year;
 use crate::record::Time;
 
 static STAMP: LazyLock<Regex> = LazyLock::new(|| {
@@ -76,7 +77,6 @@ fn zone(found: &Captures) -> Option<FixedOffset> {
     text("offset").or(text("offset_before")).or_else(|| of_name(name?))?.parse().ok()
 }
 
-/// A time without a year is in the year that brings it nearest to its arrival.
 fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
     let zone = zone(found).filter(|_| found.name("unset").is_none())?;
     let named = || Some(found.name("name")?.as_str().parse::<Month>().ok()?.number_from_month());
@@ -86,7 +86,5 @@ fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {
         let local = NaiveDate::from_ymd_opt(year, month, day.into())?.and_time(time);
         Some(local.and_local_timezone(zone).single()?.timestamp_micros())
     };
-    let now = DateTime::from_timestamp_micros(arrival.micros())?.year();
-    let years = year.map_or(now - 1..=now + 1, |year| year.into()..=year.into());
-    years.filter_map(within).min_by_key(|micros| micros.abs_diff(arrival.micros()))
+    year.map_or_else(|| in_nearest_year(arrival, within), |year| within(year.into()))
 }
