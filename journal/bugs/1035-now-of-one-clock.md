@@ -4,9 +4,12 @@
 
 **Cause.** A statement read its peer's wall clock.
 
-**Fix.** A peer believes its clock while that is within 5 s of the catalog's last tick, carried on by its monotonic clock. Otherwise it takes the median of five peers' clocks, from as many machines as it can, until the next tick (`peer::detector::present`).
+**Fix.** A peer believes its clock while that is within 5 s of the catalog's last tick, carried on by its monotonic clock. Otherwise it takes a time on which five clocks agree, or the median of nine, from as many machines as it can, until the next tick (`peer::detector::present`).
 The tick alone, which listeners use, would not do. After a start it cannot tell a clock that is ahead from a blackout, for up to a minute. It serves only until version 3 is active, since older peers cannot be asked.
 
-**Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong.
+An independent tester of 300 peers broke the first fix twice. It took the median of five, and every peer asked p0 to p7, so four peers that booted in 1970 misled 109 sound ones.
+And it fell back on the doubted clock if the witnesses were a second late.
 
-**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`.
+**Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
+
+**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py` and `test_now_after_a_boot_in_1970.py`.

@@ -206,7 +206,7 @@ impl Peer {
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let (host, session, now) = (&self.0.host, session.clone(), self.now().await);
+        let (host, session, now) = (&self.0.host, session.clone(), self.now().await?);
         let (planned, as_of) = script::split_as_of(&text);
         let planned = if as_of.is_some() { planned.into() } else { text.clone() };
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);

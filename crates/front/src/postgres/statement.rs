@@ -29,7 +29,7 @@ impl Session<'_> {
         if script::statements(text).next().is_none() {
             return Ok(Outcome::Done(None));
         }
-        self.state.begin_implicit(self.port.peer.now().await);
+        self.state.begin_implicit(self.port.peer.now().await?);
         let tag = match self.command(text)? {
             Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
             Command::Show(name) => return self.shown(name).map(Outcome::Rows),

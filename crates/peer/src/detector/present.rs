@@ -1,7 +1,7 @@
 //! The value of `now()` and a listener's time of arrival, which must not rest on one peer's clock.
 //!
 //! A peer believes its own clock while that agrees with the catalog's last tick. If they differ, either may be wrong: the tick
-//! may be from before a blackout, or have been heard of late. So the peer asks others, and goes by the median until the next tick.
+//! may be from before a blackout, or have been heard of late. So the peer asks others, and goes by what over four of them say until the next tick.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -12,15 +12,18 @@ use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Peer;
+use crate::{Error, Peer};
 
 /// Clocks that differ by no more agree.
 const MOST_SKEW: Duration = Duration::from_secs(5);
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// Twice as many are asked, so that dead peers cost no time.
-const WITNESSES: usize = 4;
+const LONGEST_WAIT: Duration = Duration::from_millis(2500);
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+const MOST_WRONG: usize = 4;
+/// Enough to outvote the wrong clocks, though four peers be frozen.
+const AT_ONCE: usize = 3 * MOST_WRONG;
+const MOST_ASKED: usize = 4 * AT_ONCE;
 
 #[derive(Serialize, Deserialize)]
 struct ReadClock;
@@ -44,8 +47,8 @@ impl Peer {
         self.0.net.serve(move |_, ReadClock| std::future::ready(host.wall_clock().max(UNIX_EPOCH)));
     }
 
-    pub async fn now(&self) -> SystemTime {
-        self.checked_now().await.unwrap_or_else(|| self.0.host.wall_clock())
+    pub async fn now(&self) -> Result<SystemTime, Error> {
+        self.checked_now().await.ok_or(Error::NoQuorum)
     }
 
     /// `None` while this peer's clock is in doubt, and too few others answer.
@@ -78,37 +81,76 @@ impl Peer {
         skew.unwrap_or_else(|behind| behind.duration()) <= MOST_SKEW * self.0.host.wall_clock_pace()
     }
 
-    /// `None` if too few answer to outvote a clock.
+    /// `None` if too few answer to outvote the wrong clocks.
     async fn ask_the_time(&self) -> Option<Moment> {
         let deadline = Instant::now() + self.0.net.stretched(LONGEST_WAIT);
-        timeout_at(deadline, self.0.catalog.placed()).await.ok()?;
-        let ask = async |peer| Some((self.0.net.call(peer, ReadClock).await.ok()?, Instant::now()));
-        let mut calls = FuturesUnordered::from_iter(self.witnesses().into_iter().map(ask));
-        let mut moments = vec![(self.0.host.wall_clock(), Instant::now())];
-        while moments.len() <= WITNESSES
-            && let Ok(Some(moment)) = timeout_at(deadline, calls.next()).await
-        {
-            moments.extend(moment);
-        }
-        moments.sort_unstable();
-        (moments.len() > 2).then(|| moments[moments.len() / 2])
+        let rounds = async {
+            self.0.catalog.placed().await;
+            loop {
+                if let Some(moment) = self.hear_witnesses().await {
+                    return moment;
+                }
+                sleep(ASK_AGAIN).await;
+            }
+        };
+        timeout_at(deadline, rounds).await.ok()
     }
 
-    /// From as many machines as can be, since the peers of one share its clock.
+    async fn hear_witnesses(&self) -> Option<Moment> {
+        let ask = async |peer| Some((self.0.net.call(peer, ReadClock).await.ok()?, Instant::now()));
+        let mut unasked = self.witnesses().into_iter().map(ask);
+        let mut calls = FuturesUnordered::from_iter(unasked.by_ref().take(AT_ONCE));
+        let mut moments = vec![(self.0.host.wall_clock(), Instant::now())];
+        loop {
+            match timeout(ASK_AGAIN, calls.next()).await {
+                Ok(reply) => match reply? {
+                    Some(moment) => moments.push(moment),
+                    None => calls.extend(unasked.next()),
+                },
+                Err(_) => calls.extend(unasked.by_ref().take(AT_ONCE)),
+            }
+            let times = moments.iter().map(|&moment| self.carried_on(moment)).collect();
+            if let Some(time) = settled(times, MOST_SKEW * self.0.host.wall_clock_pace()) {
+                return Some((time, Instant::now()));
+            }
+        }
+    }
+
+    /// From as many machines as can be, since the peers of one share its clock. Each peer asks those that follow it.
     fn witnesses(&self) -> Vec<PeerId> {
         let (view, net, mut seen) = (self.0.catalog.view(), &self.0.net, BTreeMap::<&str, usize>::new());
         let (own, others): (Vec<_>, Vec<_>) = view.peers().partition(|peer| peer.id == net.me());
         let live = own.into_iter().chain(others.into_iter().filter(|peer| !net.is_down(peer.id)));
-        let mut ranked =
-            Vec::from_iter(live.map(|peer| {
-                (*seen.entry(&peer.domain).and_modify(|count| *count += 1).or_default(), peer.id)
-            }));
-        ranked.sort_unstable();
-        ranked
-            .into_iter()
-            .map(|(_, peer)| peer)
-            .filter(|&peer| peer != net.me())
-            .take(2 * WITNESSES)
-            .collect()
+        let mut live = Vec::from_iter(live);
+        live.sort_by_key(|peer| peer.id.0.wrapping_sub(net.me().0));
+        live.sort_by_cached_key(|peer| {
+            *seen.entry(&peer.domain).and_modify(|count| *count += 1).or_default()
+        });
+        live.into_iter().map(|peer| peer.id).filter(|&peer| peer != net.me()).take(MOST_ASKED).collect()
+    }
+}
+
+/// A time that a right clock vouches for, if at most [`MOST_WRONG`] of these are wrong.
+fn settled(mut times: Vec<SystemTime>, skew: Duration) -> Option<SystemTime> {
+    times.sort_unstable();
+    if times.len() > 2 * MOST_WRONG {
+        return Some(times[times.len() / 2]);
+    }
+    let agree =
+        |run: &&[SystemTime]| run[MOST_WRONG].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
+    times.windows(MOST_WRONG + 1).find(agree).map(|run| run[MOST_WRONG / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn four_wrong_clocks_settle_nothing() {
+        let at = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        let of = |seconds: &[u64]| settled(seconds.iter().copied().map(at).collect(), MOST_SKEW);
+        assert_eq!(of(&[0, 0, 0, 0, 900, 900, 900, 900]), None);
+        assert_eq!(of(&[0, 0, 0, 0, 900, 910, 920, 930, 940]), Some(at(900)));
+        assert_eq!(of(&[0, 900, 901, 902, 903, 904]), Some(at(902)));
     }
 }
