@@ -40,7 +40,7 @@ pub enum Error {
     #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
     LostSnapshot(u64),
     #[error(
-        "the catalog has been recovered since, and this attempt stored nothing; look which of your appends were kept"
+        "the catalog has been recovered or restored since, and this attempt stored nothing; look which of your appends were kept"
     )]
     Recovered,
     #[error(

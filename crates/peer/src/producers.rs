@@ -27,6 +27,23 @@ impl Peer {
         self.raise_generation(&table, producer, generation, Some(permit)).await
     }
 
+    /// Fails unless the catalog still has the producer's append of this `sequence`. A restore ends this process, so none can
+    /// come between the check and the caller's commit.
+    pub async fn check_kept(
+        &self,
+        permit: Permit,
+        table: (&str, Option<TableId>),
+        producer: String,
+        sequence: u64,
+    ) -> Result<(), Error> {
+        let latest = self.fence(permit, table, producer, 0).await?;
+        if latest.snapshot > Snapshot(0) && latest.sequence >= sequence {
+            Ok(())
+        } else {
+            Err(Error::Recovered)
+        }
+    }
+
     /// With the generation 0, it only reads the producer's record.
     pub(crate) async fn raise_generation(
         &self,

@@ -48,6 +48,7 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
+    follows: Option<u64>,
     generation: Option<u64>,
     note: Option<String>,
     table_id: Option<u64>,
@@ -85,6 +86,7 @@ pub async fn append(
         .into_iter()
         .flatten()
         .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
+    let follows = parameters.follows;
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -94,6 +96,9 @@ pub async fn append(
     let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
+    if let Some(((name, _), earlier)) = producer.as_ref().zip(follows) {
+        front.peer.check_kept(permit, (&table.name, table_id), name.clone(), earlier).await?;
+    }
     let waiting = Arc::new(());
     let sender = Sender { table_id, arrival, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
@@ -257,6 +262,7 @@ impl From<BodyError> for Error {
 impl Parameters {
     fn producer(self) -> Result<Option<(String, u64)>, Refusal> {
         match (self.producer, self.sequence) {
+            (None, None) if self.follows.is_some() => Err(Refusal::bad_request("follows needs a producer")),
             (None, None) => Ok(None),
             (Some(name), Some(sequence)) => Ok(Some((checked_name(name)?, sequence))),
             _ => Err(Refusal::bad_request("give both a producer and a sequence, or neither")),

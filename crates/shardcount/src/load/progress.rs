@@ -45,9 +45,17 @@ impl Progress {
 
 struct Producer {
     name: String,
-    next_sequence: u64,
+    /// Of the last append that is known to be stored.
+    last_sequence: Option<u64>,
     /// By earlier runs.
     stored: Progress,
+}
+
+pub struct AppendName {
+    pub producer: String,
+    pub sequence: u64,
+    /// The sequence of the producer's append before this one.
+    pub follows: Option<u64>,
 }
 
 /// One start of the loader.
@@ -89,13 +97,13 @@ impl Run {
         for (name, Fenced { latest, .. }) in
             names(load).zip(fence_all(client, table, load, generation).await?)
         {
-            let (mut next_sequence, mut stored) = Default::default();
+            let (mut last_sequence, mut stored) = Default::default();
             if let Some(latest) = latest {
                 stored = Progress::of_note(&latest.note)
                     .with_context(|| format!("another sender has used the producer {name}"))?;
-                (next_sequence, run.snapshot) = (latest.sequence + 1, run.snapshot.max(latest.snapshot));
+                (last_sequence, run.snapshot) = (Some(latest.sequence), run.snapshot.max(latest.snapshot));
             }
-            run.producers.push(Producer { name, next_sequence, stored });
+            run.producers.push(Producer { name, last_sequence, stored });
         }
         Ok(run)
     }
@@ -115,13 +123,33 @@ impl Run {
         self.producers[progress.producer()].stored
     }
 
-    /// The producer and the sequence for the append that `progress` ends with.
-    pub fn name_append(&mut self, progress: Progress) -> (String, u64) {
-        let producer = &mut self.producers[progress.producer()];
-        let sequence = producer.next_sequence.max(progress.chunks - 1);
-        producer.next_sequence = sequence + 1;
-        (producer.name.clone(), sequence)
+    /// For the append that `progress` ends with. Its producer's last one must have been acknowledged.
+    pub fn name_append(&self, progress: Progress) -> AppendName {
+        let Producer { name, last_sequence, .. } = &self.producers[progress.producer()];
+        let sequence = last_sequence.map_or(0, |last| last + 1).max(progress.chunks - 1);
+        AppendName { producer: name.clone(), sequence, follows: *last_sequence }
     }
+
+    pub fn note_acknowledged(&mut self, progress: Progress) {
+        self.producers[progress.producer()].last_sequence = Some(self.name_append(progress).sequence);
+    }
+
+    /// Whether the table still has every append that was acknowledged.
+    pub async fn is_kept(&self, client: &Client, table: &Target) -> Result<bool, Failure> {
+        let checks = self.producers.iter().map(|it| has_reached(client, table, &it.name, it.last_sequence));
+        Ok(!try_join_all(checks).await?.contains(&false))
+    }
+}
+
+/// Whether the catalog has the producer's append of this `sequence`.
+pub async fn has_reached(
+    client: &Client,
+    table: &Target,
+    producer: &str,
+    sequence: Option<u64>,
+) -> Result<bool, Failure> {
+    Ok(sequence.is_none()
+        || fence(client, table, producer.into(), 0).await?.latest.map(|it| it.sequence) >= sequence)
 }
 
 fn names(load: &str) -> impl Iterator<Item = String> {

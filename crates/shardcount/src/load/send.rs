@@ -12,8 +12,9 @@
 //! Its appends name their table's id, so no copy of one can reach a later table of that name. A load also looks, as it goes
 //! and at its end, whether its table is still there.
 //!
-//! A `recover` takes the notes back together with the appends, so both rules still hold of what it keeps. A load that is
-//! running knows more than that, and must add nothing: its appends are refused, and it has to be resumed.
+//! A `recover` or a restore takes the notes back together with the appends, so both rules still hold of what it keeps. A load
+//! that is running knows more than that, and its next note would cover a gap. So each append names the one that it follows,
+//! and is refused if that is gone. The load then has to be resumed.
 //!
 //! A retention may be lengthened while a chunk is on its way, and close the times of rows that passed the check. The load
 //! cannot stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
@@ -31,7 +32,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::check::{Checked, Rules, check};
 use super::chunks::Chunks;
 use super::cut::Chunk;
-use super::progress::{PRODUCERS, Progress, Run};
+use super::progress::{AppendName, PRODUCERS, Progress, Run, has_reached};
 use crate::shell::render::printable;
 
 /// Of one chunk. Each further refusal takes another change of the retention.
@@ -85,8 +86,8 @@ struct Dropped(String);
 /// Appends that were acknowledged may have been given up.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the catalog was recovered during the load, and may have given up some of its rows; resume it with all of its \
-     input, or load again if the table no longer knows of it"
+    "the catalog was recovered during the load, or restored, and may have given up some of its rows; resume it with all \
+     of its input, or load again if the table no longer knows of it"
 )]
 struct Recovered;
 
@@ -166,6 +167,7 @@ impl Sender {
     pub async fn check_tally(&self) -> anyhow::Result<()> {
         self.table.closed_times(&self.client).await?;
         ensure!(!self.run.is_overtaken(&self.client, &self.table).await.unwrap_or(false), TakenOver);
+        ensure!(self.run.is_kept(&self.client, &self.table).await?, Recovered);
         Ok(())
     }
 
@@ -195,18 +197,19 @@ impl Sender {
     fn send(&mut self, progress: Progress, checked: Checked) {
         // In turn, since reading and coding the rows is the work of the peer that receives them.
         let client = self.client.at(self.first_peer + progress.chunks as usize);
-        let (table, (producer, sequence)) = (self.table.clone(), self.run.name_append(progress));
+        let (table, name) = (self.table.clone(), self.run.name_append(progress));
         let (rows, generation) = (checked.rows, self.run.generation);
         let append = tokio::spawn(async move {
-            table.append(&client, (&producer, sequence), (generation, &progress.note()), checked).await
+            table.append(&client, &name, (generation, &progress.note()), checked).await
         });
         self.in_flight.push_back(Flight { append, progress, rows });
         self.tally.in_doubt += rows;
     }
 
     async fn await_oldest(&mut self) -> anyhow::Result<()> {
-        let Flight { append, rows, .. } = self.in_flight.pop_front().expect("an append is in flight");
+        let Flight { append, rows, progress } = self.in_flight.pop_front().expect("an append is in flight");
         let ack = append.await??;
+        self.run.note_acknowledged(progress);
         self.tally.in_doubt -= rows;
         // Not the reply's count, which leaves out expired rows if this run or an earlier one had to.
         self.tally.stored += rows;
@@ -232,13 +235,14 @@ impl Target {
     async fn append(
         &self,
         client: &Client,
-        (producer, sequence): (&str, u64),
+        &AppendName { ref producer, sequence, mut follows }: &AppendName,
         (generation, note): (u64, &str),
         checked: Checked,
     ) -> anyhow::Result<Ack> {
         let Checked { mut chunk, rows, .. } = checked;
-        let parameters =
+        let mut parameters =
             [&self.parameters[..], &[("generation", generation.to_string()), ("note", note.into())]].concat();
+        parameters.extend(follows.map(|earlier| ("follows", earlier.to_string())));
         let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
         loop {
             let (content_type, body) = (chunk.content_type(), chunk.body.clone());
@@ -256,6 +260,13 @@ impl Target {
                 .await
                 .0
             {
+                // A peer of version 2 cannot make that check.
+                Err(failure)
+                    if follows.is_some() && failure.to_string().contains("unknown field `follows`") =>
+                {
+                    ensure!(has_reached(client, self, producer, follows.take()).await?, Recovered);
+                    parameters.pop();
+                }
                 Err(failure) if failure.code() == Some("bad_rows") => {
                     refusals += 1;
                     if refusals == MOST_REFUSALS {
