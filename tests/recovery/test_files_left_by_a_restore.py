@@ -6,11 +6,11 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
-from known_issues import open_bug
 from operator_tools import await_calm, copy_out, outcome, put_back, run
 from recovery.lost_end import voters_now
 
 ALL, TOTALS = range(14), "SELECT count(*), max(b) FROM t"
+STAMP_BYTES = 24
 
 
 def append(cluster, rows, value):
@@ -37,14 +37,17 @@ def go_on_after_a_backup(start_cluster, folder):
     return cluster
 
 
-@open_bug(1003, every_time=False)
+@pytest.mark.parametrize("old", [False, True], ids=["backup", "backup_as_of_version_2"])
 @pytest.mark.parametrize("rows", [10, 70], ids=["still_open", "sealed_since"])
-def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp_path, rows):
+def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp_path, rows, old):
     cluster, everyone = start_cluster(peers=16, flags=["--stripe-rows", 100]), range(16)
     run(cluster, "CREATE TABLE t (a INT, b INT)")
     append(cluster, 30, 1)
     cluster.kill(*everyone)
     copy_out(cluster, tmp_path / "backup", everyone)
+    for file in tmp_path.glob("backup/*/catalog/*") if old else ():
+        if file.stat().st_size == STAMP_BYTES:
+            file.unlink()
     for _ in range(2):
         cluster.restart(*everyone)
         await_calm(cluster)

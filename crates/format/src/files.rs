@@ -56,6 +56,22 @@ pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     }
 }
 
+/// Makes an empty file if there is none, so that a backup has one to write over a later file of that name.
+pub fn hold_place(disk: &dyn Disk, name: &str) {
+    if matches!(open(disk, name), Ok(None)) {
+        // A peer is of use with a full disk too.
+        _ = disk.create(&path(name));
+    }
+}
+
+/// Gives a file, if it is there, a name that nothing reads.
+pub fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.rename(&path(name), &(path(name) + ".set-aside")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        renamed => renamed.and_then(|()| disk.sync_dir(directory_of(name))),
+    }
+}
+
 pub fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     Ok(read_with(disk, name, |file| file.read(file.len()?.min(MOST_BYTES) as usize, 0))?.unwrap_or_default())
 }

@@ -113,9 +113,8 @@ pub(crate) struct Arbiters {
 impl Arbiters {
     pub async fn open(link: Arc<Link>, seat: Arc<Seat>, routes: Arc<Routes>) -> io::Result<Arbiters> {
         let disk = link.host.disk().clone();
-        let stored = Arc::new(Mutex::new(
-            link.host.blocking(move || files::read(&*disk, FILE)).await?.pop().map(Arc::new),
-        ));
+        let load = move || files::read(&*disk, FILE).inspect(|_| files::hold_place(&*disk, FILE.name));
+        let stored = Arc::new(Mutex::new(link.host.blocking(load).await?.pop().map(Arc::new)));
         let (storing, unconfirmed, uncounted, seen_a_join) = Default::default();
         Ok(Arbiters { link, seat, routes, stored, storing, unconfirmed, uncounted, seen_a_join })
     }

@@ -141,6 +141,8 @@ impl Request for TellCuts {
 
 impl Recovery {
     pub async fn keep_note(self: Arc<Self>) {
+        let disk = self.link.host.disk().clone();
+        self.link.host.blocking(move || files::hold_place(&*disk, FILE.name)).await;
         self.note.send_replace(self.read(FILE).await.unwrap_or_default());
         let (mut views, mut wanted) = (self.views.watch(), self.note_wanted.subscribe());
         loop {

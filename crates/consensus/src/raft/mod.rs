@@ -14,7 +14,7 @@ pub(crate) mod quorum;
 pub(crate) mod replica;
 pub(crate) mod room;
 mod saved;
-mod stored;
+pub(crate) mod stored;
 pub(crate) mod transport;
 pub(crate) mod upkeep;
 mod voter;

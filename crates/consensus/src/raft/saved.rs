@@ -149,7 +149,11 @@ impl Saved {
         let records = records.inspect(|record| contents.add(record, &mut offset));
         let (file, base) =
             files::replace_in_chunks(disk, CHECKPOINT, once(header).chain(records), make_room)?;
-        files::remove(disk, PATCH.name)?;
+        match base.len < LEAST_BASE {
+            true => files::remove(disk, PATCH.name)?,
+            // A patch of no base, with which a backup writes over a later one.
+            false => drop(files::replace(disk, PATCH, [Step::Base(0)])?),
+        }
         Saved::of_base(&*file, base, contents)
     }
 

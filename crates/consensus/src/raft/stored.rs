@@ -16,6 +16,8 @@ pub(super) const PATCH: Kind<Step> = Kind::first("checkpoint-patch", 23);
 /// Its version is that of the proposals in its entries too.
 pub(super) const LOG: Kind<Record> =
     Kind { name: "log", version: 23, upgrade: v22::carried::<v22::LogRecord, _> };
+/// Those that every voter has. No other means anything without the first.
+pub(crate) const FILES: [&str; 2] = [CHECKPOINT, LOG.name];
 
 impl<S: StateMachine> Checkpoint<S> {
     pub const FILE: Kind<Self> = Kind { name: CHECKPOINT, version: 23, upgrade: Self::upgrade };

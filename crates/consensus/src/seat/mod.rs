@@ -5,6 +5,7 @@
 mod alarm;
 mod fence;
 mod fetch;
+mod leftovers;
 #[cfg(test)]
 mod model;
 mod outlived;
@@ -99,7 +100,7 @@ impl<S: StateMachine> Seat<S> {
         let load = move || io::Result::Ok((fence::load(&*disk)?, log::load_committed(&*disk)?));
         let (promised, committed) = self.link.host.blocking(load).await?;
         *self.promised.lock().await = promised;
-        if let Some(image) = self.own_image().await? {
+        if let Some(image) = self.image_at_start().await? {
             self.link.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
@@ -205,6 +206,7 @@ impl<S: StateMachine> Seat<S> {
         if image.vote.leader_id.term < *promised {
             image.vote = abstention(*promised, self.link.me());
         }
+        self.link.save_roster().await?;
         let voter = Voter::start(&self.link, &self.storage, image).await?;
         self.copies.drop_loaded();
         owner.seated(&voter);
