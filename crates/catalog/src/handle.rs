@@ -335,6 +335,10 @@ impl Catalog {
         reply: impl Future<Output = Option<Receipt>>,
     ) -> Result<(Snapshot, Outcome), CatalogError> {
         match self.0.link.within(PROPOSAL_LIMIT, reply).await? {
+            Some((decided, Some(Outcome::CommittedPastALeap { snapshot, rows, behind }))) => {
+                self.view_at(snapshot, None).await?;
+                Ok((decided, Outcome::Committed { snapshot, rows, behind }))
+            }
             Some((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),
         }

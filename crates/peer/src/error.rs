@@ -40,6 +40,10 @@ pub enum Error {
     #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
     LostSnapshot(u64),
     #[error(
+        "this cluster never had snapshot {0}, or gave it up in a restore or a recovery; ask for another, or for none"
+    )]
+    LeaptOver(u64),
+    #[error(
         "the catalog has been recovered or restored since, and this attempt stored nothing; look which of your appends were kept"
     )]
     Recovered,
@@ -133,7 +137,9 @@ impl Error {
             | Self::NotInTrash(_)
             | Self::MadeLater { .. }
             | Self::ListForgotten { .. } => "unknown_table",
-            Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::Recovered => "unknown_snapshot",
+            Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::LeaptOver(_) | Self::Recovered => {
+                "unknown_snapshot"
+            }
             Self::StaleSequence { .. } => "stale_sequence",
             Self::StaleGeneration => "stale_generation",
             Self::TooManyProducers => "too_many_producers",

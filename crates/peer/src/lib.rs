@@ -16,6 +16,7 @@ mod late;
 mod membership;
 mod metrics;
 mod names;
+mod numbers;
 mod pauses;
 mod producers;
 mod replace;

@@ -86,12 +86,13 @@ impl Peer {
             calls.get_or_create(&[("request", request)]).inc_by(count);
         }
         registry.register("peer_calls", "Requests, pings and dials to other peers", calls);
+        let view = self.0.catalog.view();
         let gauges = [
-            ("snapshot", "The newest snapshot known here", self.0.catalog.view().snapshot().0 as f64),
+            ("snapshot", "The newest snapshot known here", view.number_of(view.snapshot()) as f64),
             (
                 "catalog_lost_snapshot",
                 "Above 0 if commits up to this snapshot are known to be lost",
-                self.0.catalog.lost_snapshot().unwrap_or_default().0 as f64,
+                view.number_of(self.0.catalog.lost_snapshot().unwrap_or_default()) as f64,
             ),
             ("ready", "1 once it is in a cell and, if it is a voter, votes", self.is_ready().into()),
             ("statements_running", "Statements that it is the root of", self.0.running.count() as f64),

@@ -129,9 +129,9 @@ impl Tables for Noting {
         self.view.sql_views_at(self.names_of())
     }
 
-    fn snapshot(&self) -> Option<Snapshot> {
+    fn snapshot(&self) -> Option<u64> {
         self.told.borrow_mut().asked_snapshot = true;
-        self.snapshot
+        self.snapshot.map(|snapshot| self.view.number_of(snapshot))
     }
 }
 

@@ -68,14 +68,16 @@ impl Peer {
         permit: Permit,
         table: &str,
         prefix: String,
-        as_of: Option<Snapshot>,
+        as_of: Option<u64>,
     ) -> Result<u64, Error> {
         let latest = self.begin_dated_change(permit).await?;
         let id = self.table(table).await?.id;
+        let view = self.0.catalog.view();
+        let latest = view.number_of(latest);
         let asked = match as_of {
-            None => return Err(Error::NeedsDate { latest: latest.0, how: "give the key as_of, with" }),
-            Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at.0, latest: latest.0 }),
-            Some(at) => permit.asked_at(at),
+            None => return Err(Error::NeedsDate { latest, how: "give the key as_of, with" }),
+            Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at, latest }),
+            Some(at) => permit.asked_at(crate::numbers::numbered(&view, at)?),
         };
         match self.change(asked, Command::ForgetProducers { table: id, prefix }).await? {
             (_, Outcome::Forgot(count)) => Ok(count),

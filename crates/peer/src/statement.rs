@@ -151,7 +151,8 @@ impl Peer {
             .killable(permit, text, &options.brake, answering.map(|done| done.unwrap_or(Err(Error::Timeout))))
             .await;
         self.0.metrics.statements.record(&answer, start.elapsed());
-        answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
+        let answer = answer.map_err(|error| error.with_numbers(&self.0.catalog.view()))?;
+        Ok(Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }
 
     /// The types of a statement's parameters and columns. Nothing is run.
@@ -241,7 +242,8 @@ impl Peer {
             }
             statement => statement?,
         };
-        let date = as_of.map(Snapshot).into_iter().chain(options.once.map(|ticket| ticket.after)).min();
+        let as_of = as_of.map(|number| crate::numbers::numbered(&view, number)).transpose()?;
+        let date = as_of.into_iter().chain(options.once.map(|ticket| ticket.after)).min();
         // A snapshot that is still to come would name whatever there is by then.
         if let Some(date) =
             date.filter(|&date| date > latest && (as_of.is_some() || late::is_final(&statement)))

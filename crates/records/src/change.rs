@@ -59,6 +59,10 @@ pub enum CommonChange {
         draft: TableId,
         at: Snapshot,
     },
+    Leap {
+        at: Snapshot,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +144,7 @@ impl Common {
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Gate(gate) => self.gate = *gate,
             CommonChange::Replaced { table, draft, at } => self.replace(*table, *draft, *at),
+            CommonChange::Leap { at, offset } => self.lost.leap(*at, *offset),
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {

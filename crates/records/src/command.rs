@@ -279,6 +279,12 @@ pub enum Command {
         draft: TableId,
         rows: Option<u64>,
     },
+    /// Has the snapshots' numbers leap, unless they have done so since `after`. See `numbering`.
+    Leap {
+        after: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    },
 }
 
 /// A change whose request does not say when it was sent.
@@ -407,6 +413,12 @@ pub enum Outcome {
     Forgot(u64),
     Fenced(crate::Fenced),
     Redeemed(u64),
+    /// [`Self::Committed`], for a proposer whose view may be too old to number the snapshot.
+    CommittedPastALeap {
+        snapshot: Snapshot,
+        rows: u64,
+        behind: Option<Behind>,
+    },
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.

@@ -50,7 +50,7 @@ impl Command {
             | Command::Tick(_)
             | Command::Access(AccessChange::RevokePeer(_)) => Proposer::PeerWithGrounds,
 
-            Command::SetPanels(_) => Proposer::Leader,
+            Command::SetPanels(_) | Command::Leap { .. } => Proposer::Leader,
             Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,
 
             Command::Admit(_)

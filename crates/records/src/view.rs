@@ -32,8 +32,7 @@ pub struct Common {
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,
-    /// The snapshots that each `recover` passed over, oldest first.
-    pub lost: Vec<Range<Snapshot>>,
+    pub lost: crate::Breaks,
     /// The last entry that each kept.
     #[serde(default)]
     pub cuts: Vec<layout::log::EntryId>,
@@ -115,6 +114,11 @@ impl View {
     /// Whether `recover` has given up this snapshot, if it was ever given out.
     pub fn has_lost(&self, snapshot: Snapshot) -> bool {
         self.common.lost.iter().any(|lost| lost.contains(&snapshot))
+    }
+
+    /// What clients call a snapshot that is not after this view's.
+    pub fn number_of(&self, snapshot: Snapshot) -> u64 {
+        self.common.lost.number_of(snapshot)
     }
 
     /// The first snapshot after the last `recover`.

@@ -106,7 +106,7 @@ impl World {
 
     pub async fn whole(&self) -> Result<Snapshot, String> {
         let status = self.settled("whole", |_| 0).await?;
-        status.catalog.lost_snapshot.map_or(Ok(Snapshot(status.snapshot)), |snapshot| {
+        status.catalog.lost_snapshot.map_or(Ok(status.at), |snapshot| {
             Err(format!("the catalog's alarm says that {snapshot} was lost"))
         })
     }

@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, FetchType, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
-use layout::{Schema, Snapshot, SqlView, Table, Type};
+use layout::{Schema, SqlView, Table, Type};
 
 use crate::above::Above;
 use crate::algebra::Names;
@@ -54,7 +54,7 @@ pub trait Tables {
     }
 
     /// The value of `current_snapshot()`, if it is known yet.
-    fn snapshot(&self) -> Option<Snapshot> {
+    fn snapshot(&self) -> Option<u64> {
         None
     }
 }

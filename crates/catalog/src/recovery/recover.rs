@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use consensus::{GAP, Heard, Image, LogId, RETRY, Roster, best, surely_best, without_those_left_behind};
 use layout::Snapshot;
@@ -38,6 +38,8 @@ pub struct Recovered {
     pub source: PeerId,
     /// Appends acknowledged after this snapshot, if there were any, go to the trash.
     pub kept: Snapshot,
+    /// What clients call that.
+    pub kept_number: u64,
     /// The first snapshot after those that were given up.
     pub resumed: Snapshot,
     /// The voters that were given up.
@@ -147,11 +149,15 @@ impl Recovery {
         state.recover(last_kept, index - kept.0);
         deleted.repeat_in(&mut state);
         state.keep_gate(floor);
+        // The lost entries may have had a leap.
+        let since_1970 = self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        state.leap(state.snapshot, since_1970, self.link.host.random());
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
+        let kept_number = state.common.lost.number_of(kept);
         self.start_from(term, index, alone, state).await?;
-        Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
+        Ok(Recovered { source, kept, kept_number, resumed: Snapshot(index), silent })
     }
 
     /// A read would not do, since it needs no leader.

@@ -4,6 +4,7 @@ mod choice;
 mod chores;
 mod copies;
 mod entries;
+mod leap;
 
 use std::io;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ impl Owner<Replicated> for Steward {
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {
-        self.arbiters.may_decide(voter).await
+        self.arbiters.may_decide(voter).await && self.leap(voter).await
     }
 
     async fn look_for_voters(&self) {

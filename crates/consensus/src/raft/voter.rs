@@ -50,6 +50,7 @@ pub struct Voter<S: StateMachine> {
     /// Held while it answers a request for its vote.
     pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) stop: CancellationToken,
+    began_without_leader: Option<Snapshot>,
 }
 
 impl<S: StateMachine> Voter<S> {
@@ -58,7 +59,9 @@ impl<S: StateMachine> Voter<S> {
         link: &Arc<Link>,
         storage: &Storage,
         image: Image<S>,
+        through_leader: bool,
     ) -> io::Result<Arc<Voter<S>>> {
+        let began_without_leader = (!through_leader).then(|| Snapshot(image.last().index));
         let stop = link.stop.child_token();
         let (log, writer) = Log::create(&link.host, storage, &image).await?;
         let replica = Replica::new(image.checkpoint);
@@ -102,6 +105,7 @@ impl<S: StateMachine> Voter<S> {
             told: Mutex::default(),
             voting: tokio::sync::Mutex::default(),
             stop,
+            began_without_leader,
         });
         voter.spawn(voter.clone().hold_elections());
         voter.spawn(voter.clone().oust_stalled_leaders());
@@ -140,6 +144,11 @@ impl<S: StateMachine> Voter<S> {
 
     pub fn log_end(&self) -> u64 {
         self.log.position().1.index
+    }
+
+    /// Where its log ended then, if no leader let it in, as after a blackout.
+    pub fn began_without_leader(&self) -> Option<Snapshot> {
+        self.began_without_leader
     }
 
     pub fn leads(&self) -> bool {

@@ -173,7 +173,7 @@ impl<S: StateMachine> Seat<S> {
                     Some(image) = orders.recv() => Permit { image, barrier: None },
                 },
             };
-            let voter = match self.start_voter(owner.clone(), permit.image.clone()).await {
+            let voter = match self.start_voter(owner.clone(), &permit).await {
                 Ok(voter) => voter,
                 Err(error) => {
                     tracing::error!(%error, "cannot store the catalog's log");
@@ -201,13 +201,14 @@ impl<S: StateMachine> Seat<S> {
         }
     }
 
-    async fn start_voter(&self, owner: Arc<impl Owner<S>>, mut image: Image<S>) -> io::Result<Arc<Voter<S>>> {
+    async fn start_voter(&self, owner: Arc<impl Owner<S>>, permit: &Permit<S>) -> io::Result<Arc<Voter<S>>> {
+        let mut image = permit.image.clone();
         let promised = self.promised.lock().await;
         if image.vote.leader_id.term < *promised {
             image.vote = abstention(*promised, self.link.me());
         }
         self.link.save_roster().await?;
-        let voter = Voter::start(&self.link, &self.storage, image).await?;
+        let voter = Voter::start(&self.link, &self.storage, image, permit.barrier.is_some()).await?;
         self.copies.drop_loaded();
         owner.seated(&voter);
         self.voter.send_replace(Some(voter.clone()));

@@ -107,6 +107,7 @@ pub async fn append(
     // Only one body at a time may outgrow its share.
     let turn = turn.filter(|_| bytes.len() > expected);
     let admission = front.peer.admit_append(bytes.len()).await?;
+    let peer = front.peer.clone();
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
         let envelope = Envelope {
@@ -128,7 +129,7 @@ pub async fn append(
             .await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
-    let mut reply = json!({"snapshot": ack.snapshot.0, "rows": ack.rows});
+    let mut reply = json!({"snapshot": peer.number_of_ack(ack), "rows": ack.rows});
     if ack.expired > 0 {
         reply["expired"] = ack.expired.into();
     }

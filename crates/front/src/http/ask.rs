@@ -13,7 +13,6 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
-use layout::Snapshot;
 use peer::{Answer, Arrival, Error, Options, Role, Sent};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -43,7 +42,15 @@ struct Question {
     screen: Option<bool>,
     ranges: Option<bool>,
     trace: Option<bool>,
-    once: Option<peer::Ticket>,
+    once: Option<Once>,
+}
+
+/// A [`peer::Ticket`], with its snapshot's number.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Once {
+    id: u64,
+    after: u64,
 }
 
 pub async fn ask(
@@ -60,19 +67,29 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let options = Options { arrival: Some(arrival), sent: Some(*last_change.0.lock()), ..question.options() };
+    let mut options =
+        Options { arrival: Some(arrival), sent: Some(*last_change.0.lock()), ..question.options() };
     let deadline = Instant::now() + options.timeout;
     let refusal = |error| Refusal::of_statement(error, &question.sql);
+    if let Some(number) = question.snapshot {
+        options.snapshot = Some(front.peer.numbered(number, &mut options.timeout).await?);
+    }
+    if let Some(Once { id, after }) = question.once {
+        options.once =
+            Some(peer::Ticket { id, after: front.peer.numbered(after, &mut options.timeout).await? });
+    }
     let answer = front.peer.sql(permit, &question.sql, options).await.map_err(refusal)?;
+    let number =
+        timeout_at(deadline, front.peer.number_of(answer.snapshot)).await.unwrap_or(Err(Error::Timeout))?;
     if answer.command.is_some() {
         *last_change.0.lock() = Sent::After(answer.snapshot.max(front.peer.heard_of()));
     }
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
-        render(answer, trace, &memory)
+        render(answer, number, trace, &memory)
     } else {
-        let rendered = front.host.compute(Priority::Urgent, move || render(answer, trace, &memory));
+        let rendered = front.host.compute(Priority::Urgent, move || render(answer, number, trace, &memory));
         timeout_at(deadline, rendered).await.unwrap_or(Err(Error::Timeout))
     }
     .map_err(refusal)?;
@@ -85,7 +102,6 @@ impl Question {
     fn options(&self) -> Options {
         let timeout = self.timeout_ms.map_or(Options::default().timeout, Duration::from_millis);
         Options {
-            snapshot: self.snapshot.map(Snapshot),
             timeout: timeout.min(MAX_TIMEOUT),
             routing: query::Options {
                 route: self.route,
@@ -96,7 +112,6 @@ impl Question {
                 trace: self.trace == Some(true),
                 ..query::Options::default()
             },
-            once: self.once,
             ..Options::default()
         }
     }
@@ -108,11 +123,11 @@ impl Question {
 }
 
 /// In chunks, which need no room to grow. Each batch is freed as it is written, and each chunk as it is sent.
-fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<String>, Error> {
-    let Answer { snapshot, output, stats, stored, .. } = answer;
+fn render(answer: Answer, number: u64, trace: Option<Value>, memory: &Memory) -> Result<Vec<String>, Error> {
+    let Answer { output, stats, stored, .. } = answer;
     let horizons = stats.report.horizons.clone();
     let columns: Value = output.columns.iter().map(describe).collect();
-    let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
+    let mut out = format!(r#"{{"snapshot":{number},"columns":{columns},"rows":["#);
     let (mut chunks, mut bytes) = (Vec::new(), 0);
     let batches = output.batches.into_iter().map(Rc::new);
     let rows = batches.flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch.clone(), row)));

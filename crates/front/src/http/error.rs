@@ -92,6 +92,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::ListForgotten { .. }
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)
+        | Error::LeaptOver(_)
         | Error::Recovered => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::StaleGeneration | Error::TooManyProducers | Error::Killed => {
             StatusCode::CONFLICT

@@ -78,7 +78,9 @@ pub async fn plan_rollout(
 pub async fn recover(State(front): State<Arc<Front>>, headers: HeaderMap) -> Result<Json<Value>, Refusal> {
     let recovered = front.peer.recover(token_in(&headers)?).await?;
     let given_up: Vec<String> = recovered.silent.iter().map(PeerId::to_string).collect();
-    Ok(Json(json!({"source": recovered.source.to_string(), "kept": recovered.kept.0, "given_up": given_up})))
+    Ok(Json(
+        json!({"source": recovered.source.to_string(), "kept": recovered.kept_number, "given_up": given_up}),
+    ))
 }
 
 fn peer_id(name: &str) -> Result<PeerId, Refusal> {

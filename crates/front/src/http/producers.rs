@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::{MAX_PRODUCER_BYTES, Snapshot, TableId};
+use layout::{MAX_PRODUCER_BYTES, TableId};
 use peer::{Fenced, Role};
 use serde::Deserialize;
 use serde_json::json;
@@ -38,8 +38,9 @@ pub async fn fence(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name
     let name = name.map_err(Refusal::bad_request)?;
     let Fenced { generation, sequence, snapshot } =
         front.peer.fence(permit, (&name, table_id.map(TableId)), checked_name(producer)?, generation).await?;
+    let number = front.peer.number_of(snapshot).await?;
     let latest = (snapshot.0 > 0)
-        .then(|| json!({"sequence": sequence, "snapshot": snapshot.0, "note": generation.note.text()}));
+        .then(|| json!({"sequence": sequence, "snapshot": number, "note": generation.note.text()}));
     Ok(Json(json!({"generation": generation.number, "latest": latest})))
 }
 
@@ -58,6 +59,6 @@ pub async fn forget(
     permit.require(Role::Admin)?;
     let (table, Which { prefix, as_of }) =
         (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
-    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of.map(Snapshot)).await?;
+    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of).await?;
     Ok(Json(json!({"forgotten": forgotten})))
 }

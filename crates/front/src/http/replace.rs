@@ -33,5 +33,6 @@ pub async fn replace(
     }
     let (name, With { draft, rows }) =
         (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
-    Ok(Json(json!({"snapshot": front.peer.replace(order, &name, TableId(draft), rows).await?.0})))
+    let snapshot = front.peer.replace(order, &name, TableId(draft), rows).await?;
+    Ok(Json(json!({"snapshot": front.peer.number_of(snapshot).await?})))
 }

@@ -164,6 +164,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::BadRows(_)
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)
+        | Error::LeaptOver(_)
         | Error::Recovered
         | Error::StaleGeneration
         | Error::StaleSequence { .. } => "22023",

@@ -37,7 +37,7 @@ pub struct Session<'a> {
     pub state: State,
     pub kept: Kept,
     /// The snapshot of the last answer, and its bounds in JSON.
-    pub last_answer: Option<(Snapshot, String)>,
+    pub last_answer: Option<(u64, String)>,
     /// What the peer had heard of at its last reply. The client's next statement is sent after that.
     pub replied_at: Snapshot,
     /// What stands for its process in the key that cancels its statements.
@@ -174,7 +174,7 @@ impl<'a> Session<'a> {
     pub fn show(&self, name: &str) -> String {
         let last = self.last_answer.as_ref();
         match (name, self.state.snapshot().or(last.map(|(snapshot, _)| *snapshot)), last) {
-            (SNAPSHOT, Some(snapshot), _) => snapshot.0.to_string(),
+            (SNAPSHOT, Some(snapshot), _) => snapshot.to_string(),
             (BOUNDS, _, Some((_, bounds))) => bounds.clone(),
             _ => self.state.settings.get(name).into(),
         }

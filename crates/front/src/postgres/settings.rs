@@ -5,8 +5,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use layout::Snapshot;
-
 use super::complaint::{Result, refusal, refuse, state};
 use crate::MAX_TIMEOUT;
 
@@ -219,8 +217,8 @@ impl Settings {
         }
     }
 
-    pub fn pinned_snapshot(&self) -> Option<Snapshot> {
-        self.get(SNAPSHOT).parse().ok().map(Snapshot)
+    pub fn pinned_snapshot(&self) -> Option<u64> {
+        self.get(SNAPSHOT).parse().ok()
     }
 
     pub fn timeout(&self) -> Duration {

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use layout::Snapshot;
 use peer::{Answer, Options, Sent};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
@@ -44,11 +43,11 @@ impl Session<'_> {
                 } else if command == Command::Insert {
                     self.state.allow_what_is_final("INSERTs", is_last)?;
                 }
-                let answer = self.ask(text, parameters, None).await?;
+                let (answer, number) = self.ask(text, parameters, None).await?;
                 // The statements of one message do not stand in each other's way.
                 self.replied_at = answer.snapshot;
                 self.state.note_definition();
-                self.note_answer(&answer);
+                self.note_answer(&answer, number);
                 return Ok(Outcome::Done(answer.command));
             }
             Command::Declare { cursor, query } => {
@@ -81,21 +80,22 @@ impl Session<'_> {
         if script::statements(text).next().is_none() {
             return Ok(Description::default());
         }
-        let (port, permit, options) =
-            (self.port, self.permit, self.options(parameters, self.state.snapshot()));
+        let (port, permit, options) = (self.port, self.permit, self.options(parameters));
+        let pinned = self.state.snapshot();
+        let describe = async |query: &str| {
+            port.peer.describe(permit, query, pin(&port.peer, options, pinned).await?).await
+        };
         let only = |columns| Description { columns: Some(columns), ..Description::default() };
         let description = match self.command(text)? {
-            Command::Query => self.attend(port.peer.describe(permit, text, options)).await?,
-            Command::Declare { query, .. } => Description {
-                columns: None,
-                ..self.attend(port.peer.describe(permit, query, options)).await?
-            },
-            Command::Copy { query, .. } => Description {
-                columns: None,
-                ..self.attend(port.peer.describe(permit, &query, options)).await?
-            },
+            Command::Query => self.attend(describe(text)).await?,
+            Command::Declare { query, .. } => {
+                Description { columns: None, ..self.attend(describe(query)).await? }
+            }
+            Command::Copy { query, .. } => {
+                Description { columns: None, ..self.attend(describe(&query)).await? }
+            }
             Command::Define | Command::Insert if script::parameters(text).next().is_some() => {
-                self.attend(port.peer.describe(permit, text, options)).await?
+                self.attend(describe(text)).await?
             }
             Command::Show(name) => only(self.shown(name)?.columns),
             Command::Fetch { cursor, .. } => only(self.kept.cursor(&cursor)?.columns.clone()),
@@ -189,25 +189,29 @@ impl Session<'_> {
 
     async fn query(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Rows> {
         self.state.note_query();
-        let answer = self.ask(text, parameters, self.state.snapshot()).await?;
+        let (answer, number) = self.ask(text, parameters, self.state.snapshot()).await?;
         check_width(&answer.output.columns)?;
-        self.state.note_read(answer.snapshot);
+        self.state.note_read(number);
         if !answer.reads_only_catalog || answer.output.columns.iter().any(|column| column.bound.is_some()) {
-            self.note_answer(&answer);
+            self.note_answer(&answer, number);
         }
         Ok(Rows::new(answer.output))
     }
 
-    /// The peer checks the token again, since it may be revoked while its session lasts.
+    /// The peer checks the token again, since it may be revoked while its session lasts. Gives the snapshot's number too.
     async fn ask(
         &mut self,
         text: &str,
         parameters: Vec<Parameter>,
-        snapshot: Option<Snapshot>,
-    ) -> Result<Answer> {
-        let (port, permit, options) = (self.port, self.permit, self.options(parameters, snapshot));
+        pinned: Option<u64>,
+    ) -> Result<(Answer, u64)> {
+        let (port, permit, options) = (self.port, self.permit, self.options(parameters));
         let brake = options.brake.clone();
-        let answer = port.peer.sql(permit, text, options).map_err(|error| Failure::of_statement(error, text));
+        let answer = async {
+            let answer = port.peer.sql(permit, text, pin(&port.peer, options, pinned).await?).await?;
+            port.peer.number_of(answer.snapshot).await.map(|number| (answer, number))
+        };
+        let answer = answer.map_err(|error| Failure::of_statement(error, text));
         self.attend_with(brake, answer).await.map_err(|failure| failure.located(text, text))
     }
 
@@ -217,7 +221,7 @@ impl Session<'_> {
         self.attend(port.peer.confirm_afresh(permit)).await
     }
 
-    fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
+    fn options(&self, parameters: Vec<Parameter>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
         let session = Arc::new(sql::Session {
             parameters,
@@ -227,7 +231,6 @@ impl Session<'_> {
             cursors: self.kept.cursors(),
         });
         Options {
-            snapshot,
             timeout: self.state.settings.timeout(),
             session,
             sent: Some(Sent::After(self.replied_at)),
@@ -236,7 +239,7 @@ impl Session<'_> {
         }
     }
 
-    fn note_answer(&mut self, answer: &Answer) {
+    fn note_answer(&mut self, answer: &Answer, number: u64) {
         let columns = &answer.output.columns;
         let horizons =
             answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
@@ -248,8 +251,19 @@ impl Session<'_> {
                 format!("{} of these rows are past the table's retention, and have expired", ack.expired);
             self.notify(Complaint::new(state::WARNING, message), "WARNING");
         }
-        self.last_answer = Some((answer.snapshot, bounds_by_name(columns).to_string()));
+        self.last_answer = Some((number, bounds_by_name(columns).to_string()));
     }
+}
+
+async fn pin(
+    peer: &peer::Peer,
+    mut options: Options,
+    number: Option<u64>,
+) -> std::result::Result<Options, peer::Error> {
+    if let Some(number) = number {
+        options.snapshot = Some(peer.numbered(number, &mut options.timeout).await?);
+    }
+    Ok(options)
 }
 
 /// If a name would not tell which column a bound is of, every name has its column's number after it.

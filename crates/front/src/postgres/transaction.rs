@@ -8,7 +8,6 @@
 
 use std::time::SystemTime;
 
-use layout::Snapshot;
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Changes;
@@ -30,7 +29,7 @@ struct Transaction {
     savepoints: Vec<Savepoint>,
     has_queried: bool,
     /// What all its queries read, if they read the same.
-    snapshot: Option<Snapshot>,
+    snapshot: Option<u64>,
     has_defined: bool,
     has_failed: bool,
 }
@@ -173,7 +172,7 @@ impl State {
     }
 
     /// What the next query must read. `None` is the latest.
-    pub fn snapshot(&self) -> Option<Snapshot> {
+    pub fn snapshot(&self) -> Option<u64> {
         let own = self.transaction.as_ref().and_then(|transaction| transaction.snapshot);
         own.or(self.settings.pinned_snapshot())
     }
@@ -185,7 +184,7 @@ impl State {
         }
     }
 
-    pub fn note_read(&mut self, snapshot: Snapshot) {
+    pub fn note_read(&mut self, snapshot: u64) {
         let Some(transaction) = &mut self.transaction else { return };
         if matches!(self.settings.get(ISOLATION), "repeatable read" | "serializable") {
             transaction.snapshot.get_or_insert(snapshot);

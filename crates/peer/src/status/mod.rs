@@ -38,6 +38,9 @@ const RELAYS_TRIED: usize = 2;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
+    #[serde(skip)]
+    pub at: Snapshot,
+    /// The number of that.
     pub snapshot: u64,
     /// The cell of the peer that was asked.
     pub cell: u32,
@@ -307,7 +310,8 @@ impl Peer {
         let troubled = BTreeSet::from_iter(all.silent.iter().chain(&all.stuttering));
         let is_named = |peer: &&PeerInfo| troubled.contains(&peer.id) || !peer.is_willing() || peer.stopping;
         let status = Status {
-            snapshot: view.snapshot().0,
+            at: view.snapshot(),
+            snapshot: view.number_of(view.snapshot()),
             cell: view.cell().0,
             cells: view.cells().len(),
             groups: surveys.iter().map(|survey| survey.groups.len()).sum(),
@@ -359,7 +363,7 @@ impl Peer {
                 writable,
                 robust: complete && has_enough_domains,
                 complete,
-                lost_snapshot: lost.map(|snapshot| snapshot.0),
+                lost_snapshot: lost.map(|snapshot| view.number_of(snapshot)),
                 outgrown: surveys.iter().flat_map(|it| &it.outgrown).map(PeerId::to_string).collect(),
             },
         };

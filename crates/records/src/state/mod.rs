@@ -12,6 +12,7 @@ mod gate;
 mod groups;
 mod last_appends;
 mod late;
+mod leaps;
 mod order;
 mod parts;
 mod producers;
@@ -130,7 +131,11 @@ impl State {
     pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
         assert!(snapshot >= self.snapshot, "snapshots never go backward");
         self.snapshot = snapshot;
-        proposals.into_iter().map(|proposal| self.apply_once(proposal)).collect()
+        let apply = |proposal: Proposal| {
+            let (born, (decided, outcome)) = (proposal.born, self.apply_once(proposal));
+            (decided, outcome.map(|outcome| self.for_a_view_at(born, outcome)))
+        };
+        proposals.into_iter().map(apply).collect()
     }
 
     pub fn take_changes(&mut self) -> Vec<Change> {
@@ -248,6 +253,10 @@ impl State {
             Command::EndDrain { peer, silent } => self.end_drain(peer, &silent),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
+            Command::Leap { after, since_1970, chance } => {
+                self.leap(after, since_1970, chance);
+                Ok(Outcome::Done)
+            }
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
             Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {
@@ -308,7 +317,7 @@ impl State {
         if self.has_relation(&name) {
             return Err(Refusal::TableExists);
         }
-        let id = TableId(self.next_serial());
+        let id = self.next_table_id();
         self.put_table(Table { id, name, schema, labels: Labels::default() })?;
         self.define_since(id, self.snapshot);
         Ok(Outcome::Table(id))

@@ -138,7 +138,7 @@ impl State {
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
         let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
-        let id = known.as_ref().map_or_else(|| TableId(self.next_serial()), |known| known.table.id);
+        let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`.
         let name = &self.common.tables.get(&definition.id).map_or(definition, Arc::as_ref).name;
         let table = match &known {

@@ -46,7 +46,7 @@ impl State {
                 self.change_common(CommonChange::SqlViewEnded(old.id, self.snapshot));
                 (old.id, self.snapshot)
             }
-            None => (TableId(self.next_serial()), self.freed_names.free_since(&view.name).max(read_since)),
+            None => (self.next_table_id(), self.freed_names.free_since(&view.name).max(read_since)),
         };
         self.change_common(CommonChange::SqlView(Arc::new(SqlView { id, ..view })));
         self.define_since(id, since);

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use layout::{Labels, Schema, Table, TableId};
+use layout::{Labels, Schema, Table};
 
 use super::order::Subject;
 use super::{Decision, State};
@@ -14,7 +14,7 @@ use crate::{Cause, Commit, Creation, Outcome, Refusal, Trashed};
 
 impl State {
     pub(super) fn begin_table(&mut self, name: String, schema: Schema) -> Decision {
-        let table = Table { id: TableId(self.next_serial()), name, schema, labels: Labels::default() };
+        let table = Table { id: self.next_table_id(), name, schema, labels: Labels::default() };
         self.check_room_for(&table)?;
         let id = table.id;
         self.put_in_trash(Trashed::new(Arc::new(table), Cause::Unfinished, self.snapshot));

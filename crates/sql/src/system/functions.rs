@@ -309,7 +309,7 @@ impl Rewriter<'_> {
                 format!("'PostgreSQL {POSTGRES_VERSION}.0 (Shardcount {})'", env!("CARGO_PKG_VERSION"))
             }
             ("current_snapshot", _) => match self.tables.snapshot() {
-                Some(snapshot) => snapshot.0.to_string(),
+                Some(snapshot) => snapshot.to_string(),
                 None => "NULL::bigint".into(),
             },
             ("current_setting", Some(setting)) => match self.session.settings.get(&setting.to_lowercase()) {

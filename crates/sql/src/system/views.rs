@@ -51,8 +51,9 @@ fn row_of_type(&(oid, array, name, _): &(u32, u32, &str, &str)) -> String {
     format!("{oid},{array},'{name}',{},'{category}','{name}{joint}'", length(oid))
 }
 
+/// Clients keep it in a signed integer of 32 bits. The divisor is a prime, since a `recover` adds powers of two to the ids.
 pub(super) fn oid(id: TableId) -> u64 {
-    FIRST_OID + id.0
+    FIRST_OID + id.0 % 2_000_000_011
 }
 
 /// Its number in [`TYPES`], and PostgreSQL's modifier.

@@ -1,0 +1,114 @@
+//! The numbers by which clients know snapshots.
+//!
+//! A cluster that goes back to a backup uses the later places in its log again, and cannot tell that from a blackout. So after
+//! each blackout, and each `recover`, the numbers *leap*: from there on a snapshot's number is its place plus a new *offset*, which
+//! follows the clock. So is a new table's id. What an abandoned history gave out lies in the gap, and names nothing.
+//!
+//! Peers, their files and their messages know only places. Nothing is deleted or ranked by a number.
+
+use std::ops::{Deref, Range};
+use std::time::Duration;
+
+use layout::Snapshot;
+use serde::{Deserialize, Serialize};
+
+/// Far more than a log gets entries, or the catalog gives out ids.
+const TICKS_PER_MILLISECOND: u64 = 10;
+/// The years 2026 to 9000. Any other clock is not set, or would make numbers that do not fit a double.
+const SOUND_CLOCKS: Range<Duration> =
+    Duration::from_secs(1_767_225_600)..Duration::from_secs(222_000_000_000);
+/// Under what a `recover` passes over in any case.
+const MOST_BY_CHANCE: u64 = 1 << 29;
+
+/// Where a history breaks. As a slice it has the snapshots that each `recover` passed over, oldest first.
+///
+/// Version 2 stores only those. The leaps come before them, each as the empty range from its number to its place.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Breaks(Vec<Range<Snapshot>>);
+
+#[derive(Clone, Copy, Default)]
+struct Leap {
+    at: Snapshot,
+    offset: u64,
+}
+
+impl Deref for Breaks {
+    type Target = [Range<Snapshot>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0[self.leap_count()..]
+    }
+}
+
+impl Breaks {
+    pub(crate) fn push(&mut self, passed_over: Range<Snapshot>) {
+        self.0.push(passed_over);
+    }
+
+    pub(crate) fn leap(&mut self, at: Snapshot, offset: u64) {
+        assert!(offset > self.offset(), "numbers only rise");
+        self.0.insert(self.leap_count(), Snapshot(at.0 + offset)..at);
+    }
+
+    fn leap_count(&self) -> usize {
+        self.0.partition_point(|range| range.start > range.end)
+    }
+
+    /// The newest first.
+    fn leaps(&self) -> impl Iterator<Item = Leap> {
+        self.0[..self.leap_count()].iter().rev().map(|it| Leap { at: it.end, offset: it.start.0 - it.end.0 })
+    }
+
+    pub fn last_leap(&self) -> Snapshot {
+        self.leaps().next().unwrap_or_default().at
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.leaps().next().unwrap_or_default().offset
+    }
+
+    /// The offset for a leap at `since_1970`. If the clock is of no use, `chance` tells two restores of one backup apart.
+    pub fn next_offset(&self, since_1970: Duration, chance: u64) -> u64 {
+        let clock = Some(since_1970).filter(|it| SOUND_CLOCKS.contains(it));
+        let ticks = clock.map(|it| it.as_millis() as u64 * TICKS_PER_MILLISECOND);
+        ticks.filter(|&it| it > self.offset()).unwrap_or(self.offset() + 1 + chance % MOST_BY_CHANCE)
+    }
+
+    /// It must know of all leaps up to `snapshot`.
+    pub fn number_of(&self, snapshot: Snapshot) -> u64 {
+        snapshot.0.saturating_add(self.leaps().find(|it| it.at <= snapshot).unwrap_or_default().offset)
+    }
+
+    /// `None` for a number that was leapt over.
+    pub fn numbered(&self, number: u64) -> Option<Snapshot> {
+        let leap = self.leaps().find(|it| it.at.0 + it.offset <= number).unwrap_or_default();
+        Some(Snapshot(number - leap.offset)).filter(|&snapshot| self.number_of(snapshot) == number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_snapshot_has_one_number_and_a_recovery_is_no_leap() {
+        let mut breaks = Breaks::default();
+        breaks.leap(Snapshot(2), 10);
+        breaks.push(Snapshot(3)..Snapshot(4));
+        breaks.leap(Snapshot(4), 20);
+        assert_eq!([0, 1, 2, 3, 4, 5].map(|at| breaks.number_of(Snapshot(at))), [0, 1, 12, 13, 24, 25]);
+        assert!((0..26).filter_map(|number| breaks.numbered(number)).eq((0..6).map(Snapshot)));
+        assert_eq!((breaks.len(), breaks.last_leap()), (1, Snapshot(4)));
+    }
+
+    #[test]
+    fn an_offset_rises_and_differs_whatever_the_clock_says() {
+        let (mut breaks, today) = (Breaks::default(), SOUND_CLOCKS.start * 2);
+        breaks.leap(Snapshot(2), breaks.next_offset(today, 0));
+        for clock in [Duration::ZERO, SOUND_CLOCKS.start, today, Duration::MAX] {
+            let offsets = [0, 5000].map(|chance| breaks.next_offset(clock, chance) - breaks.offset());
+            assert_eq!(offsets, [1, 5001]);
+        }
+    }
+}
