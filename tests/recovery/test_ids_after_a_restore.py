@@ -1,8 +1,10 @@
 """After a restore from backups, an earlier snapshot or table's id does not name other rows (promises 18 and 115)."""
+import json
 import shutil
 
 import pytest
 
+from clients_tools import connect
 from cluster import Refused, eventually
 from operator_tools import copy_out, put_back
 
@@ -55,7 +57,7 @@ def test_one_backup_is_restored_again_and_again(start_cluster, tmp_path):
     cluster.ask("CREATE TABLE t (a INT, b INT)")
     kept, abandoned = cluster.deliver("t", "a,b\n1,1\n")["snapshot"], []
     cluster.kill(*ALL)
-    copy_out(cluster, tmp_path, ALL)
+    copy_out(cluster, tmp_path / "backup", ALL)
     cluster.restart(*ALL)
     for _ in range(3):
         given = [cluster.deliver("t", "a,b\n10,1\n")["snapshot"] for _ in range(30)]
@@ -64,9 +66,9 @@ def test_one_backup_is_restored_again_and_again(start_cluster, tmp_path):
         for old in abandoned[::7]:
             assert outcome(lambda old=old: cluster.ask(SUM, snapshot=old)) == "unknown_snapshot"
             assert outcome(lambda old=old: cluster.ask(f"DROP TABLE t PURGE AS OF {old}")) == "unknown_snapshot"
-            assert outcome(lambda old=old: cluster.ask("DROP TABLE t", once={"id": old, "after": old})) == "unknown_snapshot"
+            assert outcome(lambda old=old: cluster.ask_with({"sql": "DROP TABLE t", "once": {"id": old, "after": old}})) == "unknown_snapshot"
         abandoned += given
-        blackout(cluster, tmp_path)
+        blackout(cluster, tmp_path / "backup")
 
 
 def test_every_port_has_the_same_numbers_after_a_blackout(start_cluster):
@@ -78,16 +80,16 @@ def test_every_port_has_the_same_numbers_after_a_blackout(start_cluster):
     blackout(cluster)
 
     assert append()["snapshot"] == acked
-    assert cluster.request("/v1/tables/t/producers/fence", {"producer": "p", "generation": 0})["latest"]["snapshot"] == acked
+    assert cluster.request("/v1/tables/t/producers/fence", '{"producer": "p", "generation": 0}')["latest"]["snapshot"] == acked
     assert [cluster.rows("SELECT count(*) FROM t", snapshot=it) for it in (made, acked - 1, acked)] == [[[0]], [[0]], [[1]]]
     latest = cluster.ask("SELECT current_snapshot()")
     assert latest["rows"] == [[latest["snapshot"]]] and acked < latest["snapshot"] <= cluster.status()["snapshot"] < 2**53
     with pytest.raises(Refused, match=f"ask at {made} or"):
         cluster.ask(SUM, snapshot=made - 1)
-    with cluster.connect() as session:
+    with connect(cluster) as session:
         assert session.execute("SELECT oid < 2147483648 FROM pg_class WHERE relname = 't'").fetchone() == (True,)
         session.execute(f"SET shardcount.snapshot = {acked}")
         assert session.execute("SELECT current_snapshot(), sum(a) FROM t").fetchone() == (acked, 1)
-    forget = lambda as_of: cluster.request("/v1/tables/t/producers/forget", {"prefix": "p", "as_of": as_of})["forgotten"]
+    forget = lambda as_of: cluster.request("/v1/tables/t/producers/forget", json.dumps({"prefix": "p", "as_of": as_of}))["forgotten"]
     assert [forget(made), forget(latest["snapshot"])] == [0, 1]
     cluster.ask(f"DROP TABLE t PURGE AS OF {cluster.status()['snapshot']}")

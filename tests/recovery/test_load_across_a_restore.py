@@ -53,7 +53,7 @@ def test_a_load_that_waits_for_input_throughout_a_restore_fails(start_cluster, t
     cluster = start_cluster()
     cluster.ask("CREATE TABLE t (n BIGINT, one INT)")
     cluster.kill(*ALL)
-    copy_out(cluster, tmp_path, ALL)
+    copy_out(cluster, tmp_path / "backup", ALL)
     cluster.restart(*ALL)
     argv = [cluster.binary, "load", "t", "-", "--batch-rows", "20", "--cluster", cluster.directory]
     with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as load:
@@ -61,7 +61,7 @@ def test_a_load_that_waits_for_input_throughout_a_restore_fails(start_cluster, t
         eventually(lambda: cluster.rows(COUNT)[0][0] >= 300, "the first rows")
         time.sleep(1)
         cluster.kill(*ALL)
-        put_back(cluster, tmp_path, ALL)
+        put_back(cluster, tmp_path / "backup", ALL)
         cluster.restart(*ALL)
         said = load.communicate(lines(400, 400 + more))[0]
     assert load.returncode and "or restored" in said, said
