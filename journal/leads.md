@@ -72,7 +72,6 @@ Find 1 is bug 1210, and so on.
 | --- | --- |
 | operator: pieces on under ten peers | Find 4 |
 | operator: `RESUME EXPIRY` and the trash | Find 3. It holds if the drop came before the recovery |
-| operator: a trial restore on other machines | **Seen once, with no control or test.** The copies, at other loopback addresses, ended 13 of the 14 real peers. Restarted, those had every row, but raised the alarm for lost commits. It is beyond the four twins of 160. The guide should warn of it |
 | operator 1: one later disk acknowledges a piece that it cannot use | Held, once. The append was readable without four other peers, ten seconds later. Losses within those seconds were not tried |
 | design: starting afresh drops a listener's queue | **Seen once, with no control or test.** 100 records were received, none stored, and the counters were back at 0. The peer ran on through a restore, against the guide. A sibling of 1022 |
 | design: fragments are deleted before the note | Held 3 of 3 with every disk at its cap (the third test of that file, which passes). A slow disk was not tried |

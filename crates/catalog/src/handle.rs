@@ -28,6 +28,7 @@ use crate::steward::{Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
 use crate::warrant::{Courier, Guard, Warrant};
+use crate::whereabouts;
 use crate::{CatalogError, Config};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -123,6 +124,7 @@ impl Catalog {
         });
 
         recovery.check_saved_note().await?;
+        whereabouts::check_alone(&link, arbiters.own_stored_address()).await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));
@@ -135,6 +137,7 @@ impl Catalog {
         reader.start();
         link.spawn(tokens.clone().keep());
         link.spawn(gate.clone().keep());
+        link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
@@ -164,6 +167,13 @@ impl Catalog {
     /// Gives this peer's duties to others, if there are any, before its process ends.
     pub async fn hand_over(&self) {
         self.0.departure.hand_over().await;
+    }
+
+    /// See [`Net::superseded`]. The disk has then noted where the other process is.
+    pub async fn superseded(&self) -> String {
+        let address = self.0.link.net.superseded().await;
+        whereabouts::note(&self.0.link, address.clone()).await;
+        address
     }
 
     /// Ends its tasks, as the death of the process would.

@@ -32,6 +32,7 @@ mod steward;
 mod tokens;
 mod views;
 mod warrant;
+mod whereabouts;
 mod window;
 
 pub use config::{Config, Founding};

@@ -188,7 +188,7 @@ impl Peer {
 
     /// See [`Net::superseded`].
     pub async fn superseded(&self) -> String {
-        self.0.net.superseded().await
+        self.0.catalog.superseded().await
     }
 
     /// For tests that watch what this peer receives.

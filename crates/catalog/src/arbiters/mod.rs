@@ -174,6 +174,10 @@ impl Arbiters {
         })
     }
 
+    pub(crate) fn own_stored_address(&self) -> Option<String> {
+        Some(self.stored.lock().as_ref()?.arbiters().find(|it| it.id == self.link.me())?.address.clone())
+    }
+
     fn vouches_for(&self, log_end: u64) -> bool {
         self.link.roster().is_some_and(|roster| roster.index <= log_end)
     }
