@@ -47,7 +47,7 @@ def test_a_resumed_load_has_every_row(start_cluster, tmp_path, restored):
     assert resumed.returncode == 0 and cluster.rows(COUNT) == [[60_000, 60_000]]
 
 
-@pytest.mark.parametrize("more", [0, 20, 1000])
+@pytest.mark.parametrize("more", [0, 400_000])
 def test_a_load_that_waits_for_input_throughout_a_restore_fails(start_cluster, tmp_path, more):
     """None of its requests meets the outage, and the backup knows nothing of it."""
     cluster = start_cluster()
@@ -55,15 +55,15 @@ def test_a_load_that_waits_for_input_throughout_a_restore_fails(start_cluster, t
     cluster.kill(*ALL)
     copy_out(cluster, tmp_path / "backup", ALL)
     cluster.restart(*ALL)
-    argv = [cluster.binary, "load", "t", "-", "--batch-rows", "20", "--cluster", cluster.directory]
+    argv = [cluster.binary, "load", "t", "-", "--batch-rows", "20000", "--cluster", cluster.directory]
     with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as load:
-        print("n,one\n" + lines(0, 400), end="", file=load.stdin, flush=True)
-        eventually(lambda: cluster.rows(COUNT)[0][0] >= 300, "the first rows")
+        print("n,one\n" + lines(0, 400_000), end="", file=load.stdin, flush=True)
+        eventually(lambda: cluster.rows(COUNT)[0][0] >= 200_000, "the first rows")
         time.sleep(1)
         cluster.kill(*ALL)
         put_back(cluster, tmp_path / "backup", ALL)
         cluster.restart(*ALL)
-        said = load.communicate(lines(400, 400 + more))[0]
+        said = load.communicate(lines(400_000, 400_000 + more))[0]
     assert load.returncode and "or restored" in said, said
 
 

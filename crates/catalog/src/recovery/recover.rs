@@ -149,9 +149,8 @@ impl Recovery {
         state.recover(last_kept, index - kept.0);
         deleted.repeat_in(&mut state);
         state.keep_gate(floor);
-        // The lost entries may have had a leap.
         let since_1970 = self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        state.leap(state.snapshot, since_1970, self.link.host.random());
+        state.leap_past_lost_end(since_1970, self.link.host.random());
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
