@@ -27,6 +27,23 @@ impl Peer {
         self.raise_generation(&table, producer, generation, Some(permit)).await
     }
 
+    /// Fails unless the catalog still has the producer's append of this `sequence`. A restore ends this process, so none can
+    /// come between the check and the caller's commit.
+    pub async fn check_kept(
+        &self,
+        permit: Permit,
+        table: (&str, Option<TableId>),
+        producer: String,
+        sequence: u64,
+    ) -> Result<(), Error> {
+        let latest = self.fence(permit, table, producer, 0).await?;
+        if latest.snapshot > Snapshot(0) && latest.sequence >= sequence {
+            Ok(())
+        } else {
+            Err(Error::Recovered)
+        }
+    }
+
     /// With the generation 0, it only reads the producer's record.
     pub(crate) async fn raise_generation(
         &self,
@@ -51,14 +68,16 @@ impl Peer {
         permit: Permit,
         table: &str,
         prefix: String,
-        as_of: Option<Snapshot>,
+        as_of: Option<u64>,
     ) -> Result<u64, Error> {
         let latest = self.begin_dated_change(permit).await?;
         let id = self.table(table).await?.id;
+        let view = self.0.catalog.view();
+        let latest = view.number_of(latest);
         let asked = match as_of {
-            None => return Err(Error::NeedsDate { latest: latest.0, how: "give the key as_of, with" }),
-            Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at.0, latest: latest.0 }),
-            Some(at) => permit.asked_at(at),
+            None => return Err(Error::NeedsDate { latest, how: "give the key as_of, with" }),
+            Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at, latest }),
+            Some(at) => permit.asked_at(crate::numbers::numbered(&view, at)?),
         };
         match self.change(asked, Command::ForgetProducers { table: id, prefix }).await? {
             (_, Outcome::Forgot(count)) => Ok(count),
