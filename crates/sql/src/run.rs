@@ -57,7 +57,10 @@ impl Query {
                 gather.lower(&gather.parts)?;
             }
         }
-        let written = Arc::new(written);
+        Self::for_any_route(Arc::new(written))
+    }
+
+    fn for_any_route(written: Arc<LogicalPlan>) -> Result<Self, SqlError> {
         match &regions(&written)[..] {
             [] => Self::prepare(written),
             regions => Self::prepare(Arc::new(in_a_set_order(Arc::unwrap_or_clone(written), regions)?)),
@@ -284,7 +287,7 @@ impl Run {
                 }
             }
             let (above, scatter, written) = (&Planner::shared().above, &*self.scatter, plan.clone());
-            let subquery = compute(scatter, Priority::Urgent, move || Query::prepare(written)).await?;
+            let subquery = compute(scatter, Priority::Urgent, move || Query::for_any_route(written)).await?;
             let (rest, gathered) = self.gather_all(subquery).await?;
             // No bound could be given for what is computed from it.
             if answers.len() < gather.parts.joins.len()

@@ -53,7 +53,7 @@ fn arrange(mut operator: Operator) -> Result<Operator> {
         operator = operator.replace_children(vec![input.clone()], recompute())?;
         if let Some(order) = operator.required_input_ordering().remove(0) {
             let mut order = LexOrdering::from(order.into_single());
-            if window::heeds_ties(&operator) {
+            if !is_window || window::heeds_ties(&operator) {
                 // Rows come in another order by ranges, and a sort keeps none among those that tie.
                 let schema = input.schema();
                 let columns = schema.fields().iter().enumerate().filter(|(_, it)| !it.data_type().is_null());

@@ -1,4 +1,4 @@
-//! Gives an order to rows that have none, where an operator would show it and the rows may come by ranges.
+//! Leaves no ties in the order of rows that may come by ranges, wherever an operator would show that order.
 //!
 //! Ranges give their rows in the order of all their columns, and the root as its operators happen to. A range's own groups
 //! come as the peers answered. So the sort is planned before any way is chosen.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, Sort};
 
 use super::regions::{Region, heeds_order};
@@ -20,24 +20,29 @@ pub(crate) fn in_a_set_order(plan: LogicalPlan, regions: &[Region]) -> Result<Lo
     let is_region = |plan: &LogicalPlan| {
         regions.iter().any(|region| Arc::ptr_eq(region.plan.schema(), plan.schema()) && *region.plan == *plan)
     };
-    let sorted = plan.transform_down_with_subqueries(|operator| {
+    let stop_at_region = |plan: &LogicalPlan| {
+        Ok(if is_region(plan) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    let sorted = plan.transform_down_with_subqueries(|mut operator| {
         let shows_order = match &operator {
-            LogicalPlan::Limit(limit) => is_region(&limit.input),
-            LogicalPlan::Window(window) => {
-                window.window_expr.iter().any(takes_rows_as_they_come) && is_region(&window.input)
-            }
-            LogicalPlan::Aggregate(node) => {
-                heeds_order(node) && (is_region(&operator) || is_region(&node.input))
-            }
+            LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => true,
+            LogicalPlan::Window(window) => window.window_expr.iter().any(takes_rows_as_they_come),
+            LogicalPlan::Aggregate(node) => heeds_order(node),
             _ => false,
         };
-        if !shows_order {
+        if !shows_order || operator.apply_with_subqueries(stop_at_region)? != TreeNodeRecursion::Stop {
             return Ok(Transformed::no(operator));
+        }
+        if let LogicalPlan::Sort(sort) = &mut operator {
+            let mut others = algebra::by_all_columns(&sort.input);
+            others.retain(|other| sort.expr.iter().all(|key| key.expr != other.expr));
+            sort.expr.extend(others);
+            return Ok(Transformed::yes(operator));
         }
         let fetch = Needed::default().below(&operator, &Budget::new()).of_a_sort().map(|rows| rows.max(1));
         operator.map_children(|input| {
             let expr = algebra::by_all_columns(&input);
-            Ok(match expr.is_empty() || is_sorted(&input) || !algebra::outer_columns(&input).is_empty() {
+            Ok(match expr.is_empty() || is_sorted(&input) {
                 true => Transformed::no(input),
                 false => Transformed::yes(LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch })),
             })
