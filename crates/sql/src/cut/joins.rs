@@ -8,6 +8,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator, lit};
+use itertools::Itertools;
 use layout::{Schema, Type};
 
 use super::{Cutter, Rows, reads_rows};
@@ -208,6 +209,16 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -
         {
             whole_column(call.args.last()?, joins, log)
         }
+        // A cast to `VARCHAR(n)`.
+        (Expr::ScalarFunction(call), _)
+            if let ("left" | "varchar", [text, Expr::Literal(ScalarValue::Int64(Some(length)), _)]) =
+                (call.name(), &call.args[..]) =>
+        {
+            let fits =
+                |name: &&str| log.find(name).is_some_and(|id| longest_text(log.column(id).ty) <= *length);
+            whole_column(text, joins, log).filter(fits)
+        }
+        _ if let Some(operand) = reversible_operand(key) => whole_column(operand, joins, log),
         (Expr::Column(column), None) => Some(&column.name),
         (Expr::Column(column), Some((join, earlier))) => {
             let ours = |column| join.columns.get(join.output.maybe_index_of_column(column)?);
@@ -224,6 +235,41 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -
             call.args.iter().find_map(|side| whole_column(side, joins, log))
         }
         _ => None,
+    }
+}
+
+/// The operand that can be worked out from the result, since the operation only shifts, scales or pads it by a constant.
+fn reversible_operand(operation: &Expr) -> Option<&Expr> {
+    use Operator::{BitwiseXor, Minus, Multiply, Plus, StringConcat};
+    let (operands, scales) = match operation {
+        Expr::Negative(operand) | Expr::Not(operand) => return Some(operand),
+        Expr::Alias(alias) => return Some(&alias.expr),
+        Expr::BinaryExpr(both) if matches!(both.op, Plus | Minus | Multiply | BitwiseXor | StringConcat) => {
+            (vec![&*both.left, &*both.right], both.op == Multiply)
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "+" | "-" | "*" | "concat" | "reverse") => {
+            (call.args.iter().collect(), call.name() == "*")
+        }
+        _ => return None,
+    };
+    let is_zero =
+        |value: &ScalarValue| ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value);
+    let loses_nothing = |value: &ScalarValue| !(value.is_null() || scales && is_zero(value));
+    operands.into_iter().filter(|operand| !operand.as_literal().is_some_and(loses_nothing)).exactly_one().ok()
+}
+
+/// In characters, for the years 1 to 9999.
+fn longest_text(ty: Type) -> i64 {
+    match ty {
+        Type::Boolean => 5,
+        Type::SmallInt => 6,
+        Type::Date => 10,
+        Type::Int => 11,
+        Type::BigInt => 20,
+        Type::Decimal { precision, .. } => i64::from(precision) + 3,
+        Type::Double => 24,
+        Type::Timestamp => 26,
+        Type::Varchar => layout::MAX_STRING_BYTES as i64,
     }
 }
 
