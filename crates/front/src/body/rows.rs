@@ -1,7 +1,8 @@
 //! The batch being built from a body: columns found by name, within a bound on memory.
 
+use std::cell::OnceCell;
+
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
 
 use super::column::{Column, Value};
 use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place, Reading};
@@ -20,6 +21,8 @@ pub const ALL_IGNORED: Flaw = Flaw::Expected("a name of one of the table's colum
 pub struct Rows {
     reading: Reading,
     columns: Vec<Column>,
+    /// Each column's name in lower case with its place, in order. Most bodies need none.
+    by_name: OnceCell<Vec<(String, usize)>>,
     row_width: usize,
     rows: usize,
     bytes: usize,
@@ -34,13 +37,6 @@ pub struct Header {
     pub absent: Vec<usize>,
 }
 
-pub fn position_of(table: &Schema, name: &str) -> Option<usize> {
-    let fields = table.fields();
-    // SQL folds unquoted names to lower case, so `Region` in the DDL and in a header should meet.
-    (fields.iter().position(|field| field.name() == name))
-        .or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
-}
-
 impl Rows {
     pub fn new(reading: &Reading, expected_rows: usize, room: usize) -> Self {
         let schema = &reading.schema;
@@ -49,7 +45,15 @@ impl Rows {
         let capacity = expected_rows.min(room.min(MAX_DECODED_BYTES / 2) / row_width);
         let columns =
             schema.fields().iter().map(|field| Column::new(field, capacity, reading.epoch)).collect();
-        Self { reading: reading.clone(), columns, row_width, rows: 0, bytes: 0, room }
+        Self {
+            reading: reading.clone(),
+            columns,
+            by_name: OnceCell::new(),
+            row_width,
+            rows: 0,
+            bytes: 0,
+            room,
+        }
     }
 
     /// The column of that name, or [`IGNORED`]. `guess` is tried first, as names mostly come in the table's order.
@@ -62,13 +66,27 @@ impl Rows {
             return Ok(guess);
         }
         // The values under a padded name must not be lost.
-        let is_unknown = || position_of(schema, name.trim().trim_matches('"')).is_none();
+        let is_unknown = || self.position_of(name.trim().trim_matches('"')).is_none();
         let passed_over = || (ignored.all_unknown && is_unknown()).then_some(IGNORED);
-        position_of(schema, name).or_else(passed_over).ok_or_else(|| BodyError::Value {
+        self.position_of(name).or_else(passed_over).ok_or_else(|| BodyError::Value {
             place,
             column: format!("{:?}", name.chars().take(MAX_QUOTED_CHARS).collect::<String>()),
             flaw: Flaw::Unknown,
         })
+    }
+
+    /// SQL folds unquoted names to lower case, so `Region` in the DDL and in a header should meet. An exact match comes first.
+    fn position_of(&self, name: &str) -> Option<usize> {
+        let (fields, folded) = (self.reading.schema.fields(), name.to_ascii_lowercase());
+        let by_name = self.by_name.get_or_init(|| {
+            let mut all =
+                Vec::from_iter(fields.iter().map(|field| field.name().to_ascii_lowercase()).zip(0..));
+            all.sort();
+            all
+        });
+        let from_first = by_name[by_name.partition_point(|(other, _)| *other < folded)..].iter();
+        let alike = from_first.take_while(|(other, _)| *other == folded).map(|&(_, place)| place);
+        alike.min_by_key(|&place| fields[place].name() != name)
     }
 
     pub fn header<S: AsRef<str>>(

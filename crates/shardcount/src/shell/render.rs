@@ -11,6 +11,9 @@ use serde_json::value::RawValue;
 /// An answer whose numbers are kept as they were written, since a sum may have 38 digits.
 pub type Exact = Answer<Box<RawValue>>;
 
+/// No screen is wider. A longer cell sticks out, and the other rows are not padded to its length.
+const MOST_PADDED: usize = 500;
+
 /// `None` for NULL.
 fn text(cell: &RawValue) -> Option<Cow<'_, str>> {
     let source = cell.get();
@@ -38,7 +41,8 @@ pub fn table(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
 pub fn grid(rows: &[Vec<impl AsRef<str>>], to_the_right: &[bool]) -> String {
     let width =
         |column: usize| rows.iter().filter_map(|row| Some(row.get(column)?.as_ref().chars().count())).max();
-    let widths: Vec<usize> = (0..to_the_right.len()).filter_map(width).collect();
+    let widths: Vec<usize> =
+        (0..to_the_right.len()).filter_map(width).map(|width| width.min(MOST_PADDED)).collect();
     let mut out = String::new();
     if widths.is_empty() {
         return out;
@@ -47,7 +51,7 @@ pub fn grid(rows: &[Vec<impl AsRef<str>>], to_the_right: &[bool]) -> String {
         out.push(' ');
         let start = out.len();
         for (column, ((cell, width), &right)) in row.iter().zip(&widths).zip(to_the_right).enumerate() {
-            let padding = width - cell.as_ref().chars().count();
+            let padding = width.saturating_sub(cell.as_ref().chars().count());
             let (before, after) = if right { (padding, 0) } else { (0, padding) };
             out += if column == 0 { "" } else { " │ " };
             out.extend(repeat_n(' ', before));

@@ -226,10 +226,14 @@ impl Branch {
             for (measure, accumulator) in measures.iter().zip(&mut accumulators) {
                 let all = || Ok((0..rows.len()).collect());
                 let kept = measure.filter.as_ref().map_or_else(all, |test| passing(&rows, test))?;
+                checkpoint(accumulator.bytes().max(grouper.len() * measure.group_bytes()))?;
                 accumulator.update(&batch(pick(&rows, &kept)), Some(&pick(&groups, &kept)), grouper.len())?;
             }
         }
-        let states = accumulators.into_iter().map(|accumulator| accumulator.finish(grouper.len())).collect();
+        let finish = |(measure, accumulator): (&Measure, Accumulator)| {
+            checkpoint(grouper.len() * measure.group_bytes()).map(|()| accumulator.finish(grouper.len()))
+        };
+        let states = measures.iter().zip(accumulators).map(finish).collect::<Result<_>>()?;
         Ok(Partial::new(grouper.finish()?, states))
     }
 }

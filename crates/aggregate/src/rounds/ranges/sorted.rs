@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 
 use super::{BUCKET_BITS, BUCKETS, Buckets, Weights};
+use crate::kernel::group::Column;
 use crate::kernel::words::STRETCH;
 use crate::state::{Ranks, State, Tally};
-use crate::{Error, Job, Measure, Partial, Result};
+use crate::{Error, Job, Partial, Result};
 
 /// So many hashes stay in the cache.
 const HASHED_AT_ONCE: usize = 2048;
@@ -49,6 +50,22 @@ impl Order {
         let each = bytes.div_ceil(self.items.len().max(1)) as u64;
         Weights(self.starts.windows(2).map(|ends| u64::from(ends[1] - ends[0]) * each).collect())
     }
+
+    /// For items that differ in their `bytes`.
+    fn own_weights(&self, bytes: impl Fn(usize) -> usize) -> Weights {
+        let items = self.starts.windows(2).map(|ends| &self.items[ends[0] as usize..ends[1] as usize]);
+        Weights(items.map(|items| items.iter().map(|&item| bytes(item as usize) as u64).sum()).collect())
+    }
+
+    /// Of a column with a row for each item. Each row gets its own copy of its string when its range is finished.
+    fn column_weights(&self, column: &Column) -> Weights {
+        let mut weights = self.weights(column.bytes() - column.heap.bytes());
+        if !column.heap.is_empty() {
+            let string = |row| column.heap.get(*column.words.get(row)?);
+            weights.add(&self.own_weights(|row| string(row).map_or(0, <[u8]>::len)));
+        }
+        weights
+    }
 }
 
 impl<'a> Sorted<'a> {
@@ -70,13 +87,23 @@ impl<'a> Sorted<'a> {
     }
 
     pub fn weights(&self, job: &Job) -> Weights {
-        let states = self.partial.states.iter().zip(&job.measures).zip(&self.lists);
-        let bytes = |((state, measure), _): ((&State, &Measure), _)| {
-            state.bytes().max(self.partial.len() * measure.group_bytes())
-        };
-        let of_groups: usize = states.filter(|(_, list)| list.is_none()).map(bytes).sum();
-        let mut weights = self.groups.weights(self.partial.keys.bytes() + of_groups);
-        self.lists.iter().flatten().for_each(|(tally, order)| weights.add(&order.weights(tally.bytes())));
+        let mut weights = self.groups.weights(0);
+        self.partial.keys.columns.iter().for_each(|key| weights.add(&self.groups.column_weights(key)));
+        for ((state, measure), list) in self.partial.states.iter().zip(&job.measures).zip(&self.lists) {
+            let least = measure.group_bytes();
+            match (state, list) {
+                (_, Some((tally, order))) => {
+                    weights.add(&order.weights(tally.bytes() - tally.values.bytes()));
+                    weights.add(&order.column_weights(&tally.values));
+                }
+                (State::Extremes(best), _) => {
+                    let string = |group: usize| best.get(group)?.bytes.as_deref();
+                    weights
+                        .add(&self.groups.own_weights(|group| least + string(group).map_or(0, <[u8]>::len)));
+                }
+                _ => weights.add(&self.groups.weights(state.bytes().max(self.partial.len() * least))),
+            }
+        }
         weights
     }
 

@@ -7,7 +7,6 @@ use arrow::datatypes::Schema;
 
 use super::fields::{Field, Reader, filled};
 use super::{UNNAMED, blame_position};
-use crate::body::rows::position_of;
 use crate::body::{BodyError, Flaw, text};
 
 /// In the order of preference.
@@ -153,5 +152,5 @@ fn fields<'a>(reader: &mut Reader<'a>, separator: u8) -> Vec<Field<'a>> {
 }
 
 fn is_column(table: Option<&Schema>, name: &str) -> bool {
-    table.is_some_and(|table| position_of(table, name).is_some())
+    table.is_some_and(|table| table.fields().iter().any(|field| field.name().eq_ignore_ascii_case(name)))
 }
