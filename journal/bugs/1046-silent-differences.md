@@ -5,13 +5,18 @@
 **Cause.** They were documented, and left.
 
 **Fix.** Underflow is an error, as there. A cast of a literal with an offset to `TIMESTAMP`, and a qualified name in `USING`, are refused, but not in a view, since stored views must open.
+Under a zone that was given at login, an expression that reads an instant's date or time is also bound by that zone's clocks, and is refused unless both readings are the same (`sql::bind::login_zone`).
+To refuse every conversion was weighed, but `date_trunc('month', day)::DATE` and `current_date` at noon are right as they are. To honour the zone would shift `ts >= now()` for every JDBC client, since columns hold UTC.
 Not changed, each for its reason:
-- JDBC sends its machine's zone at every login. To honour it would shift `ts >= now()`, since columns hold UTC. To refuse what depends on it would refuse that very test, for every such client. A bare string beside a column is the same case.
+- A column beside an instant is in UTC, and so is one beside a string with an offset. That is how appended rows are read. PostgreSQL's reading would select other rows than the client means, and a refusal would stop `ts >= now()` for JDBC.
+- A view must mean the same to every reader. A subquery's `TIMESTAMPTZ` may have been made from a local time, and then reads right. To refuse `now() - INTERVAL '7 days'` would fail dashboards twice a year.
+- An append cuts a time, so that its row stays in its own hour and day. To round it would also give a retry another digest after an upgrade. `VARCHAR(n)` changes no value, and tools write it unasked.
+- A decimal has the scale of its type, so `CASE WHEN a THEN 1.50 ELSE 0 END` is `0.00`. The numbers are equal, and only their text differs.
 - Keys, extremes and rollups' sheets hold one zero. Two would take new states and formats.
 - Drivers open a transaction by themselves, so to refuse `CREATE` in one would stop clients that work. To drop the table at a rollback could destroy others' confirmed rows.
 
-**Cost.** A statement that underflows fails.
+**Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ.
 
-**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
+**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 
-**Tests.** `tests/answers/test_admitted_wrong_answers.py`.
+**Tests.** `tests/answers/test_admitted_wrong_answers.py` and `tests/times/test_zone_given_at_login.py`.

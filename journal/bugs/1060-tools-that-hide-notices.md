@@ -5,6 +5,7 @@
 **Cause.** PostgreSQL's answers have no place for either, so both went as notices.
 
 **Fix.** They are warnings. A tool that shows none could only be told by an error. But the interface has approximate functions and queries over expired times answered, and every dashboard as wide as its retention would fail.
+No fix is possible for such a tool. It shows only names, rows and errors, and the interface fixes all three: an extra row or another name would be a wrong answer to every other program, and the port cannot know what a client will show.
 
 **What is left.** A tool that shows no warnings, such as Grafana, does not say that a column is approximate, or that earlier rows have expired. **Meanwhile.** Say so in the panel's title, or read `SHOW shardcount.bounds`.
 

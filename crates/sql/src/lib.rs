@@ -41,7 +41,7 @@ pub use output::{Output, OutputColumn};
 pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
 pub use ranges::Errand;
 pub use run::Query;
-pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
+pub use session::{Description, LOGIN_ZONE, POSTGRES_VERSION, Parameter, Session, Value};
 pub use store::{Store, Target};
 pub use syntax::{InTrash, TrashOrder};
 pub use write::{write_census, write_rollup, write_table, write_view};

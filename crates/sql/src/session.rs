@@ -1,6 +1,6 @@
 //! What a client sends beside a statement's text: the values of `$1`, `$2`, ..., and its settings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,8 @@ use crate::OutputColumn;
 
 /// The version of PostgreSQL whose behaviour clients should expect.
 pub const POSTGRES_VERSION: u32 = 16;
+/// The setting that has the time zone which the client gave at login, unless that is UTC or it has set UTC since.
+pub const LOGIN_ZONE: &str = "shardcount.login_time_zone";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Session {
@@ -56,6 +58,8 @@ pub enum Value {
 pub struct Description {
     /// The SQL types that parameters without one were found to need, by their places from 0. An array's ends in `[]`.
     pub parameters: BTreeMap<usize, String>,
+    /// The places of those that have the type of the column which they fill. One that comes as text is to be left to the column.
+    pub stored: BTreeSet<usize>,
     /// `None` if it gives no rows.
     pub columns: Option<Vec<OutputColumn>>,
 }

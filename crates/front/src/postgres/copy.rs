@@ -221,8 +221,7 @@ impl Options {
             out.put_u8(is_binary.into());
             out.put_u16(columns.len() as u16);
             columns.iter().for_each(|_| out.put_u16(is_binary.into()));
-            Ok(())
-        })?;
+        });
         let end = |place: usize| if place + 1 == columns.len() { b'\n' } else { self.delimiter() };
         // Alone on its line, it would end the data.
         let ends_data = |text: &str| columns.len() == 1 && text == "\\.";
@@ -232,8 +231,7 @@ impl Options {
                     self.put_text(&column.name, ends_data(&column.name), out);
                     out.put_u8(end(place));
                 }
-                Ok(())
-            })?;
+            });
         }
         // Some readers expect it in one message with the first row, as PostgreSQL sends it.
         let mut header = BINARY_HEADER;
@@ -246,14 +244,13 @@ impl Options {
                         return encoder.put_row(&batch, row, out);
                     }
                     for (place, array) in batch.columns().iter().enumerate() {
-                        match encoder.text(array, row)? {
+                        match encoder.text(array, row) {
                             Some(text) => self.put_text(text, forced[place] || ends_data(text), out),
                             None => out.put_slice(self.null().as_bytes()),
                         }
                         out.put_u8(end(place));
                     }
-                    Ok(())
-                })?;
+                });
                 wire.make_room().await?;
             }
         }
@@ -261,10 +258,10 @@ impl Options {
             wire.put_with(b'd', |out| {
                 out.put_slice(header);
                 out.put_i16(-1);
-                Ok(())
-            })?;
+            });
         }
-        wire.put_with(b'c', |_| Ok(())).map(|()| format!("COPY {count}"))
+        wire.put_with(b'c', |_| ());
+        Ok(format!("COPY {count}"))
     }
 
     fn put_text(&self, text: &str, needs_quotes: bool, out: &mut BytesMut) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -18,6 +18,9 @@ use crate::cells::{Cell, Dialect};
 
 /// PostgreSQL's own limit, which its clients count on.
 pub const MAX_COLUMNS: usize = 1664;
+
+/// What is sent for a NUL. Clients in C would stop at the NUL itself, and show a shorter string.
+pub const SIGN_OF_NUL: &str = "\u{2400}";
 
 /// Which values are binary: none if it is empty, and all alike if it has one entry.
 #[derive(Clone, Default)]
@@ -83,6 +86,15 @@ impl Rows {
         self.batches.iter().map(RecordBatch::get_array_memory_size).sum()
     }
 
+    pub fn has_nul(&self) -> bool {
+        let has_nul = |texts: &StringArray| {
+            let ends = texts.value_offsets();
+            texts.value_data()[ends[0] as usize..ends[ends.len() - 1] as usize].contains(&0)
+        };
+        let columns = self.batches.iter().flat_map(RecordBatch::columns);
+        columns.filter_map(|column| column.as_string_opt()).any(has_nul)
+    }
+
     /// Takes off the first rows.
     pub fn take(&mut self, mut rows: usize) -> Self {
         let mut batches = VecDeque::new();
@@ -113,7 +125,7 @@ impl Rows {
         let (mut encoder, mut sent) = (Encoder::new(&self.columns, formats, settings), 0);
         for batch in self.batches {
             for row in 0..batch.num_rows() {
-                wire.put_with(b'D', |out| encoder.put_row(&batch, row, out))?;
+                wire.put_with(b'D', |out| encoder.put_row(&batch, row, out));
                 wire.make_room().await?;
             }
             sent += batch.num_rows();
@@ -164,16 +176,6 @@ fn rounded(cell: Cell, float_digits: Option<usize>) -> Cell {
     rounded.filter(|it: &f64| it.is_finite()).map_or(cell, Cell::Double)
 }
 
-fn cell_at(array: &ArrayRef, row: usize) -> Result<Option<Cell<'_>>> {
-    let cell = Cell::at(array, row);
-    // Clients in C would stop at it, and show another string.
-    if matches!(cell, Some(Cell::Text(text)) if text.contains('\0')) {
-        let advice = "a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '[^ -~]', '?', 'g')";
-        return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
-    }
-    Ok(cell)
-}
-
 /// Writes an answer's values in the forms that the client has asked for.
 pub struct Encoder {
     binary_types: Vec<Option<&'static Type>>,
@@ -184,7 +186,8 @@ pub struct Encoder {
 impl Encoder {
     pub fn new(columns: &[OutputColumn], formats: &Formats, settings: &Settings) -> Self {
         let binary = |(place, column): (usize, &OutputColumn)| {
-            formats.is_binary(place).then(|| postgres_type(&column.ty))
+            // A string is the same in both forms.
+            Some(postgres_type(&column.ty)).filter(|&ty| formats.is_binary(place) && *ty != Type::VARCHAR)
         };
         let binary_types = columns.iter().enumerate().map(binary).collect();
         Self { binary_types, float_digits: settings.float_digits(), text: String::new() }
@@ -193,21 +196,24 @@ impl Encoder {
     fn spell(&mut self, cell: Cell) -> &str {
         self.text.clear();
         rounded(cell, self.float_digits).push(Dialect::Postgres, &mut self.text);
+        if self.text.contains('\0') {
+            self.text = self.text.replace('\0', SIGN_OF_NUL);
+        }
         &self.text
     }
 
     /// `None` for NULL.
-    pub fn text(&mut self, array: &ArrayRef, row: usize) -> Result<Option<&str>> {
-        Ok(cell_at(array, row)?.map(|cell| self.spell(cell)))
+    pub fn text(&mut self, array: &ArrayRef, row: usize) -> Option<&str> {
+        Cell::at(array, row).map(|cell| self.spell(cell))
     }
 
     /// The number of values, and then each after its length.
-    pub fn put_row(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) -> Result<()> {
+    pub fn put_row(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) {
         out.put_u16(batch.num_columns() as u16);
         for (place, array) in batch.columns().iter().enumerate() {
             // The length of a NULL, until there is another.
             out.put_i32(-1);
-            let (Some(cell), start) = (cell_at(array, row)?, out.len()) else { continue };
+            let (Some(cell), start) = (Cell::at(array, row), out.len()) else { continue };
             match self.binary_types[place] {
                 Some(ty) => put_binary(cell, ty, out),
                 None => out.put_slice(self.spell(cell).as_bytes()),
@@ -215,6 +221,5 @@ impl Encoder {
             let length = (out.len() - start) as u32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());
         }
-        Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use layout::Snapshot;
+use sql::LOGIN_ZONE;
 
 use super::complaint::{Result, refusal, refuse, state};
 use crate::MAX_TIMEOUT;
@@ -46,7 +47,7 @@ type Definition = (&'static str, &'static str, bool, Takes);
 const SERVER_VERSION: &str = concat!("16.0 (Shardcount ", env!("CARGO_PKG_VERSION"), ")");
 const _: () = assert!(sql::POSTGRES_VERSION == 16);
 
-static DEFINITIONS: [Definition; 30] = [
+static DEFINITIONS: [Definition; 31] = [
     ("application_name", "", true, Takes::Anything),
     ("bytea_output", "hex", false, Takes::Anything),
     ("client_encoding", "UTF8", true, Takes::Only(&["utf8", "unicode", "sqlascii"])),
@@ -71,6 +72,7 @@ static DEFINITIONS: [Definition; 30] = [
     ("server_version_num", "160000", false, Takes::Nothing),
     ("session_authorization", "admin", true, Takes::Nothing),
     (BOUNDS, "{}", false, Takes::Nothing),
+    (LOGIN_ZONE, "", false, Takes::Nothing),
     (SNAPSHOT, "", true, Takes::Snapshot),
     ("standard_conforming_strings", "on", true, Takes::Only(&["on", "true"])),
     ("statement_timeout", "30s", false, Takes::Duration),
@@ -166,6 +168,11 @@ impl Settings {
         for &(name, value) in parameters {
             match &*name.to_ascii_lowercase() {
                 // Drivers send their machine's zone unasked. They are told that it is UTC.
+                "timezone" if checked(definition(name)?, value).is_err() => {
+                    settings
+                        .session
+                        .insert(LOGIN_ZONE, value[..value.floor_char_boundary(MAX_VALUE_BYTES)].into());
+                }
                 "user" | "database" | "timezone" => {}
                 "options" => {
                     for option in
@@ -212,7 +219,10 @@ impl Settings {
 
     /// By its proper name.
     pub fn get(&self, name: &str) -> &str {
-        match [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name)) {
+        let given =
+            |name| [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
+        match given(name) {
+            Some(_) if name == LOGIN_ZONE && given("TimeZone").is_some() => "",
             Some(value) => value,
             None if [ISOLATION, READ_ONLY].contains(&name) => self.get(&format!("default_{name}")),
             None => definition(name).expect("the name is one of ours").1,

@@ -11,7 +11,7 @@ use sql::{BoundKind, Description, OutputColumn, Parameter};
 
 use super::command::Command;
 use super::complaint::{Complaint, Failure, Result, refuse, state};
-use super::rows::{Rows, check_width};
+use super::rows::{Rows, SIGN_OF_NUL, check_width};
 use super::session::Session;
 use super::settings;
 use crate::cells::{Cell, Dialect, bound_in_json};
@@ -65,10 +65,15 @@ impl Session<'_> {
                 if Command::read(&query)? != Command::Query {
                     return refuse(state::SYNTAX_ERROR, "COPY takes a query in its parentheses");
                 }
-                let rows = self.query(&query, parameters).await.map_err(|failure| match query {
+                let rows = self.rows_of(&query, parameters).await.map_err(|failure| match query {
                     Cow::Borrowed(query) => failure.located(query, text),
                     Cow::Owned(_) => failure.without_place(),
                 })?;
+                // A copy is made to be loaded again, so it has each string as it is.
+                if rows.has_nul() {
+                    let advice = "a string holds a NUL, which COPY cannot carry; ask over HTTP, or for regexp_replace(string, '[^ -~]', '?', 'g')";
+                    return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
+                }
                 return Ok(Outcome::Copy(rows, options));
             }
             command => self.change(command, is_last)?,
@@ -187,7 +192,18 @@ impl Session<'_> {
         Ok(Rows::shown(vec![(name, vec![self.show(name)])]))
     }
 
+    /// One sender's NUL must not fail everybody's dashboards.
     async fn query(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Rows> {
+        let rows = self.rows_of(text, parameters).await?;
+        if rows.has_nul() {
+            let message =
+                format!("each NUL in these strings is shown as {SIGN_OF_NUL}; HTTP gives them as they are");
+            self.notify(Complaint::new(state::WARNING, message), "WARNING");
+        }
+        Ok(rows)
+    }
+
+    async fn rows_of(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Rows> {
         self.state.note_query();
         let answer = self.ask(text, parameters, self.state.snapshot()).await?;
         check_width(&answer.output.columns)?;

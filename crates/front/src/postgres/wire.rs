@@ -123,14 +123,13 @@ impl Wire {
     }
 
     /// A message whose body is written in place. If that fails, nothing of it is sent.
-    pub fn put_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut) -> Result<()>) -> Result<()> {
+    pub fn put_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
         let start = self.output.len();
         self.output.extend_from_slice(&[tag, 0, 0, 0, 0]);
-        body(&mut self.output).inspect_err(|_| self.output.truncate(start))?;
+        body(&mut self.output);
         let counted = &mut self.output[start + 1..];
         let length = counted.len() as u32;
         counted[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
-        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod expr;
 mod frame;
 mod from;
 mod group;
+mod login_zone;
 mod nodes;
 mod parameters;
 mod scope;

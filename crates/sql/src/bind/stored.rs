@@ -10,17 +10,19 @@ use layout::Type;
 
 use super::{Binder, wrong};
 use crate::store::stored_constant;
+use crate::syntax::parameter_place;
 use crate::typing::fold_all;
 
 /// The name and type of the table's column that each of a query's fills, where there is one.
 pub(super) type Filling<'a> = &'a [Option<(String, Type)>];
 
 impl Binder<'_> {
-    /// A parameter without a type loses its offset if it stands alone for a column of times, as it does beside one.
+    /// A parameter without a type that stands alone for a column is described with the column's type. For a column of times it
+    /// loses its offset, as it does beside one.
     pub(super) fn settle_parameters(&self, body: &mut SetExpr, filling: Filling) {
         let settle = |(value, column): (&mut ast::Expr, &Option<(String, Type)>)| {
-            if let Some((_, Type::Timestamp | Type::Date)) = column {
-                self.settle_parameter(value);
+            if let Some((_, ty)) = column {
+                self.settle_parameter(value, *ty);
             }
         };
         match body {
@@ -34,11 +36,19 @@ impl Binder<'_> {
         }
     }
 
-    fn settle_parameter(&self, value: &mut ast::Expr) {
+    fn settle_parameter(&self, value: &mut ast::Expr, ty: Type) {
         match value {
-            ast::Expr::Nested(inner) => self.settle_parameter(inner),
+            ast::Expr::Nested(inner) => self.settle_parameter(inner, ty),
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                if let Some((unbound, place)) = self.unbound.zip(parameter_place(name)) {
+                    let mut stored = unbound.stored.borrow_mut();
+                    // Only text may fill columns of two types.
+                    let has_another = stored.get(&place).is_some_and(|&other| other != ty);
+                    stored.insert(place, if has_another { Type::Varchar } else { ty });
+                }
+            }
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })
-                if self.times_with_offsets.contains(text) =>
+                if matches!(ty, Type::Timestamp | Type::Date) && self.times_with_offsets.contains(text) =>
             {
                 *text = without_offset(text).expect("it has an offset");
             }

@@ -1,0 +1,39 @@
+"""Bug 1046. Under a time zone that was given at login, an instant's date and hour are PostgreSQL's, or refused."""
+import datetime
+
+import psycopg
+import pytest
+
+from analyst import log_in
+from postgres_oracle import postgres  # noqa: F401
+
+ZONES = ["Pacific/Kiritimati", "America/New_York", "Etc/GMT+12", "GMT-05:30"]
+READINGS = ["({})::DATE", "date({})", "({})::TIMESTAMP", "({})::TIME::TEXT", "extract(hour FROM {})::INT", "extract(day FROM {})::INT",
+            "to_char({}, 'DD HH24')", "date_trunc('day', {})::DATE", "({} + INTERVAL '1 minute')::DATE", "date_trunc('hour', {})::DATE"]
+INSTANTS = ["TIMESTAMPTZ '2027-01-04 23:30:00+00'", "to_timestamp(1799020800)", "(TIMESTAMP '2027-01-04 00:30' AT TIME ZONE 'UTC')"]
+ALIKE_EVERYWHERE = ["extract(epoch FROM to_timestamp(1799020800))::BIGINT", "date_trunc('month', DATE '2027-01-04')::DATE",
+                    "date_trunc('month', TIMESTAMPTZ '2027-01-14 12:00Z')::DATE", "'2027-01-04 00:30'::TIMESTAMPTZ::TIMESTAMP",
+                    "to_char(TIMESTAMPTZ '2027-01-14 12:00Z', 'YYYY-MM')", "(to_timestamp(1799020800) AT TIME ZONE 'UTC')::DATE", "now() > '2000-01-01'"]
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_as_in_postgresql_or_refused(cluster, postgres, monkeypatch, zone):  # noqa: F811
+    monkeypatch.setenv("PGTZ", zone)
+    late = datetime.datetime(2027, 1, 4, 23, 30, tzinfo=datetime.UTC)
+    questions = [(reading.format(instant), None) for reading in READINGS for instant in INSTANTS]
+    questions += [(reading.format(mark), [late]) for reading in READINGS for mark in ("%b", "%t")]
+    with log_in(cluster) as ours, postgres.connect() as theirs:
+        for value, parameters in questions + [(value, None) for value in ["current_date", *ALIKE_EVERYWHERE]]:
+            try:
+                got = ours.execute(f"SELECT {value}", parameters).fetchone()
+            except psycopg.errors.FeatureNotSupported as refusal:
+                assert zone in str(refusal) and value not in ALIKE_EVERYWHERE
+            else:
+                assert got == theirs.execute(f"SELECT {value}", parameters).fetchone(), value
+
+
+def test_a_session_that_sets_utc_is_refused_nothing(cluster, monkeypatch):
+    monkeypatch.setenv("PGTZ", "Europe/Oslo")
+    with log_in(cluster) as session:
+        session.execute("SET TIME ZONE 'UTC'")
+        assert session.execute(f"SELECT ({INSTANTS[0]})::DATE").fetchone() == (datetime.date(2027, 1, 4),)
