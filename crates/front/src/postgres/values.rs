@@ -162,10 +162,7 @@ fn text_of(ty: &Type, bytes: &[u8]) -> Result<String> {
         Type::NUMERIC => read_numeric(&mut fields)?,
         Type::DATE => spell(Cell::Date(i32::from_be_bytes(fields.array()?).saturating_add(EPOCH_DAYS))),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            let time =
-                spell(Cell::Timestamp(i64::from_be_bytes(fields.array()?).saturating_add(EPOCH_MICROS)));
-            let takes_offset = *ty == Type::TIMESTAMPTZ && time.ends_with(|c: char| c.is_ascii_digit());
-            if takes_offset { time + "+00" } else { time }
+            spell(Cell::Timestamp(i64::from_be_bytes(fields.array()?).saturating_add(EPOCH_MICROS)))
         }
         Type::TIME => {
             let micros = u64::from_be_bytes(fields.array()?);

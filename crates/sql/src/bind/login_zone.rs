@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, cast, lit};
 use expr::ValueType;
 
 use super::nodes::Nodes;
+use crate::syntax::lacks_zone;
 use crate::typing::{TIMESTAMP, built_in};
 use crate::{LOGIN_ZONE, SqlError};
 
@@ -105,12 +106,8 @@ fn finds_a_midnight(node: &Expr) -> bool {
 
 /// Whether the node, if it gives a `TIMESTAMPTZ`, gives the same in every zone.
 fn names_an_instant(node: &Expr) -> bool {
-    let has_zone = |text: &str| {
-        text.split_once(':')
-            .is_some_and(|(_, rest)| rest.contains(|c: char| !c.is_ascii_digit() && !":. ".contains(c)))
-    };
     match node {
-        Expr::Cast(cast) => text_of(&cast.expr).is_some_and(has_zone),
+        Expr::Cast(cast) => text_of(&cast.expr).is_some_and(|text| text.contains(':') && !lacks_zone(text)),
         Expr::ScalarFunction(call) => {
             matches!(
                 (call.name(), call.args.len()),
