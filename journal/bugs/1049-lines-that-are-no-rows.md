@@ -8,11 +8,14 @@
 
 **Fix.** A line of one value is a title if the next names several columns. An exact copy of the header is refused. So is a labelled line that has the sum of the rows above it, also across a load's appends. Refusing by the label alone was rejected, since `Total` and `sum` are real values.
 The sum may be off by what the rounding of its terms explains.
-A line such as `,,` cannot be skipped or refused: the interface defines it as a row of NULLs, and data frames write such a row in that way.
+A label also counts among other words, and in more languages. In `load`, a last line needs none if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros.
+A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NULLs. So `load` stops at one, and takes `--empty-rows`. Skipping it by default was rejected, since that would lose the data frame's rows.
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
 
-**Cost.** A true row that looks like totals or a header needs NDJSON or Arrow.
+No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so over HTTP `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
 
-**What is left.** A spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. A line of totals with an unusual label is stored as a row too. **Meanwhile.** Make one column `NOT NULL`, so that empty lines are skipped, and delete lines of totals.
+**Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
+
+**What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.
 
 **Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`.

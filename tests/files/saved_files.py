@@ -30,13 +30,13 @@ def objects():
     return [{"ts": ts, "site": site, "bytes": int(size), "loss": float(loss)} for ts, site, size, loss in ROWS]
 
 
-def load(cluster, file, content, guessed):
+def load(cluster, file, content, guessed, *flags):
     """What `load` printed, less the table's definition and the file's name. Then the answer to QUESTION, or None if the load failed."""
     table = next(NAMES)
     file.write_bytes(content if isinstance(content, bytes) else content.encode())
     if not guessed:
         cluster.ask(f"CREATE TABLE {table} ({COLUMNS})")
-    argv = [cluster.binary, "load", "--cluster", cluster.directory, *["--create"] * guessed, table, file]
+    argv = [cluster.binary, "load", "--cluster", cluster.directory, *["--create"] * guessed, *flags, table, file]
     done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, env=os.environ | {"RUST_BACKTRACE": "0"})
     said = re.sub(r"(?s)CREATE TABLE.*?\n\);?|If this load stops[^\n]*", "", done.stdout + done.stderr).replace(str(file), "FILE").strip()
     try:

@@ -129,9 +129,29 @@ def test_a_guess_makes_no_text_of_dates_and_no_numbers_of_lists(cluster, tmp_pat
 
 
 def test_a_line_that_is_a_valid_row_stays_one_and_is_pointed_out(cluster, tmp_path):
-    said, rows = load(cluster, tmp_path / "in.csv", csv(HEADER, *ROWS, [""] * 4, ["", "Total", "1", ""]), guessed=False)
+    said, rows = load(cluster, tmp_path / "in.csv", csv(HEADER, *ROWS, [""] * 4, ["", "Total", "1", ""]), False, "--empty-rows", "store")
     assert rows == [[5, *RIGHT[0][1:]]]
     assert "line 5: an empty row is stored as NULLs" in said and "line 6: this looks like totals" in said
+
+
+@cases("content",
+       at_the_end=csv(HEADER, *ROWS, [""] * 4, [""] * 4),
+       without_a_line_end=csv(HEADER, *ROWS) + ",,,",
+       quoted=csv(HEADER, *ROWS, ["", '""', "", ""]),
+       between_semicolons=csv(HEADER, ROWS[0], [""] * 4, *ROWS[1:], separator=";", end="\r\n"))
+def test_an_empty_row_is_stored_or_skipped_only_as_the_user_says(cluster, tmp_path, content):
+    said, rows = load(cluster, tmp_path / "in.csv", content, False)
+    assert rows is None and re.search(r"line [35], .* empty row .* `--empty-rows skip`", said), said
+    for guessed, batch_rows in (False, "1"), (False, "100"), (True, "100"):
+        assert load(cluster, tmp_path / "in.csv", content, guessed, "--empty-rows", "skip", "--batch-rows", batch_rows)[1] == RIGHT
+
+
+@pytest.mark.parametrize("batch_rows", ["1", "100"])
+@cases("label, rows", unknown=("Whole country", ROWS), none=("", ROWS), among_words=("Total (2 sites)", ROWS[:2]), russian=("Итого:", ROWS[:2]))
+def test_totals_are_known_under_other_labels(cluster, tmp_path, label, rows, batch_rows):
+    content = csv(HEADER, *rows, ["", label, str(sum(int(row[2]) for row in rows)), ""])
+    said, stored = load(cluster, tmp_path / "in.csv", content, False, "--batch-rows", batch_rows)
+    assert stored is None and re.search(rf"line {len(rows) + 2}, .* the totals of the rows above", said), said
 
 
 @pytest.mark.parametrize("batch_rows", [1, 2, 100])

@@ -28,7 +28,7 @@ use bytes::Bytes;
 pub use compression::Compression;
 pub use ipc::little_endian;
 use layout::MAX_STRING_BYTES;
-pub use reading::{Epoch, Ignored, Reading};
+pub use reading::{EmptyRows, Epoch, Ignored, Reading};
 
 /// The longest body, also once it is decompressed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -105,6 +105,8 @@ pub enum Flaw {
         "the number does not show its unit, so write a timestamp such as 2027-01-04 09:15:00, or give `epoch` as s, ms, us or ns"
     )]
     NoUnit,
+    #[error("this empty row may be a spreadsheet's unused line, or a row of NULLs")]
+    EmptyRow,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]

@@ -1,4 +1,4 @@
-//! What a sender may say of how its body is to be read: the unit of its times, and the names to pass over.
+//! What a sender may say of how its body is to be read: the unit of its times, the names to pass over, and what an empty row is.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -21,6 +21,17 @@ pub struct Reading {
     pub schema: SchemaRef,
     pub epoch: Option<Epoch>,
     pub ignored: Ignored,
+    pub empty_rows: EmptyRows,
+}
+
+/// What becomes of a line of CSV such as `,,`, if the table can hold it. A spreadsheet saves unused lines in that way, and a
+/// data frame its rows of NULLs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EmptyRows {
+    /// As the HTTP interface defines it.
+    Store,
+    Skip,
+    Refuse,
 }
 
 impl Reading {
@@ -34,7 +45,7 @@ impl Reading {
 
 impl From<SchemaRef> for Reading {
     fn from(schema: SchemaRef) -> Self {
-        Self { schema, epoch: None, ignored: Ignored::default() }
+        Self { schema, epoch: None, ignored: Ignored::default(), empty_rows: EmptyRows::Store }
     }
 }
 

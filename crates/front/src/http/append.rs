@@ -223,7 +223,7 @@ impl Append {
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { permit, format, epoch, ignored, bytes, envelope } = self;
         let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
-        let mut reading = Reading { schema: table.schema.arrow(), epoch, ignored };
+        let mut reading = Reading { epoch, ignored, ..table.schema.arrow().into() };
         let (mut room, mut share, mut misfits) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None, Vec::new());
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {

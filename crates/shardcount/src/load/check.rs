@@ -8,7 +8,7 @@ use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
 use front::body::csv::{Remark, Remarks, part};
-use front::body::{self, BodyError, Flaw, Place, Reading};
+use front::body::{self, BodyError, EmptyRows, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
 
@@ -90,6 +90,9 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
             if let Some(spelling) = chunk.spelling.filter(|_| remarks.contains_key(&Remark::TwoReadings)) {
                 chunk.body = part::spelt_out(&chunk.body, &rules.reading, spelling.settled)?.into();
             }
+            if remarks.contains_key(&Remark::EmptySkipped) && rules.reading.empty_rows == EmptyRows::Skip {
+                chunk.body = without_empty_rows(&chunk, &rules.reading)?.into();
+            }
             if remarks.contains_key(&Remark::TotalsStored) {
                 chunk.body = with_seeming_totals_first(&chunk, &rules.reading)?.into();
             }
@@ -122,6 +125,7 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
             let advice = match flaw {
                 Flaw::Expected("UTF-8") => "save the file as UTF-8",
                 Flaw::Unknown => "correct the name, add the column, or pass over it with --ignore",
+                Flaw::EmptyRow => "add `--empty-rows skip` or `--empty-rows store`",
                 _ => advice,
             };
             Err(anyhow!("bad_rows: {}, {place}, column {column}: {flaw}; {advice}", chunk.file))
@@ -139,6 +143,12 @@ fn with_seeming_totals_first(chunk: &Chunk, reading: &Reading) -> anyhow::Result
         body.extend((!body.ends_with(b"\n")).then_some(b'\n'));
         body
     }))
+}
+
+fn without_empty_rows(chunk: &Chunk, reading: &Reading) -> anyhow::Result<Vec<u8>> {
+    let (lines, (header, mut records)) = (part::empty_rows(&chunk.body, reading)?, chunk.records()?);
+    records.retain(|record| lines.binary_search(&(record.line - chunk.skipped)).is_err());
+    Ok(header.into_iter().chain(records.into_iter().flat_map(|record| record.bytes)).collect())
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {

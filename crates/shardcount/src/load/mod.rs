@@ -22,7 +22,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use client::{Client, Table};
-use front::body::Reading;
+use front::body::{EmptyRows, Reading};
 use indicatif::HumanCount;
 
 use crate::connect::Connect;
@@ -67,6 +67,9 @@ pub struct Args {
     /// Keys or columns not to store, separated by commas. '*' stands for all that the table lacks
     #[arg(long, value_name = "NAMES", conflicts_with = "create")]
     ignore: Option<String>,
+    /// Whether a line of CSV such as `,,` is a spreadsheet's unused line, or a row of NULLs [default: stop at one that the table could hold]
+    #[arg(long, value_enum, value_name = "WHAT")]
+    empty_rows: Option<Empty>,
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then
     #[arg(long, value_name = "NAME")]
     resume: Option<String>,
@@ -77,6 +80,22 @@ pub struct Args {
     replace: bool,
     #[command(flatten)]
     connect: Connect,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Empty {
+    Skip,
+    Store,
+}
+
+impl Args {
+    fn empty_rows(&self) -> EmptyRows {
+        match self.empty_rows {
+            None => EmptyRows::Refuse,
+            Some(Empty::Skip) => EmptyRows::Skip,
+            Some(Empty::Store) => EmptyRows::Store,
+        }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -173,7 +192,12 @@ async fn open(
     let (Table { id, columns, closed_times, recovered_at }, unchecked) =
         table(args, &client, to.0, files).await?;
     ensure!(to.1.is_none_or(|wanted| wanted == id), "another replacement has begun");
-    let reading = Reading { schema: check::schema(&columns)?, epoch, ignored: ignored.unwrap_or_default() };
+    let reading = Reading {
+        schema: check::schema(&columns)?,
+        epoch,
+        ignored: ignored.unwrap_or_default(),
+        empty_rows: args.empty_rows(),
+    };
     let rules = Rules { reading: reading.clone(), closed_times };
     let parameters = [("epoch", &args.epoch), ("ignore", &args.ignore)];
     let parameters =
@@ -204,7 +228,7 @@ async fn table(
         Err(failure) if is_unknown_table(&failure) && args.create && args.resume.is_none() => {
             let mut chunks = read(None)?;
             let first = chunks.first().await?;
-            let create = infer::create_table(name, first, args.bad_rows.is_some())
+            let create = infer::create_table(name, first, args.bad_rows.is_some(), args.empty_rows())
                 .with_context(|| format!("cannot guess a table from {}", first.file))?;
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use super::fields::filled;
 use super::saved::{self, Body};
 use super::sums::is_labelled;
-use super::{Conventions, Kind, Remarks, plain, records};
+use super::{Conventions, Kind, Record, Remarks, plain, records};
 use crate::body::{BodyError, Reading, as_text};
 
 /// What the rows of this part show.
@@ -63,4 +63,10 @@ pub fn seeming_totals(body: &[u8], reading: &Reading) -> Result<Vec<usize>, Body
         .filter(|it| is_labelled(it, kinds) && sums.are_in(it, kinds))
         .map(|it| it.line)
         .collect())
+}
+
+/// The lines that a peer may store as rows of NULLs.
+pub fn empty_rows(body: &[u8], reading: &Reading) -> Result<Vec<usize>, BodyError> {
+    let body = Body::of(as_text(body)?, reading)?;
+    Ok(body.records().filter(Record::may_be_unused).map(|it| it.line).collect())
 }

@@ -49,6 +49,13 @@ pub struct Record<'a> {
     pub shape: Shape,
 }
 
+impl Record<'_> {
+    /// Whether it may be a spreadsheet's unused line. A lone `""` is how programs mark a row that would look blank.
+    pub(super) fn may_be_unused(&self) -> bool {
+        self.shape == Shape::Empty && !matches!(self.fields[..], [Some(_)])
+    }
+}
+
 /// It leaves out blank lines. Under a header of one column those are rows.
 #[derive(Clone)]
 pub struct Records<'a> {
@@ -115,18 +122,16 @@ impl<'a> Iterator for Records<'a> {
     }
 }
 
-fn is_label_of_totals(text: &str) -> bool {
+pub(super) fn is_label_of_totals(text: &str) -> bool {
     LABELS_OF_TOTALS.iter().any(|label| label.eq_ignore_ascii_case(text.trim_end_matches(':')))
 }
 
 /// A quick search of plain CSV for an empty row, a repeated header, or totals at the end.
 pub fn may_have_odd_lines(text: &str) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
-    let has = |part: &str| memmem::find(rows.as_bytes(), part.as_bytes()).is_some();
-    let empty: String = ["\n"].into_iter().chain(header.matches(',')).collect();
-    has(header.trim_end())
-        || has(&format!("{empty}\n"))
-        || has(&format!("{empty}\r"))
+    let is_empty = |line: &str| line.chars().all(|it| matches!(it, ',' | '"') || it.is_whitespace());
+    memmem::find(rows.as_bytes(), header.trim_end().as_bytes()).is_some()
+        || rows.lines().skip(1).any(is_empty)
         || may_end_with_totals(rows)
 }
 

@@ -1,6 +1,6 @@
 //! Reads CSV as people and spreadsheets save it.
 //!
-//! A line is passed over only if it both looks like no row and could not be stored as one. Text is respelt only for a
+//! A line is passed over only if it both looks like no row and could not be stored as one, or if its sender says so. Text is respelt only for a
 //! column that is not a `VARCHAR`.
 
 use std::cell::{Cell, LazyCell};
@@ -14,7 +14,7 @@ use super::sums::{Sums, is_labelled};
 use super::{Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats};
 use crate::body::column::Value;
 use crate::body::rows::{Header, Rows};
-use crate::body::{BodyError, Flaw, Place, Reading, newlines};
+use crate::body::{BodyError, EmptyRows, Flaw, Place, Reading, newlines};
 
 /// What was made of a line that is not a plain row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,7 +42,7 @@ impl fmt::Display for Remark {
             Self::TotalsSkipped => "totals are skipped",
             Self::TotalsStored => "this looks like totals, but it fits the table and is stored as a row",
             Self::EmptySkipped => "an empty row is skipped",
-            Self::EmptyStored => "an empty row is stored as NULLs, since no column is NOT NULL",
+            Self::EmptyStored => "an empty row is stored as NULLs",
             Self::Missing => "a word for a missing value, such as n/a, is stored as NULL",
             Self::TwoReadings => "a date or number with two readings is read as the file's others are",
         })
@@ -102,9 +102,12 @@ pub fn decode(
     let mut remark = |remark, line| _ = remarks.entry(remark).or_insert(line);
     // It takes a pass over the body, which only a value with two readings or a label of totals needs.
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
+    let has_totals = file.is_some_and(|file| file.sums.has_totals());
     let first_unclear = Cell::new(None);
     for record in body.records() {
-        let is_totals = is_labelled(&record, kinds) && conventions.sums.are_in(&record, kinds);
+        let has_label = is_labelled(&record, kinds);
+        let is_totals = (has_label || has_totals) && conventions.sums.are_in(&record, kinds);
+        let may_be_unused = record.may_be_unused();
         let Record { line, fields, shape } = record;
         let place = Place::Line(line);
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
@@ -115,7 +118,8 @@ pub fn decode(
                     Flaw::Expected("a value, since a line of only dashes may be a row or part of the header");
                 return Err(rows.blame(place, header.given[0], flaw));
             }
-            Shape::Totals(position) if is_totals => {
+            _ if is_totals => {
+                let position = filled(&fields).next().map_or(0, |(at, _)| at);
                 let flaw = Flaw::Expected("a row, but this line has the totals of the rows above it");
                 return Err(rows.blame(place, header.given[position], flaw));
             }
@@ -133,6 +137,11 @@ pub fn decode(
             {
                 Some(Remark::EmptySkipped)
             }
+            _ if may_be_unused => match reading.empty_rows {
+                EmptyRows::Store => None,
+                EmptyRows::Skip => Some(Remark::EmptySkipped),
+                EmptyRows::Refuse => return Err(rows.blame(place, header.given[0], Flaw::EmptyRow)),
+            },
             _ => None,
         };
         match (skipped, shape) {
@@ -140,7 +149,9 @@ pub fn decode(
                 remark(skipped, line);
                 continue;
             }
-            (_, Shape::Totals(_)) => remark(Remark::TotalsStored, line),
+            (_, shape) if has_label || matches!(shape, Shape::Totals(_)) => {
+                remark(Remark::TotalsStored, line)
+            }
             (_, Shape::Header) => remark(Remark::HeaderStored, line),
             (_, Shape::Empty) if fields.iter().all(Option::is_none) => remark(Remark::EmptyStored, line),
             _ => {}

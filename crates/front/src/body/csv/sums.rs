@@ -1,7 +1,11 @@
 //! Finds a line of totals that fits the table. Its label alone proves nothing, since `Total` may be a name. So it must also
-//! hold the sum of the rows above it.
+//! hold the sum of the rows above it. A file's last line needs no known label if chance cannot explain its sum.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use super::fields::filled;
+use super::records::is_label_of_totals;
 use super::{Kind, Record, Shape};
 use crate::body::text;
 
@@ -11,13 +15,28 @@ const COLUMNS: usize = 8;
 const LINES: usize = 8;
 /// Rounding is taken to explain no larger share of a sum.
 const MOST_ROUNDING: f64 = 0.02;
+/// A sum without a label counts from so many terms, and so many digits between its zeros.
+const LEAST_TERMS: u64 = 3;
+const LEAST_DIGITS: usize = 3;
+/// These and [`is_label_of_totals`] count as a label also among other words.
+const MORE_LABELS: &str = "all alle overall totaux somme somma soma summa gesamtsumme zwischensumme ergebnis insgesamt \
+    eindtotaal razem celkem toplam yhteensä összesen итог итого всего 合计 总计 合計 総計 합계";
+static WORDS: LazyLock<BTreeSet<&str>> = LazyLock::new(|| MORE_LABELS.split(' ').collect());
 
 #[derive(Clone, Copy, Default)]
 struct Sum {
     value: f64,
     terms: u64,
+    has_negative_term: bool,
     /// How far off it may be, if a spreadsheet has saved its terms with fewer decimal places than they had.
     rounding: f64,
+}
+
+impl Sum {
+    fn is_in(&self, field: &Self) -> bool {
+        let rounding = (field.rounding + self.rounding).min(MOST_ROUNDING * self.value.abs());
+        self.terms > 1 && (field.value - self.value).abs() < rounding + 1e-9 * self.value.abs()
+    }
 }
 
 /// Each column as read with a decimal point and with a decimal comma, since only later rows may show which is right.
@@ -31,17 +50,30 @@ pub struct Sums {
     /// How many such lines have had a column's sum, and the place and the value of the first sums.
     found: usize,
     totals: [(usize, f64); LINES],
+    /// The numbers of the last row if it has the form of totals, and the sums above it.
+    last: Option<[Columns; 2]>,
 }
 
 /// Whether the line has a word such as `Total` in a column of text, and otherwise only numbers.
 pub fn is_labelled(record: &Record, kinds: &[Kind]) -> bool {
-    matches!(record.shape, Shape::Totals(at) if kinds[at] == Kind::Text)
+    let is_known = |word: &str| is_label_of_totals(word) || WORDS.contains(word);
+    has_form_of_totals(record, kinds)
+        && filled(&record.fields).next().is_some_and(|(at, label)| {
+            kinds[at] == Kind::Text
+                && label.to_lowercase().split(|it: char| !it.is_alphabetic()).any(is_known)
+        })
+}
+
+/// Whether all its values but the first are numbers.
+fn has_form_of_totals(record: &Record, kinds: &[Kind]) -> bool {
+    matches!(record.shape, Shape::Row | Shape::Totals(_))
         && filled(&record.fields).skip(1).all(|(at, _)| kinds[at] == Kind::Number)
 }
 
 fn both(one: Columns, other: Columns) -> Columns {
     std::array::from_fn(|at| Sum {
         value: one[at].value + other[at].value,
+        has_negative_term: one[at].has_negative_term || other[at].has_negative_term,
         terms: one[at].terms + other[at].terms,
         rounding: one[at].rounding + other[at].rounding,
     })
@@ -57,7 +89,8 @@ fn numbers(record: &Record, kinds: &[Kind]) -> Columns {
             if let Ok(value) = text::double(plain) {
                 let rounding =
                     plain.split_once('.').map_or(0.0, |(_, places)| 0.5 / 10f64.powi(places.len() as i32));
-                *sum = Sum { value, terms: u64::from(value != 0.0), rounding };
+                *sum =
+                    Sum { value, terms: u64::from(value != 0.0), has_negative_term: value < 0.0, rounding };
             }
         }
     }
@@ -66,10 +99,19 @@ fn numbers(record: &Record, kinds: &[Kind]) -> Columns {
 
 impl Sums {
     pub fn add(&mut self, record: &Record, kinds: &[Kind]) {
-        if record.shape == Shape::Row {
-            self.of_rows = both(self.of_rows, numbers(record, kinds));
-        } else if is_labelled(record, kinds) {
-            self.note_labelled([numbers(record, kinds), self.of_rows]);
+        if !matches!(record.shape, Shape::Row | Shape::Totals(_)) {
+            return;
+        }
+        let (line, found) = (numbers(record, kinds), self.found);
+        let is_row = record.shape == Shape::Row;
+        let is_undated = || filled(&record.fields).all(|(at, _)| kinds[at] != Kind::Time);
+        self.last =
+            (is_row && has_form_of_totals(record, kinds) && is_undated()).then_some([line, self.of_rows]);
+        if is_labelled(record, kinds) {
+            self.note_labelled([line, self.of_rows]);
+        }
+        if is_row && self.found == found {
+            self.of_rows = both(self.of_rows, line);
         }
     }
 
@@ -78,19 +120,36 @@ impl Sums {
             self.note_labelled([line, both(self.of_rows, above)]);
         }
         (0..later.found).for_each(|at| self.note_total(later.totals[at % LINES]));
-        Self { of_rows: both(self.of_rows, later.of_rows), ..self }
+        let last = later.last.map(|[line, above]| [line, both(self.of_rows, above)]);
+        Self { of_rows: both(self.of_rows, later.of_rows), last, ..self }
     }
 
     pub fn has_totals(&self) -> bool {
-        self.found > 0
+        self.found > 0 || self.unlabelled().is_some()
     }
 
-    /// Whether a line with a label is one of the lines of totals that were found.
+    /// Whether it is one of the lines of totals that were found.
     pub fn are_in(&self, record: &Record, kinds: &[Kind]) -> bool {
         let line = numbers(record, kinds);
-        self.totals
-            .get(..self.found)
-            .is_none_or(|totals| totals.iter().any(|&(at, value)| line[at].value == value))
+        let has = |&(at, value): &(usize, f64)| line[at].value == value;
+        is_labelled(record, kinds)
+            && self.totals.get(..self.found).is_none_or(|totals| totals.iter().any(has))
+            || record.shape == Shape::Row && self.unlabelled().iter().any(has)
+    }
+
+    /// The place and the value of a sum in the last row that chance does not explain.
+    fn unlabelled(&self) -> Option<(usize, f64)> {
+        let [line, above] = self.last.as_ref()?;
+        let digits = |value: f64| {
+            format!("{value:e}").bytes().take_while(|&it| it != b'e').filter(u8::is_ascii_digit).count()
+        };
+        let is_its_sum = |(own, sum): (&Sum, &Sum)| {
+            sum.terms >= LEAST_TERMS
+                && !sum.has_negative_term
+                && sum.is_in(own)
+                && digits(own.value) >= LEAST_DIGITS
+        };
+        line.iter().zip(above).position(is_its_sum).map(|at| (at, line[at].value))
     }
 
     fn note_total(&mut self, total: (usize, f64)) {
@@ -99,11 +158,7 @@ impl Sums {
     }
 
     fn note_labelled(&mut self, [line, above]: [Columns; 2]) {
-        let is_its_sum = |(own, sum): (&Sum, Sum)| {
-            let rounding = (own.rounding + sum.rounding).min(MOST_ROUNDING * sum.value.abs());
-            sum.terms > 1 && (own.value - sum.value).abs() < rounding + 1e-9 * sum.value.abs()
-        };
-        if let Some(at) = line.iter().zip(above).position(is_its_sum) {
+        if let Some(at) = line.iter().zip(above).position(|(own, sum)| sum.is_in(own)) {
             self.note_total((at, line[at].value));
         }
         self.labelled = Some([line, above]);

@@ -3,8 +3,8 @@
 use std::net::Ipv4Addr;
 
 use anyhow::{Result, bail, ensure};
-use front::body::Flaw;
 use front::body::csv::{Conventions, Kind, Layout, Record, Records, Shape, is_missing};
+use front::body::{EmptyRows, Flaw};
 use itertools::Itertools;
 
 use super::Columns;
@@ -13,7 +13,7 @@ use super::guess::Guess;
 use super::watch::Spellings;
 use crate::load::cut::Chunk;
 
-pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Columns> {
+pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool, empty_rows: EmptyRows) -> Result<Columns> {
     // A chunk has no title.
     let (text, layout) = (String::from_utf8_lossy(&chunk.body), &Layout { title_lines: 0, ..layout.clone() });
     let records = Records::new(&text, layout).map(|it| Record { line: it.line + chunk.skipped, ..it });
@@ -58,8 +58,8 @@ pub fn columns(chunk: &Chunk, layout: &Layout, set_aside: bool) -> Result<Column
         };
         columns.push((name.clone(), guess.name().into()));
     }
-    // A spreadsheet's empty rows are skipped only by a table that cannot hold a row of NULLs.
-    if records.iter().any(|record| record.shape == Shape::Empty) {
+    // Unless the user says what they are, empty rows are skipped only by a table that cannot hold a row of NULLs.
+    if empty_rows == EmptyRows::Refuse && records.iter().any(|record| record.shape == Shape::Empty) {
         let is_full = |&at: &usize| rows.iter().all(|row| guess_of(row, at) != Ok(Guess::Nothing));
         if let Some(at) = (0..columns.len()).sorted_by_key(|&at| is_text[at]).find(is_full) {
             columns[at].1 += " NOT NULL";

@@ -15,7 +15,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamReader;
 use columns::Tally;
 use front::body::csv::Kind;
-use front::body::{self, Flaw, text};
+use front::body::{self, EmptyRows, Flaw, text};
 use guess::Guess;
 use itertools::Itertools;
 use serde_json::value::RawValue;
@@ -27,10 +27,10 @@ use super::cut::Chunk;
 type Columns = Vec<(String, String)>;
 
 /// Rows that cannot be read have no say. They are found again when the chunk is checked.
-pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool) -> Result<String> {
+pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool, empty_rows: EmptyRows) -> Result<String> {
     let (columns, advice) = match (&chunk.layout, chunk.format) {
         (Some(layout), _) => (
-            csv::columns(chunk, layout, set_aside)?,
+            csv::columns(chunk, layout, set_aside, empty_rows)?,
             "begin with a header, and separate its names by commas, semicolons, tabs or bars",
         ),
         (None, body::Format::Arrow) => (from_arrow(&chunk.body)?, "add one"),
