@@ -9,9 +9,12 @@
 **Fix.** An end may go back by under a second. A later report with a known key and start that follows nothing is a baseline. So is each flow's first report after a gap of over 30 seconds in the sequence.
 The TCP flags are folded into the saved report's variant, so its shape stays. Reports that differ in them are of one flow only if the flags have added up by a later scan, or by a FIN or RST. Making the flags a plain variant was rejected, since nearly every long connection would then have cost a baseline. So would every lost datagram, if all gaps counted.
 A tester of the fix found that two swapped datagrams passed for such a gap. A gap that is filled is now taken back, also for the reports that are still queued.
+A shorter gap is still bridged, so the other listener must not count in it. One that hears an exporter in mid-stream, or after a long gap, counts only ended flows for 30 seconds, and for longer while it misses datagrams (`totals::elsewhere`). Claiming each exporter in the catalog was rejected: it would take commits for each lost datagram.
+Each stream's latest number is saved among the totals, so a gap also shows across a listener's restart.
+One case cannot be told. Exporters count from 0 or from 1, so a listener that first hears number 1 gets the same bytes from a new exporter as from one that sent number 0 elsewhere. It must count the former in full.
 
-**Cost.** A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports.
+**Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports.
 
-**What is left.** Running totals are counted twice if their exporter sends to another listener for under 30 seconds, or while this one restarts, and then comes back. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
+**What is left.** The running totals in an exporter's very first datagram, number 0, are counted twice if its next one goes to another listener. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
 
 **Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`.

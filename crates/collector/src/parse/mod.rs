@@ -3,7 +3,7 @@
 
 mod netflow;
 mod packet;
-mod sequence;
+pub mod sequence;
 mod sflow;
 mod syslog;
 #[cfg(test)]

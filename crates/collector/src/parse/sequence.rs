@@ -47,6 +47,12 @@ pub fn is_before(number: u32, other: u32) -> bool {
     number.wrapping_sub(other).cast_signed() < 0
 }
 
+/// Whether numbers are missing between a message that has `taken` so many, and one that is a `step` later and `takes` so many.
+pub fn is_gap(step: u32, taken: Option<u32>, takes: Option<u32>) -> bool {
+    // softflowd numbers a message after counting its records, and not before.
+    taken.is_some_and(|taken| (taken + 1..LONGEST_GAP).contains(&step)) && Some(step) != takes
+}
+
 impl Sequence {
     pub fn starting_at(latest: u32) -> Self {
         Self { latest, taken: None, gap: (0, 0), unfilled: 0, behind: 0 }
@@ -76,9 +82,7 @@ impl Sequence {
                 return;
             }
         } else if let Some(taken) = self.taken
-            && (taken + 1..LONGEST_GAP).contains(&step)
-            // softflowd numbers a message after counting its records, and not before.
-            && Some(step) != takes
+            && is_gap(step, self.taken, takes)
         {
             self.unfilled = step - taken;
             self.gap = (self.latest.wrapping_add(taken), self.unfilled);

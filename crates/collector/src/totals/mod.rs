@@ -4,18 +4,20 @@
 //! A report of a flow that is not remembered counts in full only if the flow began after all that has been forgotten.
 //! Otherwise the report is only a baseline for the next, and its row has no counts.
 
+pub mod elsewhere;
 mod log;
 #[cfg(test)]
 mod tests;
 mod variants;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZero;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::elsewhere::{Position, Return};
 pub use self::log::Log;
 use crate::rate::Rate;
 use crate::record::{Content, Record};
@@ -50,43 +52,9 @@ pub struct Running {
     /// stored those.
     pub heard_for: Option<u64>,
     pub returned: Option<Arc<Return>>,
+    pub position: Position,
     pub arrived: Duration,
     pub rate: Rate,
-}
-
-/// An exporter is heard again after a gap in which it may have sent elsewhere. The reports share this while they are queued,
-/// since the missing datagrams may only be late.
-#[derive(Debug, PartialEq)]
-pub struct Return {
-    second: u32,
-    former: Option<u32>,
-    disproved: OnceLock<()>,
-}
-
-impl Return {
-    pub fn at(second: u32, former: Option<u32>) -> Arc<Self> {
-        Arc::new(Self { second, former, disproved: OnceLock::new() })
-    }
-
-    pub fn disprove(&self) {
-        self.disproved.get_or_init(|| ());
-    }
-
-    /// Of the exporter's latest return, by its own clock.
-    pub fn second(&self) -> Option<u32> {
-        if self.disproved.get().is_some() { self.former } else { Some(self.second) }
-    }
-}
-
-impl Running {
-    /// Whether this is the first report, since its exporter returned, of a flow that began before then.
-    fn may_be_counted_elsewhere(&self, last: Option<Report>) -> bool {
-        self.returned.as_ref().and_then(|it| it.second()).is_some_and(|returned| {
-            let back_for = i128::from(self.report.sent.abs_diff(returned)) * 1_000_000;
-            last.is_none_or(|last| last.sent < returned)
-                && back_for < self.age.unwrap_or(LONGEST_MICROS_BETWEEN.into())
-        })
-    }
 }
 
 /// What tells a flow from an earlier one between the same ports.
@@ -177,6 +145,8 @@ pub struct Totals {
     started: Moment,
     now: Moment,
     unsaved: Vec<(u64, Report)>,
+    /// The streams whose first message of this run has been compared with their saved position.
+    resumed: HashSet<u64>,
 }
 
 impl Totals {
@@ -191,6 +161,7 @@ impl Totals {
         for record in batch {
             let Content::Flow(flow) = &mut record.content else { continue };
             let Some(running) = &flow.running else { continue };
+            self.follow_exporter(running);
             let increase = self.increase(running);
             baselines += usize::from(increase.is_none());
             for (at, count) in [&mut flow.bytes, &mut flow.packets].into_iter().enumerate() {

@@ -9,6 +9,7 @@ fn report(key: u64, second: u32, age: u32, bytes: u64) -> Running {
         duration: None,
         heard_for: None,
         returned: None,
+        position: Position::default(),
         is_total: [true, false],
         start: Start::InKey,
         age: Some(i128::from(age) * 1_000_000),

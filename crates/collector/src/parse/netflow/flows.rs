@@ -205,6 +205,7 @@ impl Reading<'_> {
             duration: times.duration,
             heard_for: self.heard_for,
             returned: None,
+            position: Default::default(),
             arrived: self.arrival.elapsed,
             rate: self.rate,
         }

@@ -7,6 +7,7 @@ mod fields;
 mod flows;
 mod identity;
 mod message;
+mod presence;
 mod rates;
 mod restart;
 mod stream;
@@ -29,7 +30,7 @@ use super::{Arrival, Parsed};
 use crate::counters::Loss;
 
 /// No further exporter is taken once so much is kept.
-const BYTES_FOR_NEWCOMERS: usize = 21 << 20;
+const BYTES_FOR_NEWCOMERS: usize = 23 << 20;
 /// The rest is for the known exporters' new templates, ports and source ids.
 const MAX_BYTES: usize = 25 << 20;
 const MAX_BYTES_OF_ONE: usize = 2 << 20;

@@ -4,13 +4,13 @@
 //! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks, and only from ports
 //! whose sequence numbers it has carried on without a gap. Two routers behind one NAT may have numbers that are merely near.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::fields::{Field, Fields};
 use super::flows::Reading;
 use super::message::{Message, Version};
+use super::presence::{Mark, Presence};
 use super::rates::{self, Rates, Samplers};
 use super::restart::{self, Clocks};
 use super::templates::Templates;
@@ -21,14 +21,12 @@ use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Announced;
 use crate::record::{Content, Flow};
-use crate::totals::Return;
+use crate::totals::elsewhere::{Position, Resumed};
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
 /// Ports that take turns at one stream of version 9 have sequence numbers that are at most so far apart.
 const NEAR_IN_SEQUENCE: u32 = 64;
-/// A gap in the numbers that lasts longer is not taken for lost datagrams, since another listener may have had them.
-const AWAY_SECONDS: u32 = 30;
 /// An exporter that is first heard with a lower number was set up together with its listener, or has too few flows to sample.
 const LONG_RUNNING: u32 = 1024;
 
@@ -54,9 +52,8 @@ pub struct Stream {
     clocks: Option<Clocks>,
     #[serde(skip)]
     before_restart: Option<Box<Life>>,
-    /// With the first number of the gap that showed it.
     #[serde(skip)]
-    returned: Option<(u32, Arc<Return>)>,
+    presence: Presence,
     /// Whether another port has used one of its numbers, which shows that they are two exporters.
     #[serde(skip)]
     counts_alone: bool,
@@ -102,7 +99,7 @@ impl Stream {
             booted_ms: None,
             clocks: Some(Clocks::of(message)),
             before_restart: None,
-            returned: None,
+            presence: Presence::default(),
             counts_alone: false,
             has_unread_sets: false,
         }
@@ -273,34 +270,50 @@ impl Stream {
             Version::V5 => self.read_v5(message, context.arrival, &mut rows),
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
-        self.note_number(message, records, &mut context);
+        let position = self.note_number(message, records, others, &mut context);
         for record in rows.iter_mut().flatten() {
             if let Content::Flow(Flow { running: Some(running), .. }) = &mut record.content {
-                running.returned = self.returned.as_ref().map(|(_, it)| it.clone());
+                (running.returned, running.position) = (self.presence.returned.clone(), position);
             }
         }
         rows
     }
 
-    fn note_number(&mut self, message: &Message, records: Option<u32>, context: &mut Context) {
-        let missed_before = *context.missed;
-        match self.version {
-            Version::V9 => self.sequence.note(message.sequence, Some(1), &mut context.missed.datagrams),
-            _ => self.sequence.note(message.sequence, records, &mut context.missed.records),
-        }
-        if self.sequence.latest == message.sequence {
-            let then = self.clocks.replace(Clocks::of(message));
-            let was_silent =
-                then.is_some_and(|then| message.seconds.saturating_sub(then.seconds) > AWAY_SECONDS);
-            if was_silent && *context.missed != missed_before {
-                let former = self.returned.take().and_then(|(_, former)| former.second());
-                self.returned = Some((self.sequence.latest_gap().0, Return::at(message.seconds, former)));
+    fn note_number(
+        &mut self,
+        message: &Message,
+        records: Option<u32>,
+        others: &[Self],
+        context: &mut Context,
+    ) -> Position {
+        let at @ Mark { number, .. } = Mark { second: message.seconds, number: message.sequence };
+        let (takes, missed) = match self.version {
+            Version::V9 => (Some(1), &mut context.missed.datagrams),
+            _ => (records, &mut context.missed.records),
+        };
+        let name = (context.arrival.sender.ip(), self.first_port, self.version, self.domain);
+        let position =
+            Position { stream: xxh3_64(&format::encode(&name)), number, takes, is_on_trial: false };
+        let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
+        let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
+        self.sequence.note(number, takes, missed);
+        if self.sequence.latest != number {
+            if let (gap, 0) = self.sequence.latest_gap() {
+                self.presence.note_filled(gap);
             }
-        } else if let Some((gap, returned)) = &self.returned
-            && self.sequence.latest_gap() == (*gap, 0)
-        {
-            returned.disprove();
+        } else if let Some(then) = self.clocks.replace(Clocks::of(message)) {
+            let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
+            self.presence.note_latest(at, at.second.saturating_sub(then.seconds), gap, partner.is_some());
+        } else {
+            self.presence.note_return(at, Some(Resumed { position, follows_on }));
         }
+        if (self.began, self.first_sequence) == (context.now, number) && !self.is_heard_from_its_start() {
+            match partner {
+                Some(partner) => self.presence = partner.presence.clone(),
+                None => self.presence.note_return(at, None),
+            }
+        }
+        Position { is_on_trial: self.presence.is_on_trial(), ..position }
     }
 
     /// Returns the number of records, if all could be read.

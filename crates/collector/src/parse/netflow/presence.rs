@@ -1,0 +1,68 @@
+//! Notices when a stream may have gone to another listener. [`crate::totals::elsewhere`] says what follows from that.
+
+use std::sync::Arc;
+
+use crate::totals::elsewhere::{AWAY_SECONDS, Resumed, Return};
+
+/// A listener that misses more than this part of a stream may be taking turns with another.
+const MOST_MISSED_PARTS: u32 = 8;
+
+#[derive(Clone, Default)]
+pub struct Presence {
+    pub returned: Option<Arc<Return>>,
+    /// The first number of the gap that showed it.
+    gap: Option<u32>,
+    trial: Option<Trial>,
+}
+
+#[derive(Clone, Copy)]
+struct Trial {
+    since: Mark,
+    missed: u32,
+}
+
+/// A message's time and sequence number.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub second: u32,
+    pub number: u32,
+}
+
+impl Presence {
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
+    }
+
+    pub fn note_return(&mut self, at: Mark, resumed: Option<Resumed>) {
+        let former = self.returned.as_ref().and_then(|former| former.standing());
+        let former = former.map(|(second, has_trial)| (second, has_trial && self.is_on_trial()));
+        let returned = Some(Arc::new(Return { second: at.second, former, resumed, ..Return::default() }));
+        *self = Self { returned, gap: None, trial: Some(Trial { since: at, missed: 0 }) };
+    }
+
+    /// The message with the latest number has come, after so many seconds of `silence`. A `gap` is a first number and a length.
+    pub fn note_latest(&mut self, at: Mark, silence: u32, gap: Option<(u32, u32)>, is_shared: bool) {
+        if let Some((trial, (_, missed))) =
+            self.trial.as_mut().zip(gap).filter(|_| !is_shared && silence <= AWAY_SECONDS)
+        {
+            trial.missed = trial.missed.saturating_add(missed);
+            // The other listener may have heard the exporter again, and would then bridge the next gap too.
+            if silence > 1 || trial.missed > at.number.wrapping_sub(trial.since.number) / MOST_MISSED_PARTS {
+                *trial = Trial { since: at, missed: 0 };
+            }
+        }
+        self.trial.take_if(|trial| at.second.abs_diff(trial.since.second) > AWAY_SECONDS);
+        // A listener that first hears number 1 takes that for the exporter's start, and is not on trial.
+        if let Some((first, _)) =
+            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first == 1 && silence > 1 && !is_shared)
+        {
+            self.note_return(at, None);
+            self.gap = Some(first);
+        }
+    }
+
+    /// The gap that begins with this number has been filled.
+    pub fn note_filled(&self, gap: u32) {
+        self.returned.iter().filter(|_| self.gap == Some(gap)).for_each(|it| it.disprove());
+    }
+}
