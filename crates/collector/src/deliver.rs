@@ -12,16 +12,19 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use layout::Table;
 use peer::{Error, Peer};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::counters::{Counters, Loss, Seldom};
 use crate::queue::Batches;
 use crate::record::{self, Record};
-use crate::{dating, totals};
+use crate::{dating, totals, trail};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// A batch's datagrams go into the trail before it is sent, so that their copies are known after a crash. A disk that hangs
+/// must not fill the queue.
+const WAIT_FOR_TRAIL: Duration = Duration::from_millis(100);
 
 struct Producer {
     peer: Peer,
@@ -50,6 +53,7 @@ pub async fn run(
     name: String,
     mut batches: Batches,
     mut totals: totals::Log,
+    trail: Arc<trail::Keeper>,
     counters: Arc<Counters>,
 ) {
     let (table_id, warnings) = Default::default();
@@ -65,6 +69,7 @@ pub async fn run(
         };
         producer.date(&mut batch, counters.started).await;
         counters.lose(Loss::NoBaseline, totals.subtract(&mut batch));
+        _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
         let stored = loop {
             match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
             {

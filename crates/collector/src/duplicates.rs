@@ -53,7 +53,8 @@ impl Duplicates {
         let (doubtful, has_come) =
             (!datagram, |hash| self.newer.contains(&hash) || self.older.contains(&hash));
         let has_moved_on = || self.latest.get(&stream).is_some_and(|&latest| latest != sequence);
-        let name = xxh3_64(&format::encode(&(sender, header, bytes.len())));
+        // An sFlow agent repeats its headers after a reboot. More bits of the content would confirm a guess at a record.
+        let name = xxh3_64(&format::encode(&(sender, header, bytes.len(), xxh3_64(bytes) as u16)));
         let came_before_the_restart = now < PERIOD && self.trail.came_in_the_last_run(name);
         if came_before_the_restart || has_come(datagram) || has_come(doubtful) && has_moved_on() {
             return None;

@@ -111,14 +111,18 @@ impl Listeners {
             Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
             _ => None,
         };
-        let file = SavedFile::new(&listener, trail::KIND.name, host);
+        // Syslog may come by TCP and by UDP to one address and table.
+        let extension = if listener.protocol == Protocol::SyslogTcp { "tcp-trail" } else { trail::KIND.name };
+        let file = SavedFile::new(&listener, extension, host);
         let trail = Arc::new(Trail::read(&file).await?);
         let (queue, batches) = queue::bounded();
         let counters =
             receive::start(listener, exporters, trail, queue, peer.clone(), self.stopping.clone(), runtime)
                 .map_err(|error| StartError::Bind(address, error))?;
-        let delivery = deliver::run(peer.clone(), table, producer, batches, totals, counters.clone());
-        self.tasks.spawn(host::vital(trail::keep(file, counters.clone(), delivery)));
+        let keeper = trail::Keeper::new(file, counters.clone());
+        let delivery =
+            deliver::run(peer.clone(), table, producer, batches, totals, keeper.clone(), counters.clone());
+        self.tasks.spawn(host::vital(keeper.keep(delivery)));
         self.counters.push(counters);
         Ok(())
     }

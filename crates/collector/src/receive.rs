@@ -7,7 +7,7 @@
 //! closes when the last of these tasks ends.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use peer::Peer;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -161,13 +161,23 @@ impl Receiver {
     }
 
     async fn stream(&self, mut stream: TcpStream, sender: SocketAddr) {
-        let (reader, mut writer) = stream.split();
+        let (reader, writer) = stream.split();
+        let socket = SockRef::from(writer.as_ref());
         let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
         let mut framing = Framing::default();
         let read = async {
-            while let Some(Ok(Some(frame))) =
-                self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, framing::next(&mut reader, &mut framing)).await
-            {
+            loop {
+                let mut next = pin!(framing::next(&mut reader, &mut framing));
+                let frame = match self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, &mut next).await {
+                    Some(frame) => frame,
+                    None if self.is_overdue() => break,
+                    // The framing may hold a message, which it gives up at the end of the stream.
+                    None => {
+                        _ = socket.shutdown(Shutdown::Read);
+                        next.await
+                    }
+                };
+                let Ok(Some(frame)) = frame else { break };
                 match frame {
                     // Some senders end a counted message with a newline or a NUL as well.
                     Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}
@@ -182,7 +192,7 @@ impl Receiver {
         };
         let say_goodbye = async {
             self.stopping.cancelled().await;
-            _ = writer.shutdown().await;
+            _ = socket.shutdown(Shutdown::Write);
             std::future::pending().await
         };
         tokio::select! {
@@ -191,10 +201,13 @@ impl Receiver {
         }
     }
 
+    fn is_overdue(&self) -> bool {
+        self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
+    }
+
     /// What comes `next` on a socket, unless the listener is stopping and that takes longer than `last_wait`.
     async fn unless_stopped<T>(&self, last_wait: Duration, next: impl Future<Output = T>) -> Option<T> {
-        if self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
-        {
+        if self.is_overdue() {
             tracing::warn!(listen = %self.listener.listen, "a listener stops with messages unread, which are lost");
             self.counters.has_left_unread.store(true, Ordering::Relaxed);
             return None;

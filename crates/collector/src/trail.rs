@@ -1,11 +1,13 @@
 //! What a listener's next run must know of this one's last moments: how many records were not committed yet, and which
 //! datagrams have come.
 //!
-//! A step is appended soon after each change, and is not synced. A datagram is named by a hash of its sender, its header
-//! and its length, so the file tells nothing of any record.
+//! A step is appended soon after each change and before each append, and is not synced. A datagram is named by a hash of its
+//! sender, its header, its length and 16 bits of a hash of the rest, which are too few to find a record by.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::Kind;
@@ -85,36 +87,61 @@ impl Trail {
     }
 }
 
-/// Writes the trail for as long as `delivery` runs.
-pub async fn keep(file: SavedFile, counters: Arc<Counters>, delivery: impl Future<Output = ()>) {
-    let mut saved = counters.trail.left_queued;
-    let steps = async {
-        loop {
-            step(&file, &counters, &mut saved);
-            sleep(BETWEEN_STEPS).await;
-            if saved == 0 && counters.queued() == 0 {
-                counters.trail.arrivals.notified().await;
-            }
-        }
-    };
-    tokio::select! {
-        () = delivery => {}
-        () = steps => {}
-    }
-    file.settle().await;
-    step(&file, &counters, &mut saved);
-    file.sync().await;
+/// The side of the trail that writes its file.
+pub struct Keeper {
+    file: SavedFile,
+    counters: Arc<Counters>,
+    /// The number of queued records in the file's last step.
+    saved: AtomicU64,
 }
 
-/// `saved` is the number of queued records in the file's last step.
-fn step(file: &SavedFile, counters: &Counters, saved: &mut u64) {
-    let queued = counters.queued();
-    let has_news = queued != *saved || counters.trail.latest.lock().1 > 0;
-    let Some(writer) = file.writer().filter(|_| has_news) else { return };
-    let is_anew = writer.length().is_none_or(|length| length >= MOST_BYTES);
-    let bytes = saved::first_record(KIND, &Step { queued, datagrams: counters.trail.take(is_anew) });
-    *saved = queued;
-    if is_anew { writer.replace(bytes) } else { writer.append(bytes) }
+impl Keeper {
+    pub fn new(file: SavedFile, counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self { file, saved: counters.trail.left_queued.into(), counters })
+    }
+
+    /// Writes the trail for as long as `delivery` runs.
+    pub async fn keep(self: Arc<Self>, delivery: impl Future<Output = ()>) {
+        let steps = async {
+            loop {
+                self.step();
+                sleep(BETWEEN_STEPS).await;
+                if self.saved.load(Relaxed) == 0 && self.counters.queued() == 0 {
+                    self.counters.trail.arrivals.notified().await;
+                }
+            }
+        };
+        tokio::select! {
+            () = delivery => {}
+            () = steps => {}
+        }
+        self.catch_up().await;
+        self.file.sync().await;
+    }
+
+    /// Afterwards the file has every datagram so far, unless the disk is slow or fails.
+    pub async fn catch_up(&self) {
+        self.file.settle().await;
+        if self.step() {
+            self.file.settle().await;
+        }
+    }
+
+    /// Whether it has begun a write.
+    fn step(&self) -> bool {
+        let (queued, trail) = (self.counters.queued(), &self.counters.trail);
+        let has_news = queued != self.saved.load(Relaxed) || trail.latest.lock().1 > 0;
+        let Some(writer) = self.file.writer().filter(|_| has_news) else { return false };
+        let is_anew = writer.length().is_none_or(|length| length >= MOST_BYTES);
+        let bytes = saved::first_record(KIND, &Step { queued, datagrams: trail.take(is_anew) });
+        self.saved.store(queued, Relaxed);
+        if is_anew {
+            writer.replace(bytes)
+        } else {
+            writer.append(bytes)
+        }
+        true
+    }
 }
 
 #[cfg(test)]

@@ -153,7 +153,7 @@ impl Sample {
             Flow { in_interface, out_interface, sampling, packets: Some(sampling.into()), ..Flow::default() };
         let [came_in, went_out] = self.interfaces.map(|it| it.is_some() && it == self.sampled_at);
         flow.is_egress = (came_in != went_out).then_some(went_out);
-        let (mut length, mut frame_length, mut ip_length) = (None, None, None);
+        let (mut length, mut frame_length, mut ip_length, mut vlan) = (None, None, None, None);
         for record in self.records {
             match record.flow_data {
                 FlowData::SampledHeader(sampled) => {
@@ -179,10 +179,7 @@ impl Sample {
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
-                FlowData::ExtendedSwitch(switch) => {
-                    let vlan = switch.src_vlan.try_into().ok();
-                    flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
-                }
+                FlowData::ExtendedSwitch(switch) => vlan = switch.src_vlan.try_into().ok(),
                 FlowData::ExtendedRouter(route) => {
                     flow.next_hop = match route.next_hop {
                         Address::IPv4(address) => Some(address.into()),
@@ -199,6 +196,7 @@ impl Sample {
                 _ => {}
             }
         }
+        flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
         let length = length.or(frame_length.filter(|&length| length > 0)).or(ip_length);
         flow.bytes = length.map(|length| rate.scale(length.into())).transpose()?;
         Ok(flow)
