@@ -2,6 +2,9 @@
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
 //! file, which is safe because no voter trusts its own disk to be new (see `consensus::seat::rejoin`). The log tells them apart.
+//!
+//! A file whose inode is damaged can be neither replaced nor removed. A *spare* then takes its place for good, and an empty spare
+//! stands for no file.
 
 use std::borrow::Borrow;
 use std::io::{self, ErrorKind};
@@ -20,6 +23,7 @@ const DIRECTORY: &str = "catalog";
 pub const RECOVERY_NOTE: &str = "recovery/note";
 /// Of a file that is read in one piece.
 const MOST_BYTES: u64 = 1 << 31;
+const SPARE: &str = ".spare";
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
 pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
@@ -32,26 +36,55 @@ fn path(name: &str) -> String {
     if name.contains('/') { name.to_owned() } else { format!("{DIRECTORY}/{name}") }
 }
 
+/// The path of the file of this name, or of its last spare.
+fn place(disk: &dyn Disk, name: &str) -> io::Result<String> {
+    let (mut place, directory) = (path(name), directory_of(name));
+    loop {
+        let spare = format!("{place}{SPARE}");
+        let exists = match disk.open(&spare) {
+            Ok(_) => true,
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            Err(_) => disk.list(directory)?.iter().any(|file| format!("{directory}/{file}") == spare),
+        };
+        if !exists {
+            return Ok(place);
+        }
+        place = spare;
+    }
+}
+
+/// Whether the file is there, and cannot be opened on a disk that works.
+fn is_damaged(disk: &dyn Disk, name: &str) -> bool {
+    matches!(read_with(disk, name, |_| Ok(())), Ok(None)) && open(disk, name).is_err()
+}
+
 pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
 }
 
 /// `None` if there is no such file.
 pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-    match disk.open(&path(name)) {
+    let place = place(disk, name)?;
+    match disk.open(&place) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Ok(file) if place.ends_with(SPARE) && file.len()? == 0 => Ok(None),
         opened => opened.map(Some),
     }
 }
 
 pub fn version(disk: &dyn Disk, name: &str) -> Option<host::Version> {
-    disk.version(&path(name))
+    disk.version(&place(disk, name).ok()?)
 }
 
 /// Removes a file for good, if it is there.
 pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let leave_empty = || replace_in_chunks(disk, name, [], &|| {}).map(drop);
+    if place(disk, name)?.ends_with(SPARE) {
+        return leave_empty();
+    }
     match disk.remove(&path(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(_) if is_damaged(disk, name) => leave_empty(),
         removed => removed.and_then(|()| disk.sync_dir(directory_of(name))),
     }
 }
@@ -185,7 +218,7 @@ impl Written {
 
 /// Whether the file of this name is gone, cut or not `as_left`. An open file does not show that. Other errors say nothing.
 pub fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(&dyn File) -> io::Result<bool>) -> bool {
-    match disk.open(&path(name)).and_then(|file| as_left(&*file)) {
+    match open(disk, name).and_then(|file| file.map_or(Ok(false), |file| as_left(&*file))) {
         Ok(as_left) => !as_left,
         Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
     }
@@ -209,14 +242,10 @@ pub fn mend<T: Serialize + DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>, rec
 
 /// Removes every file, and the one of this name only when the others are gone for good.
 pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
-    let remove = |name: &str| disk.remove(&path(name));
-    if remove(RECOVERY_NOTE).is_ok() {
-        disk.sync_dir(directory_of(RECOVERY_NOTE))?;
-    }
-    disk.list(DIRECTORY)?.iter().filter(|name| *name != last).try_for_each(|name| remove(name))?;
-    disk.sync_dir(DIRECTORY)?;
-    remove(last)?;
-    disk.sync_dir(DIRECTORY)
+    _ = remove(disk, RECOVERY_NOTE);
+    let files = disk.list(DIRECTORY)?;
+    let others = files.iter().map(|file| file.trim_end_matches(SPARE)).filter(|name| *name != last);
+    others.chain([last]).try_for_each(|name| remove(disk, name))
 }
 
 fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>) -> Vec<u8> {
@@ -259,7 +288,11 @@ pub fn replace_in_chunks(
     };
     // A draft that is left would keep the disk full for everybody.
     write().inspect_err(|_| _ = disk.remove(&draft))?;
-    disk.rename(&draft, &path(name))?;
+    let place = place(disk, name)?;
+    match disk.rename(&draft, &place) {
+        Err(_) if is_damaged(disk, name) => disk.rename(&draft, &(place + SPARE))?,
+        renamed => renamed?,
+    }
     disk.sync_dir(directory_of(name))?;
     Ok((file, written))
 }
