@@ -98,6 +98,8 @@ pub(crate) struct Reader {
     past_slow_feeders: [SharedReads<EntryId>; 3],
     /// For other peers, by [`Among`].
     marks: [SharedReads<EntryId>; 2],
+    /// Likewise, as a voter. While the voters return, each read that waits asks every one of them.
+    instead: [SharedReads<EntryId>; 2],
     /// For other peers, by whether half of the arbiters will do.
     confirmations: [SharedReads<Snapshot>; 2],
 }
@@ -111,6 +113,7 @@ impl Reader {
             own: from_fn(|_| SharedReads::new(1)),
             past_slow_feeders: from_fn(|_| SharedReads::new(1)),
             marks: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
+            instead: from_fn(|_| SharedReads::new(1)),
             confirmations: from_fn(|_| SharedReads::new(AT_ONCE_FOR_OTHERS)),
         }
     }
@@ -128,7 +131,7 @@ impl Reader {
             Some(shared.read(reader.arbiters.confirm(by)).await)
         });
         self.link.serve(self, |reader, _, ReadInstead(among)| async move {
-            Some(marks::settle(&reader.link, among, None).await)
+            Some(reader.instead[among as usize].read(marks::settle(&reader.link, among, None)).await)
         });
     }
 
