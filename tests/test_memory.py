@@ -21,11 +21,12 @@ def private_mib(peer):
 
 @contextlib.contextmanager
 def within_the_limit(cluster):
-    peaks, over = [0] * len(cluster.peers), threading.Event()
+    alive = [peer for number, peer in enumerate(cluster.peers) if number not in cluster.dead]
+    peaks, over = [0] * len(alive), threading.Event()
 
     def watch():
         while not over.wait(0.005):
-            peaks[:] = map(max, peaks, map(private_mib, cluster.peers))
+            peaks[:] = map(max, peaks, map(private_mib, alive))
 
     with ThreadPoolExecutor(1) as pool:
         watching = pool.submit(watch)

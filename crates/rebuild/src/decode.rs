@@ -24,6 +24,7 @@ const ASK_ALL_BYTES: usize = 256 << 10;
 type Input = (Position, Vec<Symbols>);
 
 /// What to rebuild of some stripes.
+#[derive(Clone)]
 pub(crate) struct Order {
     pub context: Context,
     pub family: Family,

@@ -172,7 +172,7 @@ impl Reader {
     }
 
     /// The other nine slices never came here, but this one serves for as long as its holder is out.
-    fn stash_target(&self, order: &Order, rebuilt: &[Vec<Symbols>]) {
+    pub(crate) fn stash_target(&self, order: &Order, rebuilt: &[Vec<Symbols>]) {
         let lasting = (0..rebuilt.len()).filter(|&at| order.context.lasts(at, &order.wants[at]));
         let items = lasting.flat_map(|at| {
             let key = move |&column| (order.context.scan.stripes[at], order.target, column);

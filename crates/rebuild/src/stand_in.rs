@@ -17,6 +17,8 @@ use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM, 
 const TURN_BYTES: usize = 32 << 20;
 /// One whose replies take less does not wait behind others: it is a dashboard's.
 const SMALL_BYTES: usize = 1 << 20;
+/// With more of long strings on their way to it, a stand-in would have no room for the reply that another is waiting for.
+const MOST_LONG_STRINGS: usize = 48 << 20;
 
 impl Reader {
     /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
@@ -145,18 +147,27 @@ impl Reader {
         // Background work is throttled by its caller, and must not hold a turn while it waits behind queries.
         let long_strings = if errand.purpose == Purpose::Repair { 0 } else { order.bytes_of_long_strings() };
         let bytes = order.bytes_in_flight() + long_strings;
+        let is_too_long = long_strings > MOST_LONG_STRINGS;
         let (turns, due) = (bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE), turns::due(errand.behind));
         let mut turn = None;
         while turn.is_none() && errand.purpose == Purpose::Query && bytes >= SMALL_BYTES {
             tokio::select! {
                 biased;
                 taken = self.turns.take(turns, due) => turn = Some(taken),
-                helper = self.helper_for(&order, errand), if !errand.is_relief => {
+                helper = self.helper_for(&order, errand), if !errand.is_relief && !is_too_long => {
                     if let Some(rebuilt) = self.relieved_by(helper, &order, errand).await {
                         return Ok(rebuilt);
                     }
                 }
             }
+        }
+        // A ring brings a tenth of the bytes, a few MiB at a time.
+        if is_too_long {
+            let rebuilt = self.ring(order.clone(), errand, excepted).await?;
+            if order.context.table.schema.diagonal().families() > 2 {
+                self.stash_target(&order, &rebuilt);
+            }
+            return Ok(rebuilt);
         }
         let room = self.host.memory().room(bytes.min(TURN_BYTES / 2) + long_strings, WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
