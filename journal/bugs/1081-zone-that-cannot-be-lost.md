@@ -8,4 +8,4 @@
 
 **Cost.** Status says no for more zones. A zone with half of the arbiters is still needed, which is bug 206.
 
-**Tests.** `tests/sites/test_zones_that_cannot_be_lost.py`.
+**Tests.** `tests/sites/test_zones_that_cannot_be_lost.py`. The control of its last test at first never got status's yes. Status was right: only 12 machines were outside the zone, too few for appends. The test now has 18, so that only the arbiters decide.

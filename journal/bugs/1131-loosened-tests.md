@@ -20,4 +20,3 @@ A second reader went through every test that version 3 changed. These objections
 | `test_backup_of_an_abandoned_history.py` | Show what is left of 1032 on the golden cluster. It is skipped without version 2's binary |
 | `test_functions_of_the_last_release.py` | Open views that f03f0682 really stored |
 | `test_deletion_floods_the_voters.py` | Be shown to fail on 5a180357 in its present form |
-| The control of `test_a_zone_of_many_small_machines_can_be_lost` | Demand that status says yes. In one run it had not within a minute, for a reason that was not traced, so that is an expected failure |
