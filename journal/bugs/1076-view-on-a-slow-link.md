@@ -6,6 +6,8 @@
 
 **Fix.** The feed bears with an overdue reply while its parts keep coming, and nobody on that peer asks for a copy meanwhile. Waiting without an end would let one slow feeder hold its followers, so the patience is 10 s and doubles with each source that is given up. Pieces, as for a voter's image, would have needed a new message, which a peer without a view cannot know to be active.
 
-**Cost.** For its first seconds the transfer still shares the link with copies that requests ask for.
+A tester then showed that a slow upstream held a sound peer for those 10 s, and two for ever, since each was forgotten while the other was borne with. Four other upstreams now get a second each meanwhile, and those given up are not tried again before the rest.
 
-**Tests.** `tests/partitions/test_restarted_peer_gets_no_view.py`.
+**Cost.** For its first seconds the transfer still shares the link with copies that requests ask for, and for four more with those trials.
+
+**Tests.** `tests/partitions/test_restarted_peer_gets_no_view.py`, and `test_sound_peer_held_by_a_slow_upstream.py` beside it.

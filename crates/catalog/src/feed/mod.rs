@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use consensus::{Backoff, Link};
-use layout::Snapshot;
+use layout::{PARITY, Snapshot};
 use net::PeerId;
 use parking_lot::Mutex;
 use records::{CellId, Update};
@@ -46,6 +46,8 @@ const MORE_QUERIES: Duration = Duration::from_secs(10);
 /// How much longer an overdue reply may take at first, if its parts come with no gap of over [`LONGEST_GAP`].
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const LONGEST_GAP: Duration = Duration::from_secs(3);
+/// A sound upstream sends a whole view sooner, unless the asker's own link is slow.
+const TRIAL: Duration = Duration::from_secs(1);
 
 /// While there is one, the feed does not rest.
 pub struct Following {
@@ -126,7 +128,8 @@ impl Feed {
         let mut patience = FIRST_PATIENCE;
         loop {
             let cell = self.views.cell().await;
-            failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
+            // Two slow upstreams must not take turns.
+            failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL || patience > FIRST_PATIENCE);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
             let Some(upstream) = self.upstreams(confirmed).into_iter().find(untried) else {
                 if self.routes.go_betweens().is_empty() {
@@ -199,8 +202,8 @@ impl Feed {
         let is_fed = self.routes.feeders().contains(&upstream);
         let update = async {
             match is_fed {
-                true => self.link.call(upstream, Follow(pull)).await,
-                false => self.link.call(upstream, pull).await,
+                true => self.link.call(upstream, Follow(pull.clone())).await,
+                false => self.link.call(upstream, pull.clone()).await,
             }
         };
         // Watching for a stall all the time would keep an idle cluster pinging.
@@ -227,20 +230,21 @@ impl Feed {
             }
             tokio::select! {
                 biased;
-                () = self.bear_with(upstream, patience) => {}
-                _ = self.views.reaches(next) => {}
+                update = self.bear_with(upstream, &pull, patience) => update,
+                _ = self.views.reaches(next) => None,
             }
         };
         tokio::select! {
             biased;
             update = update => update,
-            () = given_up => None,
+            update = given_up => update,
         }
     }
 
     /// Waits while a long reply keeps coming, and has nobody ask for a copy, which would share the link. The slowness may be
-    /// the upstream's, so another is tried after `patience`. That doubles, and so some transfer ends.
-    async fn bear_with(&self, upstream: PeerId, patience: &mut Duration) {
+    /// the upstream's, so four others get a short trial each, and it is given up after `patience`. That doubles, and so some
+    /// transfer ends.
+    async fn bear_with(&self, upstream: PeerId, pull: &Pull, patience: &mut Duration) -> Option<Update> {
         let net = &self.link.net;
         let arrives = async {
             while net.is_replying::<Pull>(upstream, LONGEST_GAP)
@@ -251,13 +255,23 @@ impl Feed {
         };
         let alone = async {
             let _turn = self.pulling.lock().await;
+            let others = self
+                .upstreams(Instant::now())
+                .into_iter()
+                .filter(|it| ![upstream, self.link.me()].contains(it));
+            for other in self.link.by_health(others).into_iter().take(PARITY) {
+                if let Some(Some(update)) = net.within(TRIAL, self.link.call(other, pull.clone())).await {
+                    return Some(update);
+                }
+            }
             sleep(*patience).await;
             *patience *= 2;
+            None
         };
         tokio::select! {
             biased;
-            () = arrives => {}
-            () = alone => {}
+            () = arrives => None,
+            update = alone => update,
         }
     }
 }
