@@ -1,11 +1,15 @@
 # 1261. With four of 20 peers half cut off, sound peers refuse appends again and again
 
-**Open.** A tester of durability found it. Each of the four was cut off from 9 of the 16 others. In a third of the runs, some writers got `too_few_peers` for every append until the cut ended.
+**Fixed.** A tester of durability found it. Each of the four was cut off from 9 of the 16 others. In a third of the runs, some writers got `too_few_peers` for every append until the cut ended.
 
-**Cause.** Read, and not confirmed. A delivery never sends a peer two slots. One that first tries a detour whose spares sit in the slots of sound members has no spares left for the silent ones.
+**Cause.** A delivery never sends a peer two slots, so each attempt binds its members. There were three ways to a dead end:
 
-**Fix.** None has been run yet. The one to try: `Delivery::go_round` passes over a troubled group if, with its seats held, `View::detour` would find no way round the peers that are out.
+- A further attempt bound the last spares in a group that had a silent member, known or not.
+- The first attempt went to a detour whose spares sat in the slots of sound members. A new detour was always derived from the home, where those members may have no other slot.
+- For the same reason, a detour that was closed before the commit could not be formed again.
 
-**What is left.** In a small cell with several peers that reach only some of the others, appends can get `too_few_peers`. **Meanwhile.** Send them again to another peer, or stop the peers that are half cut off.
+**Fix.** An attempt that would leave under four spares begins only once all its members have answered since the trouble began. A detour can also be derived from the group of the first attempt (`peer::append::deliver`).
+
+**Cost.** In a small cell such an attempt waits 25 ms more. A stripe of such a detour may not fold into its home.
 
 **Tests.** `tests/partitions/test_half_cut_members.py`.

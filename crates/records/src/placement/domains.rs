@@ -38,7 +38,17 @@ impl View {
         self.shares_domain(group) && self.has_machines_enough()
     }
 
-    pub(super) fn has_machines_enough(&self) -> bool {
+    /// All who share a machine with one of `peers`, if those who are not `out` have machines enough without them.
+    pub fn dispensable_neighbours(&self, peers: &[PeerId], out: impl Fn(PeerId) -> bool) -> Vec<PeerId> {
+        let machines = BTreeSet::from_iter(peers.iter().filter_map(|&peer| self.domain(peer)));
+        let (neighbours, others): (Vec<_>, Vec<_>) =
+            self.peers_of(self.cell).partition(|peer| machines.contains(peer.domain.as_str()));
+        let are_dispensable = span_enough(others.into_iter().filter(|peer| !out(peer.id)));
+        neighbours.into_iter().filter(|_| are_dispensable).map(|peer| peer.id).collect()
+    }
+
+    /// Whether each member of a group is to have a machine of its own.
+    pub fn has_machines_enough(&self) -> bool {
         span_enough(self.staying_in(self.cell))
     }
 

@@ -3,7 +3,7 @@
 //! A slow disk answers pings at once, so only the receipts show it. An append needs all 14, so one such member sets the
 //! wait of every append that goes to its group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::PARITY;
@@ -57,13 +57,23 @@ impl Lags {
         self.0.retain(|&member, _| is_known(member));
     }
 
-    /// At most [`PARITY`]. When more are slow the cause is load, and going round them would add to it. Nor does one lag
+    /// Those of at most [`PARITY`] machines. When more are slow the cause is load, and going round them would add to it. Nor does one lag
     /// that may just be waiting for a core, as the cell's peers do for up to `crowding`.
-    pub fn laggards(&self, now: Instant, crowding: Duration) -> Vec<PeerId> {
+    /// A member without a `machine` counts as one.
+    pub fn laggards<M: Ord>(
+        &self,
+        now: Instant,
+        crowding: Duration,
+        machine: impl Fn(PeerId) -> Option<M>,
+    ) -> Vec<PeerId> {
         let lags = self.0.iter().map(|(&member, calls)| (calls.lag(now), member));
         let mut lags: Vec<_> = lags.filter(|&(lag, _)| lag > HARMLESS / SLOWER).collect();
         lags.sort_unstable_by(|a, b| b.cmp(a));
-        let limit = lags.get(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER) + crowding * TURNS;
+        let mut machines = BTreeSet::new();
+        let is_another =
+            |&&(lag, member): &&_| lag <= HARMLESS || machine(member).is_none_or(|it| machines.insert(it));
+        let limit = lags.iter().filter(is_another).nth(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER)
+            + crowding * TURNS;
         lags.into_iter().take_while(|&(lag, _)| lag > limit).map(|(_, member)| member).collect()
     }
 }
@@ -86,12 +96,12 @@ mod tests {
     fn a_member_lags_while_it_owes_a_receipt_and_for_a_while_after_two_slow_ones() {
         let mut lags = Lags::default();
         let now = round(&mut lags, Instant::now(), 1, 5);
-        assert_eq!(lags.laggards(now, Duration::ZERO), []);
+        assert_eq!(lags.laggards(now, Duration::ZERO, Some), []);
         let now = round(&mut lags, now, 1, 5);
-        assert_eq!(lags.laggards(now, Duration::ZERO), [PeerId(0)]);
+        assert_eq!(lags.laggards(now, Duration::ZERO, Some), [PeerId(0)]);
         lags.called(PeerId(7), now + MEMORY);
-        assert_eq!(lags.laggards(now + MEMORY + HARMLESS, Duration::ZERO), []);
-        assert_eq!(lags.laggards(now + MEMORY + HARMLESS * 2, Duration::ZERO), [PeerId(7)]);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS, Duration::ZERO, Some), []);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS * 2, Duration::ZERO, Some), [PeerId(7)]);
     }
 
     #[test]
@@ -99,7 +109,17 @@ mod tests {
         let mut lags = Lags::default();
         let now = round(&mut lags, Instant::now(), 1, 5);
         let now = round(&mut lags, now, 1, 5);
-        assert_eq!([10, 20].map(|ms| lags.laggards(now, Duration::from_millis(ms)).len()), [1, 0]);
+        assert_eq!([10, 20].map(|ms| lags.laggards(now, Duration::from_millis(ms), Some).len()), [1, 0]);
+    }
+
+    #[test]
+    fn all_peers_of_four_machines_can_lag() {
+        for (slow, expected) in [(8, 8), (9, 0)] {
+            let mut lags = Lags::default();
+            let now = round(&mut lags, Instant::now(), slow, 5);
+            let now = round(&mut lags, now, slow, 5);
+            assert_eq!(lags.laggards(now, Duration::ZERO, |peer| Some(peer.0 / 2)).len(), expected);
+        }
     }
 
     #[test]
@@ -108,7 +128,7 @@ mod tests {
             let mut lags = Lags::default();
             let now = round(&mut lags, Instant::now(), slow, usual);
             let now = round(&mut lags, now, slow, usual);
-            assert_eq!(lags.laggards(now, Duration::ZERO).len(), expected);
+            assert_eq!(lags.laggards(now, Duration::ZERO, Some).len(), expected);
         }
     }
 }

@@ -21,7 +21,7 @@ use catalog::{Command, Condition, Group, Members, View, seats};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{AppendId, DATA, GroupId, Slot, SlotSet, Snapshot, TableId, WIDTH};
+use layout::{AppendId, DATA, GroupId, PARITY, Slot, SlotSet, Snapshot, TableId, WIDTH};
 use net::PeerId;
 use store::{Parcel, Staged};
 use tokio::sync::mpsc;
@@ -210,6 +210,14 @@ impl<'a> Delivery<'a> {
 
     /// Why it has given up.
     pub(super) fn into_refusal(self) -> Error {
+        let view = self.peer.0.catalog.view();
+        tracing::debug!(
+            took = ?self.started.elapsed(),
+            out = ?self.out(&view),
+            failed = ?self.failed,
+            attempts = ?Vec::from_iter(self.attempts.iter().map(|it| (it.members, it.synced.len()))),
+            "an append found no group"
+        );
         if self.was_crowded_out() {
             Error::Overloaded
         } else if self.met_full_disk {
@@ -234,12 +242,16 @@ impl<'a> Delivery<'a> {
 
     /// Starts another attempt, or asks for a detour, unless an attempt is going well.
     fn reconsider(&mut self) {
-        let mut overdue = self.peer.0.writer.sender.laggards();
+        let view = self.peer.0.catalog.view();
+        let mut overdue = self.peer.0.writer.sender.laggards(&view);
         overdue.extend(&self.held_up);
         if self.is_going_well(&overdue) || self.attempts.len() >= MOST_ATTEMPTS {
             return;
         }
-        let view = self.peer.0.catalog.view();
+        // Finding each of a slow machine's peers slow in turn would use up the attempts, and the spares.
+        if !self.attempts.is_empty() && !overdue.is_empty() {
+            overdue.extend(view.dispensable_neighbours(&overdue, |peer| self.is_out(&view, peer)));
+        }
         let parts = &self.peer.0;
         let (draw, is_new) = parts.writer.draws.get(&view, &parts.config.settings, &parts.host);
         let Draw { loads, lot, .. } = &*draw;
@@ -267,9 +279,27 @@ impl<'a> Delivery<'a> {
                 tokio::spawn(async move { peer.propose_all(vec![detour]).await });
             }
         }
-        if !self.scout(group, &doubted) {
-            self.start(group, &view);
+        self.start_once_scouted(group, &view, &doubted);
+    }
+
+    fn start_once_scouted(&mut self, group: &Group, view: &View, doubted: &[PeerId]) {
+        let must_wait = match self.binds_last_spares(view, group) {
+            true => self.scout(group, &group.members, self.untroubled, Duration::ZERO),
+            false => self.scout(group, doubted, self.started, LATELY),
+        };
+        if !must_wait {
+            self.start(group, view);
         }
+    }
+
+    /// Whether a further attempt would leave too few peers without a slot to go round four more. It may be the last
+    /// that can be made, so all of its members must have answered since the trouble began.
+    fn binds_last_spares(&self, view: &View, group: &Group) -> bool {
+        let is_free = |peer: &PeerId| self.held.iter().all(|(holder, _)| holder != peer);
+        let spares = view.peers_of(view.cell()).map(|peer| peer.id);
+        let mut spares =
+            spares.filter(|it| is_free(it) && !group.members.contains(it) && !self.is_out(view, *it));
+        !self.held.is_empty() && group.members.iter().any(is_free) && spares.nth(PARITY - 1).is_none()
     }
 
     /// Only trouble counts of which the catalog has not heard.
@@ -282,10 +312,10 @@ impl<'a> Delivery<'a> {
         Neighbours::of(&silent.chain(told).collect(), cell)
     }
 
-    /// Pings the group's `doubted` members, unless they have been heard of lately. Says whether to wait for that.
-    fn scout(&mut self, group: &Group, doubted: &[PeerId]) -> bool {
-        let (net, began) = (&self.peer.0.net, self.started.into_std());
-        let is_unheard = |peer| net.estimate(peer).heard.is_none_or(|heard| heard + LATELY < began);
+    /// Pings the group's `doubted` members, unless they have been heard of `since`, less a `margin`. Says whether to wait for that.
+    fn scout(&mut self, group: &Group, doubted: &[PeerId], since: Instant, margin: Duration) -> bool {
+        let (net, since) = (&self.peer.0.net, since.into_std());
+        let is_unheard = |peer| net.estimate(peer).heard.is_none_or(|heard| heard + margin < since);
         let unheard =
             Vec::from_iter(group.members.into_iter().filter(|&it| doubted.contains(&it) && is_unheard(it)));
         if unheard.is_empty() || self.started.elapsed() > WITHOUT_HOPE {
@@ -324,15 +354,18 @@ impl<'a> Delivery<'a> {
         if !(is_certain || is_outage) || detour.is_none() {
             // The home comes last even so, since the catalog may think a member gone that is back.
             let whole = view.writable(&self.failed, &self.held).filter(|group| group.home() == home.id);
+            let out_of =
+                |group: &Group| group.members.iter().filter(|&&peer| self.is_out(view, peer)).count();
             let mut groups: Vec<_> = whole
                 .chain([home])
                 .filter(|it| it.fits(&self.failed, &self.held) && !view.is_fragile(it))
+                .filter(|it| out_of(it) == 0 || !self.binds_last_spares(view, it))
                 .collect();
-            groups.sort_by_key(|group| group.members.iter().filter(|&&peer| self.is_out(view, peer)).count());
+            groups.sort_by_key(|group| out_of(group));
             if let Some(group) =
                 groups.first().filter(|group| self.may_try(view, group)).map(|&it| it.clone())
             {
-                self.start(&group, view);
+                self.start_once_scouted(&group, view, &[]);
             }
         }
         let now = Instant::now();
@@ -345,13 +378,15 @@ impl<'a> Delivery<'a> {
 
     /// One that leaves out the overdue too, if there are the peers for it.
     fn detour(&self, view: &View, home: &Group, overdue: &[PeerId]) -> Option<Command> {
-        let cell = view.peers_of(view.cell()).map(|peer| peer.id);
-        let out: Vec<_> = cell.filter(|&peer| self.is_out(view, peer)).collect();
-        let mut choices =
-            [[&out, overdue].concat(), out].into_iter().filter(|without| !home.fits(without, &self.held));
-        choices.find_map(|without| {
-            let exists = view.writable(&without, &self.held).any(|group| group.home() == home.id);
-            view.detour(home, &without, &self.held).filter(|_| !exists)
+        let out = self.out(view);
+        // If the first attempt has bound the spares, the members of the home whose places they took must stand in.
+        let tried = self.attempts.first().map(|first| Group { members: first.members, ..home.clone() });
+        let tried = tried.filter(|tried| tried.members != home.members);
+        let all = [&out, overdue].concat();
+        let choices = [(home, &all), (home, &out)].into_iter().chain(tried.iter().map(|tried| (tried, &out)));
+        choices.filter(|(_, without)| !home.fits(without, &self.held)).find_map(|(like, without)| {
+            let exists = view.writable(without, &self.held).any(|group| group.home() == home.id);
+            view.detour(like, without, &self.held).filter(|_| !exists)
         })
     }
 
@@ -362,6 +397,10 @@ impl<'a> Delivery<'a> {
 
     fn is_silent(&self, peer: PeerId) -> bool {
         self.peer.0.net.health(peer).is_silent()
+    }
+
+    fn out(&self, view: &View) -> Vec<PeerId> {
+        view.peers_of(view.cell()).map(|peer| peer.id).filter(|&peer| self.is_out(view, peer)).collect()
     }
 
     fn is_out(&self, view: &View, peer: PeerId) -> bool {
@@ -380,7 +419,7 @@ impl<'a> Delivery<'a> {
         });
         let may_post = self.may_post
             && attempt < MOST_BY_POST
-            && parts.writer.post.is_prompt(group, &parts.writer.sender.laggards())
+            && parts.writer.post.is_prompt(group, &parts.writer.sender.laggards(view))
             && !group.members.iter().any(|member| self.held_up.contains(member));
         let mail = may_post.then(|| parts.writer.post.mail(group.members, &pieces, &parts.host)).flatten();
         self.may_post = mail.is_some();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catalog::{Group, Members, seats};
+use catalog::{Group, Members, View, seats};
 use flow::Batching;
 use host::Host;
 use layout::{Slot, SlotSet, WIDTH};
@@ -209,9 +209,9 @@ impl Post {
     }
 
     /// The postman hears from the members all the time, so it knows of trouble before any writer could.
-    async fn carry(&self, writer: PeerId, Mail { members, letters }: Mail) -> Carried {
+    async fn carry(&self, view: &View, writer: PeerId, Mail { members, letters }: Mail) -> Carried {
         let held_up = |synced: SlotSet| -> SlotSet {
-            let laggards = self.sender.laggards();
+            let laggards = self.sender.laggards(view);
             let is_held_up = |member| laggards.contains(&member) || self.net.health(member).is_silent();
             let awaited = seats(&members).filter(|&(_, slot)| !synced.contains(slot));
             awaited.filter(|&(member, _)| is_held_up(member)).map(|(_, slot)| slot).collect()
@@ -256,7 +256,7 @@ impl Peer {
         let peer = self.clone();
         self.0.net.serve(move |writer, mail: Mail| {
             let peer = peer.clone();
-            async move { peer.0.writer.post.carry(writer, mail).await }
+            async move { peer.0.writer.post.carry(&peer.0.catalog.view(), writer, mail).await }
         });
         let peer = self.clone();
         self.0.net.serve(move |_, Deliver(letters)| {

@@ -1,9 +1,11 @@
 //! Pieces on their way to members, in batches.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::View;
 use flow::Batching;
 use layout::{Slot, SlotSet};
 use net::{Net, NetError, PeerId};
@@ -135,9 +137,10 @@ impl<C: Cargo> Sender<C> {
         self.lags.lock().keep_only(is_known);
     }
 
-    pub(super) fn laggards(&self) -> Vec<PeerId> {
+    pub(super) fn laggards(&self, view: &View) -> Vec<PeerId> {
         let crowding = self.net.usual().lag;
-        self.lags.lock().laggards(Instant::now(), crowding)
+        let has_enough = LazyCell::new(|| view.has_machines_enough());
+        self.lags.lock().laggards(Instant::now(), crowding, |peer| view.domain(peer).filter(|_| *has_enough))
     }
 }
 
