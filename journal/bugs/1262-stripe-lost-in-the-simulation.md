@@ -1,11 +1,16 @@
 # 1262. The simulation lost a stripe to four destroyed disks
 
-**Open.** The simulation found it at commit 9d2af418, as `simulate 364`. One peer of 16 was destroyed, and four more once the repair had seemed done. A stripe then had nine fragments.
+**Fixed.** The simulation found it at commit 9d2af418, as `simulate 364`. One peer of 16 was destroyed. Once all was repaired, four more were, and the power failed. A stripe then had nine fragments.
 
-**Cause.** Not shown. Repairs had failed with "this peer may not see those columns of that slice", which suggests that a peer's slot was in doubt after the last resort of [bug 73](73-spares-used-up.md).
+**Cause.** A restarted voter's view passes through old states while it replays its log, and upkeep acts on any view. That was harmless while a peer only ever had one slot of a stripe.
+After the last resort of [bug 73](73-spares-used-up.md), an old view gave a peer its former slot. It rebuilt that, and published it over the fragment of its present slot, which was one of the last ten.
+The failed repairs in the log, with "this peer may not see those columns of that slice", were the same chore, where the view had caught up in time.
 
-**Fix.** That last resort was taken out. Any such change gives a seed another course, so a pass since then proves nothing. The cause must be traced at that commit.
+**Fix.** The store replaces no fragment by one of another slot, unless it is told which slot may go. Only the latest view may tell it (`peer::upkeep::misplaced`).
+The reverse could lose rows too: after a `recover`, members may hold each other's slots, and each would have overwritten the only copy of another's. They now hand those over.
 
-**What is left.** A simulated stripe was once lost to four destroyed disks. The likely cause has been removed, but was not proved. **Meanwhile.** None.
+Taking the last resort out, as was done at first, removed the trigger and left the store unguarded.
 
-**Tests.** None fails at this commit.
+**Cost.** Such a repair needs a read of the voters. A member that crashes while it exchanges two fragments loses one.
+
+**Tests.** `a_view_in_which_a_peer_had_another_slot_replaces_no_fragment`, and `test_members_that_hold_each_others_slots_exchange_them`.

@@ -93,6 +93,8 @@ struct Parts {
     forgotten_slots: parking_lot::Mutex<BTreeMap<StripeId, Slot>>,
     /// The stripes that are gone or handed over, of which it only waits to delete what it has.
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
+    /// Those that are not to linger for queries, since repair needs this peer for another slot.
+    unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     metrics: metrics::Metrics,
 }
 
@@ -154,6 +156,7 @@ impl Peer {
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
+            unwanted_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.guard_catalog();

@@ -4,11 +4,11 @@
 //! stripes, and evicting the oldest for the newest would then keep nothing until its next use. So a
 //! full cache gives up only entries that have been idle for a while, and otherwise admits nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use layout::{ColumnId, Position, StripeName, Symbols};
+use layout::{ColumnId, Digest, Position, StripeId, StripeName, Symbols};
 use pack::Selection;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
@@ -22,6 +22,13 @@ const IDLE: Duration = Duration::from_secs(10);
 const EXPIRY: Duration = Duration::from_secs(60);
 
 pub(crate) type Key = (StripeName, Position, ColumnId);
+
+/// The entries of one stripe, in any version.
+pub(crate) fn of_stripe<T>(map: &BTreeMap<Key, T>, id: StripeId) -> impl Iterator<Item = (&Key, &T)> {
+    let first = (StripeName { id, appends: 0, digest: Digest(0) }, Position(0), ColumnId(0));
+    map.range(first..).take_while(move |(key, _)| key.0.id == id)
+}
+
 type Flight = AsyncMutex<Option<Rebuilt>>;
 
 #[derive(Clone)]
@@ -77,6 +84,14 @@ impl Cache {
         let mut entries = self.0.lock();
         let (rebuilt, used) = entries.kept.get_mut(key)?;
         rebuilt.covering(rows).inspect(|_| *used = Instant::now())
+    }
+
+    pub fn erase(&self, stripes: &BTreeSet<StripeId>) {
+        let mut entries = self.0.lock();
+        let keys = stripes.iter().flat_map(|&id| of_stripe(&entries.kept, id)).map(|(key, _)| *key);
+        for key in Vec::from_iter(keys) {
+            entries.bytes -= entries.kept.remove(&key).map_or(0, |(old, _)| old.cost());
+        }
     }
 
     /// Waits for whoever is rebuilding the column. Take claims in order of key, or two may deadlock.

@@ -30,6 +30,7 @@ mod stash;
 mod summaries;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -179,6 +180,12 @@ impl Reader {
         let keys = scan.stripes.iter().map(|&name| (name, slice.position(), column));
         let kept = keys.filter(|key| self.stash.find(key).is_some() || self.cache.get(key, None).is_some());
         2 * kept.count() > scan.stripes.len()
+    }
+
+    /// Erases the values that this peer has kept of these stripes as a stand-in.
+    pub async fn erase(&self, stripes: BTreeSet<StripeId>) {
+        self.cache.erase(&stripes);
+        self.stash.clone().erase(stripes).await;
     }
 
     /// Forgets what holders have told of their values.

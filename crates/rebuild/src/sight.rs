@@ -1,7 +1,7 @@
 //! Who may be sent what (invariant 1).
 //!
 //! A peer that has ever been given a slot of a stripe is judged by that slot, also once the stripe
-//! has moved on. Any other peer is blind to one family of the table, which its id fixes.
+//! has moved on, until it has vacated the slot. Any other peer is blind to one family of the table, which its id fixes.
 
 use layout::{Digest, FamilySet, Slice, Slot, StripeName, Table, TableId};
 use net::PeerId;
@@ -31,12 +31,12 @@ fn outsiders_blind_family(table: TableId, peer: PeerId, families: u64) -> u64 {
 impl Context {
     /// The slot of a stripe that `peer` has, had, or is about to get.
     fn seat(&self, name: &StripeName, peer: PeerId) -> Option<Slot> {
-        self.scan.slot_of(peer).or_else(|| {
-            let stripe = self.view.stripe(name.id)?;
-            let groups = [stripe.group].into_iter().chain(stripe.moving_to);
-            let present = groups.filter_map(|group| self.view.group(group)?.slot_of(peer));
-            present.chain(stripe.past.iter().filter(|past| past.0 == peer).map(|past| past.1)).next()
-        })
+        let named = self.scan.slot_of(peer);
+        let Some(stripe) = self.view.stripe(name.id) else { return named };
+        // An old scan may name a slot that the peer has vacated since.
+        let mut groups = [stripe.group].into_iter().chain(stripe.moving_to);
+        let present = groups.find_map(|group| self.view.group(group)?.slot_of(peer));
+        present.or(named).or_else(|| stripe.past.iter().find(|past| past.0 == peer).map(|past| past.1))
     }
 
     /// Refuses unless `allowed` holds for the peer's seat in every stripe.

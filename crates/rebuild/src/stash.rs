@@ -7,21 +7,21 @@
 //! a key that dies with the process: a stolen disk shows no more than its fragments do, and a rotten or stale one is
 //! noticed. Nothing here is needed (invariant 7), so nothing is synced, and nobody waits for a write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use host::Host;
-use layout::{Part, Symbols};
+use layout::{Part, StripeId, Symbols};
 use pack::Packed;
 use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::cache::Key;
+use crate::cache::{Key, of_stripe};
 
 const DIR: &str = "stash";
 /// What comes while this much waits to be written is not kept.
@@ -160,6 +160,17 @@ impl Stash {
         });
     }
 
+    /// Removes each file that has anything of these stripes.
+    pub async fn erase(self: Arc<Self>, stripes: BTreeSet<StripeId>) {
+        let files = {
+            let places = &self.index.lock().places;
+            BTreeSet::from_iter(stripes.iter().flat_map(|&id| of_stripe(places, id)).map(|(_, it)| it.file))
+        };
+        if !files.is_empty() {
+            self.host.clone().blocking(move || self.remove(|number, _| files.contains(&number))).await;
+        }
+    }
+
     async fn lull(&self) {
         let mut offered = self.offered.subscribe();
         while self.queue.available_permits() > QUEUE_BYTES / 4 {
@@ -236,7 +247,7 @@ impl Stash {
 
 #[cfg(test)]
 mod tests {
-    use layout::{ColumnId, Digest, Position, StripeId, StripeName};
+    use layout::{ColumnId, Digest, Position, StripeName};
 
     use super::*;
 
@@ -274,6 +285,18 @@ mod tests {
 
         drop(Stash::start(Host::real(dir.path()), 1 << 20).writer.lock().await);
         assert_eq!(stash.host.disk().list(DIR).unwrap(), [""; 0]);
+    }
+
+    #[tokio::test]
+    async fn an_erased_stripe_leaves_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let stash = Stash::start(Host::real(dir.path()), 1 << 20);
+        for stripe in 0..3 {
+            put(&stash, stripe).await;
+        }
+        stash.clone().erase([StripeId(1)].into()).await;
+        assert_eq!([0, 1, 2].map(|stripe| get(&stash, stripe).is_some()), [true, false, true]);
+        assert_eq!(stash.host.disk().list(DIR).unwrap(), ["1", "3"]);
     }
 
     #[tokio::test(start_paused = true)]

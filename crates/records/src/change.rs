@@ -102,6 +102,8 @@ pub enum CellChange {
     TailDropped(StripeId),
     /// These stripes stay. None of them is folded.
     TableDroppedBut(TableId, Vec<StripeId>),
+    /// The peer no longer counts as having held a slot.
+    Vacated(StripeId, PeerId),
 }
 
 impl Change {
@@ -194,6 +196,9 @@ impl Holdings {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
+            CellChange::Vacated(stripe, peer) => {
+                self.unfolded(stripe).update(stripe, |it| it.past.retain(|&(holder, _)| holder != peer));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })

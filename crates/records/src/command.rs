@@ -279,6 +279,13 @@ pub enum Command {
         draft: TableId,
         rows: Option<u64>,
     },
+    /// `peer` has erased all that it had of the stripe, and may be given any slot of it. It needs version 3.
+    Vacate {
+        stripe: StripeId,
+        peer: PeerId,
+        /// The stripe's count of moves, from before the peer was asked.
+        moves: u32,
+    },
 }
 
 /// A change whose request does not say when it was sent.

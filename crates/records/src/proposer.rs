@@ -68,6 +68,7 @@ impl Command {
             | Command::RaiseFloor { .. }
             | Command::Holds { .. }
             | Command::HasHeld { .. }
+            | Command::Vacate { .. }
             | Command::FormGroup { .. }
             | Command::CloseGroup { .. }
             | Command::Move { .. }

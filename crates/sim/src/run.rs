@@ -166,8 +166,8 @@ impl World {
         self.await_salvage().await
     }
 
-    /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
-    /// anyone a second slot, and as many newcomers must do for the remainder. That they are needed is bug 73.
+    /// In some runs of one cell, peers are lost for good. The rest must repair all that they
+    /// can, and as many newcomers must do for the remainder.
     /// Returns the lost ones.
     async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<Vec<PeerId>, String> {
         if self.peers().count() >= 2 * WIDTH || !self.dice.one_in(3) {

@@ -189,6 +189,11 @@ impl Index {
         self.unsealed.iter().map(|id| (*id, &self.stripes[id]))
     }
 
+    pub fn slot_of(&self, stripe: StripeId) -> Option<Slot> {
+        let held = self.stripes.get(&stripe)?;
+        held.sealed().map(|sealed| sealed.slot).or(held.pieces().map(|open| open.slot))
+    }
+
     pub fn note_deaths(&mut self) {
         self.untidy = true;
         self.deaths += 1;

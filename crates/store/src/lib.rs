@@ -172,6 +172,8 @@ pub struct Store(Arc<Shared>);
 struct Shared {
     host: Host,
     publishing: Mutex<()>,
+    /// The list that takes the next disowned piece.
+    disowned: Mutex<Option<Spent>>,
     log: Mutex<Log>,
     queue: Mutex<Queue>,
     index: Mutex<Index>,
@@ -198,6 +200,7 @@ impl Store {
                     caches: Caches::new(&host),
                     host,
                     publishing: Mutex::default(),
+                    disowned: Mutex::default(),
                     log: Mutex::new(log),
                     queue,
                     index: Mutex::new(index),
@@ -342,6 +345,11 @@ impl Store {
             Some(Held::Sealed(sealed)) => sealed.name.appends,
             held => held.and_then(Held::pieces).map_or(0, |open| open.name().appends),
         }
+    }
+
+    /// That of the stripe's sound file, or of its pieces.
+    pub fn slot_of(&self, stripe: StripeId) -> Option<Slot> {
+        self.0.index.lock().slot_of(stripe)
     }
 
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use host::{Disk, Priority};
-use layout::{StripeId, StripeName};
+use layout::{Slot, StripeId, StripeName};
 use pack::Packed;
 
 use crate::envelope::Unreadable;
@@ -100,6 +100,7 @@ impl Store {
     /// Turns the pieces of a closed stripe, named whole, into a sealed file. It may be repeated.
     pub async fn seal(&self, name: &StripeName) -> Result<(), StoreError> {
         let fragment = self.fragment(name)?;
+        let slot = fragment.slot();
         if self.is_sealed(name.id) {
             return Ok(());
         }
@@ -113,7 +114,7 @@ impl Store {
         };
         // Not in the background: until it is done, the stripe costs log space, memory and catalog state.
         let bytes = self.0.host.compute(Priority::Normal, encode).await?;
-        self.publish(*name, bytes, Purpose::Upkeep).await
+        self.publish(*name, [slot; 2], bytes, Purpose::Upkeep).await
     }
 
     /// Whether a fragment is worth fetching. One that the peer should have already may go into the reserve, as the
@@ -127,9 +128,14 @@ impl Store {
         .await
     }
 
-    /// Publishes a copied or rebuilt fragment in place of whatever is here of its stripe.
-    pub async fn install(&self, mut whole: Whole) -> Result<(), StoreError> {
-        let name = whole.manifest.name;
+    /// Publishes a copied or rebuilt fragment in place of whatever is here of its stripe, unless that is of another slot.
+    pub async fn install(&self, whole: Whole) -> Result<(), StoreError> {
+        self.install_over(whole, None).await
+    }
+
+    /// Like [`Store::install`], and it also replaces a fragment of the `other` slot.
+    pub async fn install_over(&self, mut whole: Whole, other: Option<Slot>) -> Result<(), StoreError> {
+        let (name, replaces) = (whole.manifest.name, [whole.slot, other.unwrap_or(whole.slot)]);
         let encode = move || {
             whole.is_authentic().then(|| {
                 // Rebuilt lanes were packed for speed.
@@ -141,13 +147,22 @@ impl Store {
             })
         };
         let bytes = self.0.host.compute(Priority::Repair, encode).await.ok_or(StoreError::WrongDigest)?;
-        self.publish(name, bytes, Purpose::Repair).await
+        self.publish(name, replaces, bytes, Purpose::Repair).await
     }
 
-    async fn publish(&self, name: StripeName, bytes: Vec<u8>, purpose: Purpose) -> Result<(), StoreError> {
+    async fn publish(
+        &self,
+        name: StripeName,
+        replaces: [Slot; 2],
+        bytes: Vec<u8>,
+        purpose: Purpose,
+    ) -> Result<(), StoreError> {
         let StripeName { id: stripe, appends, .. } = name;
-        self.check(move |shared| {
+        let publish = self.check(move |shared| {
             let _alone = shared.publishing.lock();
+            if shared.index.lock().slot_of(stripe).is_some_and(|held| !replaces.contains(&held)) {
+                return Ok(false);
+            }
             let disk = &**shared.host.disk();
             let (name, other) = match disk.open(&FileName::Usual.path(stripe)).map_err(FragmentError::from) {
                 Err(FragmentError::Unreadable) => (FileName::Spare, FileName::Usual),
@@ -172,16 +187,16 @@ impl Store {
             let generation = shared.index.lock().next_generation();
             shared.set(stripe, Some(Held::Sealed(Arc::new(file.describe(generation, name)))));
             _ = disk.remove(&other.path(stripe));
-            Ok(())
-        })
-        .await
+            Ok(true)
+        });
+        if publish.await? { Ok(()) } else { Err(FragmentError::Stale.into()) }
     }
 
     /// Uses the disk, which is in trouble if that fails.
-    async fn check(
+    async fn check<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Shared) -> Result<(), StoreError> + Send + 'static,
-    ) -> Result<(), StoreError> {
+        work: impl FnOnce(&Shared) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
         let shared = self.0.clone();
         self.0
             .host

@@ -16,6 +16,8 @@ use crate::segment::Segment;
 use crate::{BatchId, Shared, Store};
 
 pub(crate) const SPENT: Notes<Spent> = Notes { dir: "spent", kind: Kind::first("spent", 1) };
+/// So many disowned pieces share a list, which then fills a block. A segment may have tens of thousands.
+const MOST_DISOWNED: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spent {
@@ -49,11 +51,17 @@ impl Store {
     pub async fn note_disowned(&self, append: AppendId) -> bool {
         let Some(record) = self.0.index.lock().loose(append).cloned() else { return false };
         let segments = record.places().iter().map(|place| place.segment.number).collect();
-        let appends = vec![(Entry { append, snapshot: Snapshot(0) }, None)];
-        let (shared, spent) = (self.0.clone(), Spent { stripe: StripeId(0), appends, segments });
+        let shared = self.0.clone();
         let write = move || {
             let _alone = shared.publishing.lock();
-            SPENT.write(&**shared.host.disk(), &format!("disowned-{}", append.0), &spent).is_ok()
+            let last = shared.disowned.lock().take();
+            let last = last.filter(|list| list.segments == segments && list.appends.len() < MOST_DISOWNED);
+            let mut list = last.unwrap_or(Spent { stripe: StripeId(0), appends: Vec::new(), segments });
+            list.appends.push((Entry { append, snapshot: Snapshot(0) }, None));
+            let name = format!("disowned-{}", list.appends[0].0.append.0);
+            let is_written = SPENT.write(&**shared.host.disk(), &name, &list).is_ok();
+            *shared.disowned.lock() = is_written.then_some(list);
+            is_written
         };
         self.0.host.blocking(write).await
     }

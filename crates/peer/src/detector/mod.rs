@@ -250,6 +250,8 @@ impl Peer {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };
             decided = self.propose_all(vec![command]).await;
         }
-        decided && self.propose_all(plan::moves(&view(), &leaving)).await
+        decided
+            && self.propose_all(plan::moves(&view(), &leaving)).await
+            && self.propose_all(self.vacate_slots(&view(), &leaving).await).await
     }
 }

@@ -215,7 +215,11 @@ impl Peer {
         for cohort in view.cohorts() {
             let count = cohort.tally.stripes;
             stripes.total += count;
-            stripes.stranded += usize::from(view.is_stranded(&cohort.sample(), &leaving)) * count;
+            let sample = cohort.sample();
+            if view.is_stranded(&sample, &leaving) && view.last_resort(&sample, &leaving, |_| true).is_none()
+            {
+                stripes.stranded += count;
+            }
             stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }

@@ -18,17 +18,17 @@ use tokio::time::timeout;
 use super::perform::ChoreError;
 use crate::Peer;
 
-const LONGEST_HAND_OVER: Duration = Duration::from_secs(60);
+pub(super) const LONGEST_HAND_OVER: Duration = Duration::from_secs(60);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 const LONGEST_COUNT: Duration = Duration::from_secs(6);
 
 /// Asks a member whether it holds its fragment. If `whole` comes with it, a member that does not takes that.
 #[derive(Serialize, Deserialize)]
-struct Offer {
-    stripe: StripeId,
-    slot: Slot,
-    snapshot: Snapshot,
-    whole: Option<Whole>,
+pub(super) struct Offer {
+    pub stripe: StripeId,
+    pub slot: Slot,
+    pub snapshot: Snapshot,
+    pub whole: Option<Whole>,
 }
 
 impl Request for Offer {
@@ -89,7 +89,7 @@ impl Peer {
             let is_replacement = self.slot_in(&view, stripe.group).is_some();
             self.0.store.check_room_to_install(is_replacement).await.ok()?;
             let _arrival = self.make_way_for_fragment(offer.slot, is_replacement).await.ok()?;
-            self.0.store.install(whole).await.ok()?;
+            self.take_over(&view, stripe, whole).await?;
             self.0.metrics.fragments_repaired.inc();
         }
         Some(self.holds(stripe, offer.slot))
@@ -150,7 +150,7 @@ impl Peer {
 }
 
 /// Who has the slot in the stripe's group, and in the one that it is moving to.
-fn members_in(view: &View, stripe: &Stripe, slot: Slot) -> impl Iterator<Item = PeerId> {
+pub(super) fn members_in(view: &View, stripe: &Stripe, slot: Slot) -> impl Iterator<Item = PeerId> {
     let groups = [stripe.group].into_iter().chain(stripe.moving_to).filter_map(|group| view.group(group));
     groups.map(move |group| group.members[usize::from(slot.0)])
 }

@@ -95,6 +95,7 @@ impl Member {
                     tick = self.peer.0.host.next_tick();
                     self.follow();
                     self.review_newcomers();
+                    self.end_lingering();
                     self.peer.0.net.set_refilling(self.is_refilling());
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
@@ -223,6 +224,16 @@ impl Member {
             let (due, to_hand_over) = (Instant::now(), chore == Chore::Discard && is_listed);
             self.tasks
                 .insert(id, Task { chore, due, retry: FIRST_RETRY, running: false, to_hand_over, is_listed });
+        }
+    }
+
+    fn end_lingering(&mut self) {
+        let unwanted = std::mem::take(&mut *self.peer.0.unwanted_stripes.lock());
+        for id in unwanted {
+            if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.chore == Chore::Discard) {
+                self.peer.0.store.was_read(id);
+                task.due = Instant::now();
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod chore;
 mod hand_over;
 mod intake;
 mod member;
+mod misplaced;
 #[cfg(test)]
 mod model;
 mod perform;
@@ -15,6 +16,7 @@ mod staged;
 mod strays;
 #[cfg(test)]
 mod tests;
+mod vacate;
 
 use std::time::Duration;
 
@@ -30,6 +32,7 @@ const IDLE: Duration = Duration::from_secs(20);
 impl Peer {
     pub(crate) fn start_upkeep(&self) {
         self.serve_offers();
+        self.serve_erasures();
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().return_strays()));
         tokio::spawn(vital(self.clone().scrub()));

@@ -30,6 +30,8 @@ pub(super) enum ChoreError {
     Stuck(#[from] Elapsed),
     #[error("the slot's member is not known to hold the fragment")]
     NotHandedOver,
+    #[error("the peer holds another slot, and the latest view does not have it take this one")]
+    OtherSlot,
 }
 
 /// Whether every fragment must have just the stripe's appends, since a fold will keep too little of its name to tell a part by.
@@ -55,7 +57,7 @@ impl Peer {
     }
 
     /// A peer that is in both the stripe's group and the one that it is moving to has the same slot in each.
-    fn slot_for(&self, view: &View, stripe: &Stripe) -> Option<Slot> {
+    pub(super) fn slot_for(&self, view: &View, stripe: &Stripe) -> Option<Slot> {
         stripe.moving_to.into_iter().chain([stripe.group]).find_map(|group| self.slot_in(view, group))
     }
 
@@ -154,6 +156,11 @@ impl Peer {
     async fn acquire(&self, view: &View, stripe: &Stripe) -> Result<(), ChoreError> {
         let slot = self.slot_for(view, stripe).expect("only a member acquires");
         self.0.store.read_again(stripe.id).await;
+        let misplaced = self.misplaced_slot(stripe.id, slot).await?;
+        if misplaced.is_some() {
+            // If that fails, a rebuild still shows that the stripe can do without it.
+            _ = self.hand_over(view, stripe.id).await;
+        }
         if self.chore(view, stripe.id) != Some(Chore::Acquire) {
             return Ok(());
         }
@@ -171,6 +178,9 @@ impl Peer {
             Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() }
         };
         let scan = scan_of(stripe.group);
+        if !is_replacement {
+            self.0.reader.erase([stripe.id].into()).await;
+        }
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         // There may be ten only with the fragments that have arrived, and the move waits for this one.
@@ -181,7 +191,7 @@ impl Peer {
         };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
-        self.0.store.install(whole).await?;
+        self.0.store.install_over(whole, misplaced).await?;
         drop(arrival);
         self.0.definitions.want_at(stripe.table, (view.snapshot(), self.id()));
         self.0.metrics.fragments_repaired.inc();

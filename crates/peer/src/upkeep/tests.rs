@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Target, View};
+use layout::Slot;
 
 use super::chore::Chore;
 use super::member::Member;
@@ -29,6 +30,27 @@ async fn a_view_that_is_older_than_a_stripe_discards_no_fragment_of_it() {
     outsider.0.store.install(whole).await.unwrap();
     outsider.clone().perform(old, stripe.id, Chore::Discard).await.unwrap();
     assert!(outsider.0.store.has_any_of(stripe.id));
+}
+
+#[tokio::test]
+async fn a_view_in_which_a_peer_had_another_slot_replaces_no_fragment() {
+    let cluster = Cluster::start(15).await;
+    cluster.append(0, 1, 30).await.unwrap();
+    let id = cluster.peers[0].fresh_view().await.unwrap().all_stripes().next().unwrap().id;
+    assert!(cluster.peers[0].propose_all(vec![Command::CloseStripe { stripe: id }]).await);
+    let old = cluster.peers[0].fresh_view().await.unwrap();
+    let stripe = old.stripe(id).unwrap();
+    let [former, other] =
+        [0, 1].map(|at| &cluster.peers[old.group(stripe.group).unwrap().members[at].0 as usize]);
+    let whole = other.0.reader.fragment(&old, &stripe.name()).unwrap().whole().unwrap();
+
+    order_at(other, Command::SetDraining { peer: former.id(), draining: true }).await;
+    let has_left = |view: &Arc<View>| view.stripe(id).is_some_and(|it| !view.is_seated(&it, former.id()));
+    drop(former.0.catalog.watch().wait_for(has_left).await.unwrap());
+    // As if it had been given the next slot since, and had then restarted.
+    former.0.store.install_over(whole, Some(Slot(0))).await.unwrap();
+    assert!(former.clone().perform(old.clone(), id, Chore::Acquire).await.is_err());
+    assert_eq!(former.0.store.slot_of(id), Some(Slot(1)));
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Who gets which slot.
 //!
-//! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
+//! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is given no other, until it has
+//! erased them as a [last resort](super::last_resort).
 //! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to a zone that it does not strain, then to
 //! a peer that keeps its usual slot, then to whoever does the [`Lineage`] the least harm, then to the least load.
 //! Nothing but the repair of a lost fragment may make a group

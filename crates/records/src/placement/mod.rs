@@ -7,6 +7,7 @@
 mod balance;
 mod cells;
 mod domains;
+mod last_resort;
 mod lineage;
 mod loads;
 mod members;

@@ -4,6 +4,7 @@
 //! 14 distinct peers of one cell, none of them drained, and no move gives a peer a second slot of a stripe.
 
 use layout::{GroupId, Snapshot, StripeId, TableId};
+use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
@@ -105,6 +106,15 @@ impl State {
         }
         self.end_move(id)?;
         Ok(Outcome::Group(target))
+    }
+
+    pub(super) fn vacate(&mut self, id: StripeId, peer: PeerId, moves: u32) -> Decision {
+        let (cell, stripe) = (CellId::of_stripe(id), self.stripe(id)?);
+        if stripe.moves != moves || self.view(cell).is_seated(&stripe, peer) {
+            return Err(Refusal::Outdated);
+        }
+        self.change_cell(cell, CellChange::Vacated(id, peer));
+        Ok(Outcome::Done)
     }
 
     /// The group that `to` stands for, if the stripe may go there.

@@ -266,6 +266,7 @@ impl State {
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
             Command::HasHeld { stripe, peer, slot } => self.has_held(stripe, peer, slot),
+            Command::Vacate { stripe, peer, moves } => self.vacate(stripe, peer, moves),
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),

@@ -416,6 +416,29 @@ fn the_one_spare_peer_replaces_one_of_two_lost_members() {
 }
 
 #[test]
+fn a_former_holder_gets_another_slot_only_for_a_lost_member_and_once_it_has_erased_its_own() {
+    let mut script = Script::small(15);
+    (script.state.common.gate.floor, script.followed.common.gate.floor) = (format::V3, format::V3);
+    let home = script.home();
+    script.append(home.id, 100, None);
+    let (id, former, lost) = (script.stripe().id, home.members[13], [home.members[0]]);
+    let next = script.relocate(id, &[former]);
+    script.report(id, next, 0..14);
+    assert_eq!(script.followed.last_resort(&script.stripe(), &lost, |_| true), None, "it is only leaving");
+    script.run(Command::SetUp { peer: lost[0], up: false });
+    assert_eq!(script.followed.last_resort(&script.stripe(), &lost, |_| false), None);
+    assert_eq!(script.followed.last_resort(&script.stripe(), &lost, |_| true), Some(former));
+
+    let (vacate, moves) = (|peer, moves| Command::Vacate { stripe: id, peer, moves }, script.stripe().moves);
+    assert_eq!(script.run(vacate(former, moves - 1)), Outcome::Refused(Refusal::Outdated));
+    assert_eq!(script.run(vacate(home.members[1], moves)), Outcome::Refused(Refusal::Outdated));
+    assert!(script.followed.is_stranded(&script.stripe(), &lost));
+    assert_eq!(script.run(vacate(former, moves)), Outcome::Done);
+    let last = script.relocate(id, &lost);
+    assert_eq!(script.followed.group(last).unwrap().members[0], former);
+}
+
+#[test]
 fn a_move_waits_for_a_newcomer_that_is_down() {
     let mut script = Script::small(15);
     let home = script.home();
