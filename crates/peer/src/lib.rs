@@ -96,6 +96,8 @@ struct Parts {
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     alarm: salvage::Alarm,
     doubt: salvage::Doubt,
+    /// Those that are not to linger for queries, since repair needs this peer for another slot.
+    unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     metrics: metrics::Metrics,
 }
 
@@ -161,6 +163,7 @@ impl Peer {
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
+            unwanted_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.guard_catalog();

@@ -110,6 +110,8 @@ pub enum CellChange {
     Cut(StripeId),
     /// Forgotten entries may have given these serial numbers to stripes.
     Reserved(std::ops::Range<u64>),
+    /// The peer no longer counts as having held a slot.
+    Vacated(StripeId, PeerId),
 }
 
 impl Change {
@@ -203,6 +205,9 @@ impl Holdings {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
+            CellChange::Vacated(stripe, peer) => {
+                self.unfolded(stripe).update(stripe, |it| it.past.retain(|&(holder, _)| holder != peer));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })

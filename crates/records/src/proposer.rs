@@ -70,6 +70,7 @@ impl Command {
             | Command::RaiseFloor { .. }
             | Command::Holds { .. }
             | Command::HasHeld { .. }
+            | Command::Vacate { .. }
             | Command::FormGroup { .. }
             | Command::CloseGroup { .. }
             | Command::Move { .. }
