@@ -36,8 +36,10 @@ pub async fn fence(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name
     }
     let Fence { producer, generation, table_id } = read_as(Role::Append, &front, permit, body).await?;
     let name = name.map_err(Refusal::bad_request)?;
-    let Fenced { generation, sequence, snapshot } =
-        front.peer.fence(permit, (&name, table_id.map(id_from_client)), checked_name(producer)?, generation).await?;
+    let Fenced { generation, sequence, snapshot } = front
+        .peer
+        .fence(permit, (&name, table_id.map(id_from_client)), checked_name(producer)?, generation)
+        .await?;
     let number = front.peer.number_of(snapshot).await?;
     let latest = (snapshot.0 > 0)
         .then(|| json!({"sequence": sequence, "snapshot": number, "note": generation.note.text()}));
