@@ -16,6 +16,7 @@ mod late;
 mod membership;
 mod metrics;
 mod names;
+mod numbers;
 mod pauses;
 mod producers;
 mod replace;
@@ -45,11 +46,10 @@ use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
 pub use access::{Order, Permit, fingerprint, root_fingerprint};
-pub use append::{Ack, Admission, Envelope};
+pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
-pub use detector::EarlyTime;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
@@ -57,6 +57,7 @@ pub use late::Sent;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
+pub use replace::id_from_client;
 pub use running::Brake;
 pub use running::{CostedQuery, Listing, RunningQuery};
 pub use statement::{Answer, Options, Stats};
@@ -95,6 +96,8 @@ struct Parts {
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     alarm: salvage::Alarm,
     doubt: salvage::Doubt,
+    /// Those that are not to linger for queries, since repair needs this peer for another slot.
+    unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     metrics: metrics::Metrics,
 }
 
@@ -160,6 +163,7 @@ impl Peer {
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
+            unwanted_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.guard_catalog();
@@ -193,7 +197,7 @@ impl Peer {
 
     /// See [`Net::superseded`].
     pub async fn superseded(&self) -> String {
-        self.0.net.superseded().await
+        self.0.catalog.superseded().await
     }
 
     /// For tests that watch what this peer receives.

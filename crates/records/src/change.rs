@@ -59,6 +59,10 @@ pub enum CommonChange {
         draft: TableId,
         at: Snapshot,
     },
+    Leap {
+        at: Snapshot,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +110,8 @@ pub enum CellChange {
     Cut(StripeId),
     /// Forgotten entries may have given these serial numbers to stripes.
     Reserved(std::ops::Range<u64>),
+    /// The peer no longer counts as having held a slot.
+    Vacated(StripeId, PeerId),
 }
 
 impl Change {
@@ -144,6 +150,7 @@ impl Common {
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Gate(gate) => self.gate = *gate,
             CommonChange::Replaced { table, draft, at } => self.replace(*table, *draft, *at),
+            CommonChange::Leap { at, offset } => self.lost.leap(*at, *offset),
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
@@ -198,6 +205,9 @@ impl Holdings {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
+            CellChange::Vacated(stripe, peer) => {
+                self.unfolded(stripe).update(stripe, |it| it.past.retain(|&(holder, _)| holder != peer));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })

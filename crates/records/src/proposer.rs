@@ -52,7 +52,7 @@ impl Command {
                 Proposer::PeerWithGrounds
             }
 
-            Command::SetPanels(_) => Proposer::Leader,
+            Command::SetPanels(_) | Command::Leap { .. } => Proposer::Leader,
             Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,
 
             Command::Admit(_)
@@ -70,6 +70,7 @@ impl Command {
             | Command::RaiseFloor { .. }
             | Command::Holds { .. }
             | Command::HasHeld { .. }
+            | Command::Vacate { .. }
             | Command::FormGroup { .. }
             | Command::CloseGroup { .. }
             | Command::Move { .. }

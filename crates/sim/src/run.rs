@@ -106,7 +106,7 @@ impl World {
 
     pub async fn whole(&self) -> Result<Snapshot, String> {
         let status = self.settled("whole", |_| 0).await?;
-        status.catalog.lost_snapshot.map_or(Ok(Snapshot(status.snapshot)), |snapshot| {
+        status.catalog.lost_snapshot.map_or(Ok(status.at), |snapshot| {
             Err(format!("the catalog's alarm says that {snapshot} was lost"))
         })
     }
@@ -166,8 +166,8 @@ impl World {
         self.await_salvage().await
     }
 
-    /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
-    /// anyone a second slot, and as many newcomers must do for the remainder. That they are needed is bug 73.
+    /// In some runs of one cell, peers are lost for good. The rest must repair all that they
+    /// can, and as many newcomers must do for the remainder.
     /// Returns the lost ones.
     async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<Vec<PeerId>, String> {
         if self.peers().count() >= 2 * WIDTH || !self.dice.one_in(3) {

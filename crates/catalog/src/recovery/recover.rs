@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use consensus::{
     GAP, Heard, Image, LogId, RETRY, Roster, VOTERS, best, surely_best, without_those_left_behind,
@@ -45,6 +45,8 @@ pub struct Recovered {
     pub source: PeerId,
     /// Appends acknowledged after this snapshot, if there were any, go to the trash.
     pub kept: Snapshot,
+    /// What clients call that.
+    pub kept_number: u64,
     /// The first snapshot after those that were given up.
     pub resumed: Snapshot,
     /// The voters that were given up.
@@ -155,11 +157,14 @@ impl Recovery {
         state.recover(last_kept, index - kept.0);
         deleted.repeat_in(&mut state);
         state.keep_gate(floor);
+        let since_1970 = self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        state.leap_past_lost_end(since_1970, self.link.host.random());
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
+        let kept_number = state.common.lost.number_of(kept);
         self.start_from(term, index, alone, state).await?;
-        Ok(Recovered { source, kept, resumed: Snapshot(index), silent })
+        Ok(Recovered { source, kept, kept_number, resumed: Snapshot(index), silent })
     }
 
     /// The kept log may list peers as up that are long gone. They would be made arbiters before any detector has missed them.

@@ -80,7 +80,9 @@ pub async fn recover(State(front): State<Arc<Front>>, headers: HeaderMap) -> Res
     // Until then a blackout would take another recovery, so the operator is not told that this one is done.
     front.peer.await_voters().await;
     let given_up: Vec<String> = recovered.silent.iter().map(PeerId::to_string).collect();
-    Ok(Json(json!({"source": recovered.source.to_string(), "kept": recovered.kept.0, "given_up": given_up})))
+    Ok(Json(
+        json!({"source": recovered.source.to_string(), "kept": recovered.kept_number, "given_up": given_up}),
+    ))
 }
 
 fn peer_id(name: &str) -> Result<PeerId, Refusal> {

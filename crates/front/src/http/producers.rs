@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
-use layout::{MAX_PRODUCER_BYTES, Snapshot, TableId};
-use peer::{Fenced, Role};
+use layout::MAX_PRODUCER_BYTES;
+use peer::{Fenced, Role, id_from_client};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -36,10 +36,13 @@ pub async fn fence(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name
     }
     let Fence { producer, generation, table_id } = read_as(Role::Append, &front, permit, body).await?;
     let name = name.map_err(Refusal::bad_request)?;
-    let Fenced { generation, sequence, snapshot } =
-        front.peer.fence(permit, (&name, table_id.map(TableId)), checked_name(producer)?, generation).await?;
+    let Fenced { generation, sequence, snapshot } = front
+        .peer
+        .fence(permit, (&name, table_id.map(id_from_client)), checked_name(producer)?, generation)
+        .await?;
+    let number = front.peer.number_of(snapshot).await?;
     let latest = (snapshot.0 > 0)
-        .then(|| json!({"sequence": sequence, "snapshot": snapshot.0, "note": generation.note.text()}));
+        .then(|| json!({"sequence": sequence, "snapshot": number, "note": generation.note.text()}));
     Ok(Json(json!({"generation": generation.number, "latest": latest})))
 }
 
@@ -58,6 +61,6 @@ pub async fn forget(
     permit.require(Role::Admin)?;
     let (table, Which { prefix, as_of }) =
         (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
-    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of.map(Snapshot)).await?;
+    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of).await?;
     Ok(Json(json!({"forgotten": forgotten})))
 }

@@ -35,7 +35,6 @@ use self::plan::Planner;
 pub(crate) use self::present::Witnessed;
 use self::probes::Readings;
 use self::purge::Purger;
-pub use self::stopwatch::EarlyTime;
 use self::stopwatch::Lap;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::stragglers::Stragglers;
@@ -253,6 +252,8 @@ impl Peer {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };
             decided = self.propose_all(vec![command]).await;
         }
-        decided && self.propose_all(plan::moves(&view(), &leaving)).await
+        decided
+            && self.propose_all(plan::moves(&view(), &leaving)).await
+            && self.propose_all(self.vacate_slots(&view(), &leaving).await).await
     }
 }
