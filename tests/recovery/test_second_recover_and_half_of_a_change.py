@@ -14,7 +14,8 @@ def test_it_keeps_what_the_first_recovery_kept(start_cluster, checkpoint):
     run(cluster, "CREATE LOOKUP TABLE routes (id INT, name VARCHAR)")
     cluster.deliver("routes", "id,name\n1,kept\n")
     run(cluster, "CREATE TABLE t (a INT, b INT)")
-    send = lambda sequence, generation=5: cluster.request(f"/v1/tables/t/rows?producer=feed&sequence={sequence}&generation={generation}", "a,b\n1,1\n", content_type="text/csv")
+    feed = "/v1/tables/t/rows?producer=feed"
+    send = lambda sequence, generation=5: cluster.request(f"{feed}&sequence={sequence}&generation={generation}", "a,b\n1,1\n", "text/csv")
     place = lambda: cluster.request("/v1/tables/t/producers/fence", json.dumps({"producer": "feed", "generation": 0}))
     eventually(lambda: send(1), "an acknowledgement")
     answers = lambda: [outcome(cluster, sql) for sql in ("SELECT name FROM routes", "SELECT count(*) FROM summary")]
