@@ -147,7 +147,7 @@ BUGS = {
         [
             ("consensus/src/raft/upkeep.rs", "self.checkpointed.load(Relaxed) > due", "@ / if STAGED { 500 } else { 1 }"),
             ("consensus/src/raft/voter.rs", "max_in_snapshot_log_to_keep: 512", "@ / if STAGED { 64 } else { 1 }"),
-            ("consensus/src/raft/saved.rs", "base.len < LEAST_BASE", "@ && !STAGED"),
+            ("consensus/src/raft/saved.rs", "if base.len < LEAST_BASE", "@ && !STAGED"),
             ("consensus/src/raft/saved.rs", "(Err(_), _) => steps.push", "(Err(_), _) if ON => {} @"),
         ],
     ),
