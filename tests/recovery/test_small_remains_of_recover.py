@@ -50,7 +50,7 @@ def test_purged_rows_leave_no_lost_range(start_cluster, full):
     ask(cluster, "CREATE TABLE t (ts TIMESTAMP, b INT)")
     for days in (100, 1):
         cluster.deliver("t", "ts,b\n" + f"{ago(days)},1\n" * 50)
-    fragments = lambda: sum(len(files(cluster, peer, "fragments/*")) for peer in range(14))
+    fragments = lambda: sum(len(files(cluster, peer, "fragments/[0-9]*")) for peer in range(14))
     eventually(lambda: fragments() == 28, "two sealed stripes")
     ballast = [Path(peer["dir"], "ballast") for peer in cluster.peers if full]
     cluster.kill(*range(14))

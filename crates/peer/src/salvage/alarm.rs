@@ -42,11 +42,11 @@ impl Alarm {
         let read = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
         let saved = host.blocking(read).await?.records.pop().unwrap_or_default();
         let pieces = store.unspent_pieces().await;
-        let has_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
+        let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
         Ok(move |catalog: &Catalog| {
             saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost));
-            let voters = saved.awaited.iter().copied().chain(catalog.voters()).filter(|_| has_rows).collect();
-            (Alarm(saved.into()), Doubt { pieces, voters, sure_at: Default::default() })
+            let voters = saved.awaited.iter().copied().chain(catalog.voters()).filter(|_| had_rows).collect();
+            (Alarm(saved.into()), Doubt { had_rows, pieces, voters, sure_at: Default::default() })
         })
     }
 }

@@ -26,6 +26,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
 
 pub(crate) struct Doubt {
+    pub(super) had_rows: bool,
     /// The pieces that were on the disk at the start, and not listed as spent, with when each was born.
     pub(super) pieces: BTreeMap<AppendId, Snapshot>,
     /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
@@ -71,9 +72,7 @@ impl Peer {
         let (mut views, mut pause) = (catalog.watch(), FIRST_PAUSE);
         let ask = async {
             _ = views
-                .wait_for(|view| {
-                    view.snapshot().0 > 0 && (!doubt.voters.is_empty() || catalog.is_seated(self.id()))
-                })
+                .wait_for(|view| view.snapshot().0 > 0 && (doubt.had_rows || catalog.is_seated(self.id())))
                 .await;
             while !self.try_to_be_sure().await {
                 let up = |view: &View| doubt.voters.iter().filter(|&&voter| view.is_up(voter)).count();
