@@ -8,7 +8,7 @@ import pytest
 from cluster import eventually
 from installation import within
 from known_issues import open_bug
-from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status
+from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
 
 def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None):
@@ -64,6 +64,17 @@ def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp
     ask(cluster, "UNDROP TABLE t AS lost")
     assert by_every_route(cluster, "SELECT max(a), b, count(*) FROM lost GROUP BY b") == [[2, "lost", sum(lost)]]
     assert by_every_route(cluster, "SELECT b, count(*) FROM t GROUP BY b ORDER BY b") == [["kept", kept]] * bool(kept) + [["later", 21]]
+
+
+def test_they_are_kept_after_the_late_voters_have_lost_their_seats(start_cluster, tmp_path):
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--stripe-rows", 10])
+
+    def stay_away():
+        eventually(lambda: not cluster.dead & set(voters_now(cluster)), "new voters")
+        time.sleep(30)
+
+    lose_commits(cluster, tmp_path, 0, [10] * 8 + [3], stay_away)
+    assert within(40, lambda: given_up(cluster) == [("t", 83)])
 
 
 def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use catalog::{Catalog, Command};
@@ -45,8 +46,10 @@ impl Alarm {
         let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
         Ok(move |catalog: &Catalog| {
             saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost));
-            let voters = saved.awaited.iter().copied().chain(catalog.voters()).filter(|_| had_rows).collect();
-            (Alarm(saved.into()), Doubt { had_rows, pieces, voters, sure_at: Default::default() })
+            let known = BTreeSet::from_iter(saved.awaited.iter().copied().chain(catalog.voters()));
+            let was_empty = !had_rows && known.is_empty();
+            let voters = if known.is_empty() { OnceLock::new() } else { known.into() };
+            (Alarm(saved.into()), Doubt { was_empty, pieces, voters, sure_at: Default::default() })
         })
     }
 }
@@ -64,7 +67,7 @@ impl Peer {
         loop {
             let (view, lost) = (catalog.view(), *alarms.borrow_and_update());
             let mut now = self.0.alarm.0.lock().clone();
-            now.awaited = if doubt.lasts_in(&view) { doubt.voters.clone() } else { BTreeSet::new() };
+            now.awaited = doubt.voters.get().filter(|_| doubt.lasts_in(&view)).cloned().unwrap_or_default();
             if lost > now.lost {
                 (now.lost, now.reported) = (lost, None);
             } else if now.reported.is_some_and(|at| at <= view.snapshot())

@@ -26,12 +26,13 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
 
 pub(crate) struct Doubt {
-    pub(super) had_rows: bool,
+    /// With neither rows nor a roster, it need not be sure unless it becomes a voter.
+    pub(super) was_empty: bool,
     /// The pieces that were on the disk at the start, and not listed as spent, with when each was born.
     pub(super) pieces: BTreeMap<AppendId, Snapshot>,
     /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
-    /// There are none if its disk had no rows.
-    pub(super) voters: BTreeSet<PeerId>,
+    /// If its disk named none, they are the first that it hears of.
+    pub(super) voters: OnceLock<BTreeSet<PeerId>>,
     /// A view of this snapshot has the salvage, if there is to be one.
     pub(super) sure_at: OnceLock<Snapshot>,
 }
@@ -71,11 +72,13 @@ impl Peer {
         let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
         let (mut views, mut pause) = (catalog.watch(), FIRST_PAUSE);
         let ask = async {
+            catalog.placed().await;
+            let voters = self.voters_of_before();
             _ = views
-                .wait_for(|view| view.snapshot().0 > 0 && (doubt.had_rows || catalog.is_seated(self.id())))
+                .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
                 .await;
             while !self.try_to_be_sure().await {
-                let up = |view: &View| doubt.voters.iter().filter(|&&voter| view.is_up(voter)).count();
+                let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
                 let before = up(&catalog.view());
                 let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
                 pause = if is_back { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
@@ -83,6 +86,10 @@ impl Peer {
         };
         _ = timeout(Duration::from_millis(self.0.config.settings.trash_ms), ask).await;
         doubt.sure_at.get_or_init(Snapshot::default);
+    }
+
+    fn voters_of_before(&self) -> &BTreeSet<PeerId> {
+        self.0.doubt.voters.get_or_init(|| self.0.catalog.voters().into_iter().collect())
     }
 
     async fn try_to_be_sure(&self) -> bool {
@@ -97,7 +104,7 @@ impl Peer {
     }
 
     async fn voters_vouch(&self, view: &View) -> bool {
-        let (net, mut awaited, mut sure) = (&self.0.net, self.0.doubt.voters.clone(), 0);
+        let (net, mut awaited, mut sure) = (&self.0.net, self.voters_of_before().clone(), 0);
         awaited.extend(self.0.catalog.voters());
         awaited.retain(|&voter| view.peer(voter).is_some() && !view.access().is_revoked(voter));
         let ask = async |voter| (voter, net.within(timing::ANSWER, net.call(voter, IsSure)).await);
@@ -107,7 +114,7 @@ impl Peer {
         {
             if let Some(Ok(Some(is_sure))) = reply {
                 awaited.remove(&voter);
-                sure += usize::from(is_sure);
+                sure += usize::from(is_sure && self.voters_of_before().contains(&voter));
             }
         }
         awaited.is_empty() || sure > PARITY

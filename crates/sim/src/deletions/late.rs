@@ -56,9 +56,11 @@ impl World {
         self.append_once().await?;
         let mut off =
             Vec::from_iter(self.peers().filter(|&it| self.has_file(it, "log/") && !logs.contains_key(&it)));
-        off.sort_by_key(|&peer| self.has_file(peer, "catalog/checkpoint"));
         off.truncate(PARITY + 1);
-        off.iter().for_each(|&peer| self.cut_power(peer));
+        for &peer in &off[..PARITY] {
+            nemesis.impair(peer);
+            self.cut_power(peer);
+        }
         if !drained {
             self.append_once().await?;
         }

@@ -146,7 +146,7 @@ impl Nemesis<'_> {
         join_all(impairments.into_iter().map(recover)).await;
     }
 
-    pub(super) fn impair(&self, peer: PeerId) -> usize {
+    pub fn impair(&self, peer: PeerId) -> usize {
         let impairments = &mut self.world.history.borrow_mut().impairments;
         impairments.push((peer, self.world.now()..Millis::MAX));
         impairments.len() - 1
