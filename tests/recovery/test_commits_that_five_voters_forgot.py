@@ -8,6 +8,7 @@ import pytest
 from cluster import eventually
 from installation import within
 from known_issues import open_bug
+from operator_tools import outcome
 from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
 
@@ -75,6 +76,20 @@ def test_they_are_kept_after_the_late_voters_have_lost_their_seats(start_cluster
 
     lose_commits(cluster, tmp_path, 0, [10] * 8 + [3], stay_away)
     assert within(40, lambda: given_up(cluster) == [("t", 83)])
+
+
+def test_a_forgotten_tail_outlasts_moves_before_the_alarm(start_cluster, tmp_path):
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--stripe-rows", 10])
+
+    def drain():
+        for peer in [peer for peer in cluster.healthy() if files(cluster, peer, "fragments/[0-9]*")][:5]:
+            within(10, lambda peer=peer: not cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"])
+        time.sleep(25)
+
+    lose_commits(cluster, tmp_path, 4, [6] * 8, drain)
+    assert within(40, lambda: given_up(cluster) == [("t", 48)])
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert within(30, lambda: outcome(cluster, "SELECT sum(a) FROM lost") == [[96]])
 
 
 def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_path):

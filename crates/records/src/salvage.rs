@@ -16,7 +16,7 @@ use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Sum
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Common, Floor, Members, View};
+use crate::{CellId, Common, Floor, Members, Stripe, View};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
@@ -180,9 +180,8 @@ impl View {
         let salvage = self.salvage().filter(|_| CellId::of_stripe(id) == self.cell)?;
         let kept = match self.stripe(id) {
             Some(stripe) => {
-                let is_sought = salvage.follows_a_recovery() || Some(stripe.last) > self.recovered_at();
-                (is_sought && self.holdings.cut.contains(&(stripe.name(), stripe.last)))
-                    .then_some(stripe.appends)
+                let is_sought = salvage.follows_a_recovery() && self.was_cut(&stripe);
+                (is_sought || self.may_have_a_forgotten_tail(&stripe)).then_some(stripe.appends)
             }
             None => {
                 let mut lost = salvage.serials.iter().chain(&self.holdings.lost_serials);
@@ -190,6 +189,15 @@ impl View {
             }
         };
         kept.filter(|_| !self.has_salvaged(id))
+    }
+
+    fn was_cut(&self, stripe: &Stripe) -> bool {
+        self.holdings.cut.contains(&(stripe.name(), stripe.last))
+    }
+
+    /// Whether a member has reported further appends of it since the last recovery, which no salvage has taken.
+    pub fn may_have_a_forgotten_tail(&self, stripe: &Stripe) -> bool {
+        Some(stripe.last) > self.recovered_at() && self.was_cut(stripe) && !self.has_salvaged(stripe.id)
     }
 
     /// Whether lost entries may have given this id to a stripe, so that the catalog gives it to none.

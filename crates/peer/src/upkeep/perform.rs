@@ -109,7 +109,9 @@ impl Peer {
             true => Holding::Pieces,
         };
         // A move need copy only the appends that were kept.
-        let has_given_up_rows = || view.awaits_search(id) && store.appends_of(id) > stripe.appends;
+        let is_in_doubt = || self.0.doubt.lasts_in(view) && view.may_have_a_forgotten_tail(stripe);
+        let has_given_up_rows =
+            || (view.awaits_search(id) || is_in_doubt()) && store.appends_of(id) > stripe.appends;
         chore(
             stripe.closed,
             seat(Some(stripe.group), stripe.sealed),
