@@ -180,6 +180,11 @@ impl Access {
         self.next_peer = self.next_peer.max(peer.0.saturating_add(1));
     }
 
+    /// For a `recover`, since the lost entries may have spent any of them.
+    pub fn void_invitations(&mut self) {
+        self.invitations.clear();
+    }
+
     pub fn invitation(&self, ticket: Fingerprint, now: u64) -> Option<&Invitation> {
         self.invitations.get(&ticket).filter(|invitation| now < invitation.expires)
     }

@@ -106,6 +106,7 @@ pub enum CellChange {
     TailDropped(StripeId),
     /// These stripes stay. None of them is folded.
     TableDroppedBut(TableId, Vec<StripeId>),
+    Widened(Vec<layout::StripeName>),
 }
 
 impl Change {
@@ -223,6 +224,7 @@ impl Holdings {
             CellChange::SearchEnded => {
                 (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
             }
+            CellChange::Widened(ref names) => self.widen(names),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();

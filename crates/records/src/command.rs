@@ -285,6 +285,8 @@ pub enum Command {
         since_1970: Duration,
         chance: u64,
     },
+    /// The short names of stripes of one cell that have only a byte of theirs.
+    Widen(Vec<layout::StripeName>),
 }
 
 /// A change whose request does not say when it was sent.

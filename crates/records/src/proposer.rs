@@ -48,6 +48,7 @@ impl Command {
             | Command::DeleteExpired { .. }
             | Command::Purge { .. }
             | Command::Tick(_)
+            | Command::Widen(_)
             | Command::Access(AccessChange::RevokePeer(_)) => Proposer::PeerWithGrounds,
 
             Command::SetPanels(_) | Command::Leap { .. } => Proposer::Leader,

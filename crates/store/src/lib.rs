@@ -344,6 +344,13 @@ impl Store {
         }
     }
 
+    pub fn sealed_name(&self, stripe: StripeId) -> Option<StripeName> {
+        match self.0.index.lock().stripes.get(&stripe)? {
+            Held::Sealed(sealed) => Some(sealed.name),
+            Held::Open(_) | Held::Condemned(..) => None,
+        }
+    }
+
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {
         match self.0.index.lock().stripes.get(&stripe)? {
             Held::Sealed(sealed) => Some(sealed.slot),

@@ -132,6 +132,9 @@ impl Leader {
             Command::DeleteExpired { table, floor, seen: Some(_), .. } => view
                 .retention(table)
                 .is_some_and(|retention| floor <= self.purger.due_floor(&view, retention, true)),
+            Command::Widen(ref names) if view.gate().floor >= format::V3 && !names.is_empty() => {
+                self.peer.agreed_names(&state.view(CellId::of_stripe(names[0].id)), names).await == *names
+            }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.
             Command::Access(AccessChange::RevokePeer(_)) => view.is_recovering(),

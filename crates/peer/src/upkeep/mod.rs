@@ -15,6 +15,7 @@ mod staged;
 mod strays;
 #[cfg(test)]
 mod tests;
+mod widen;
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const IDLE: Duration = Duration::from_secs(20);
 impl Peer {
     pub(crate) fn start_upkeep(&self) {
         self.serve_offers();
+        self.serve_names();
+        tokio::spawn(vital(self.clone().widen_names()));
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().return_strays()));
         tokio::spawn(vital(self.clone().scrub()));

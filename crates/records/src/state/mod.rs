@@ -278,6 +278,7 @@ impl State {
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+            Command::Widen(names) => self.widen(names),
             Command::Fold { table, stripes, in_a_volume } => self.fold(table, stripes, in_a_volume),
         }
     }

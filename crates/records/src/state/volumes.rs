@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use layout::{Digest, GroupId, Slot, SlotSet, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, Slot, SlotSet, StripeId, StripeName, Summary, TableId};
 use net::PeerId;
 
 use super::{Decision, State};
@@ -33,6 +33,13 @@ impl State {
         let names = if self.common.gate.floor >= format::V3 { WIDE_NAMES } else { 0 };
         let in_a_volume = (in_a_volume as usize).clamp(1, MOST_IN_A_VOLUME) | names;
         self.change_cell(view.cell, CellChange::Folded { table, ids, in_a_volume });
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn widen(&mut self, mut names: Vec<StripeName>) -> Decision {
+        let view = self.view(CellId::of_stripe(names.first().ok_or(Refusal::Outdated)?.id));
+        names.retain(|name| view.is_widened_by(name));
+        self.change_cell(view.cell, CellChange::Widened(names));
         Ok(Outcome::Done)
     }
 

@@ -16,6 +16,7 @@
 //! | its name | [short](layout::StripeName::short), which is why one that [keeps its name](Stripe::keeps_name) is never folded |
 
 mod bits;
+mod narrow;
 mod policy;
 mod volume;
 
@@ -269,9 +270,9 @@ impl Folded {
         volumes.flat_map(|volume| volume.rows()).map(|row| self.stripe(row))
     }
 
-    /// Those that are new, gone or placed differently, if both are of one history. The cost follows the changes.
+    /// Those that are new, gone, or placed or named differently, if both are of one history. The cost follows the changes.
     pub fn changed_since(&self, earlier: &Folded) -> Vec<StripeId> {
-        let placed = |volume: &Volume| BTreeSet::from_iter(volume.rows().map(|row| (row.id, row.pile)));
+        let placed = |volume: &Volume| BTreeSet::from_iter(volume.rows().map(|row| (row.id, row.pile, row.check)));
         let mut changed = Vec::new();
         for item in earlier.volumes.diff(&self.volumes) {
             match item {
@@ -279,7 +280,7 @@ impl Folded {
                     changed.extend(only.rows().map(|row| row.id))
                 }
                 DiffItem::Update { old: (_, old), new: (_, new) } => {
-                    changed.extend(placed(old).symmetric_difference(&placed(new)).map(|&(id, _)| id));
+                    changed.extend(placed(old).symmetric_difference(&placed(new)).map(|&(id, ..)| id));
                 }
             }
         }
