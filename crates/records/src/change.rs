@@ -106,6 +106,12 @@ pub enum CellChange {
     TailDropped(StripeId),
     /// These stripes stay. None of them is folded.
     TableDroppedBut(TableId, Vec<StripeId>),
+    /// Members may have sealed this closed stripe with further appends.
+    Cut(StripeId),
+    /// Forgotten entries may have given these serial numbers to stripes.
+    Reserved(std::ops::Range<u64>),
+    /// The peer no longer counts as having held a slot.
+    Vacated(StripeId, PeerId),
     Widened(Vec<layout::StripeName>),
 }
 
@@ -200,6 +206,9 @@ impl Holdings {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
+            CellChange::Vacated(stripe, peer) => {
+                self.unfolded(stripe).update(stripe, |it| it.past.retain(|&(holder, _)| holder != peer));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })
@@ -224,6 +233,11 @@ impl Holdings {
             CellChange::SearchEnded => {
                 (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
             }
+            CellChange::Cut(id) => {
+                self.stripes.update(id, |it| it.keeps_name = true);
+                self.cut.insert((self.stripes[id].name(), self.stripes[id].last));
+            }
+            CellChange::Reserved(ref serials) => self.lost_serials.push(serials.clone()),
             CellChange::Widened(ref names) => self.widen(names),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {

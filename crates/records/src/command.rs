@@ -285,6 +285,20 @@ pub enum Command {
         since_1970: Duration,
         chance: u64,
     },
+    /// A member has files of these stripes with appends that the catalog lacks. No later append takes their place.
+    Reserve {
+        cell: CellId,
+        stripes: Vec<StripeId>,
+    },
+    /// The alarm for lost commits has been raised. See `state::forgotten`.
+    NoteForgotten,
+    /// `peer` has erased all that it had of the stripe, and may be given any slot of it. It needs version 3.
+    Vacate {
+        stripe: StripeId,
+        peer: PeerId,
+        /// The stripe's count of moves, from before the peer was asked.
+        moves: u32,
+    },
     /// The short names of stripes of one cell that have only a byte of theirs.
     Widen(Vec<layout::StripeName>),
 }
@@ -483,6 +497,8 @@ pub enum Refusal {
     MayBeLate,
     #[error("the draft has {rows} rows")]
     OtherRows { rows: u64 },
+    #[error("a recovery has lost the record of the producer's last kept append")]
+    PlaceLost,
 }
 
 /// A command as it is stored in the log.

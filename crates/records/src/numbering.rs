@@ -14,9 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// Far more than a log gets entries, or the catalog gives out ids.
 const TICKS_PER_MILLISECOND: u64 = 10;
-/// The years 2026 to 9000. Any other clock is not set, or would make numbers that do not fit a double.
-const SOUND_CLOCKS: Range<Duration> =
-    Duration::from_secs(1_767_225_600)..Duration::from_secs(222_000_000_000);
+/// The years 2026 to 3000, which keep ids far under a draft's mark of 10^15. Any other clock is wrong.
+const SOUND_CLOCKS: Range<Duration> = Duration::from_secs(1_767_225_600)..Duration::from_secs(32_500_000_000);
 /// Under what a `recover` passes over in any case.
 const MOST_BY_CHANCE: u64 = 1 << 29;
 

@@ -137,7 +137,9 @@ impl Leader {
             }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.
-            Command::Access(AccessChange::RevokePeer(_)) => view.is_recovering(),
+            Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
+                view.is_recovering()
+            }
             _ => false,
         }
     }

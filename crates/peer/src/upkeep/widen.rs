@@ -29,14 +29,17 @@ impl Peer {
     pub(super) fn serve_names(&self) {
         let store = self.0.store.clone();
         self.0.net.serve(move |_, TellNames(ids)| {
-            std::future::ready(ids.into_iter().filter_map(|id| Some(store.sealed_name(id)?.short())).collect())
+            std::future::ready(
+                ids.into_iter().filter_map(|id| Some(store.sealed_name(id)?.short())).collect(),
+            )
         });
     }
 
     /// The first peer of each cell that is up does this, until it finds no narrow name.
     pub(super) async fn widen_names(self) {
         let (mut views, mut pause) = (self.0.catalog.watch(), FIRST_PAUSE);
-        let is_first = |view: &View| view.peers_of(view.cell()).find(|it| it.up).is_some_and(|it| it.id == self.id());
+        let is_first =
+            |view: &View| view.peers_of(view.cell()).find(|it| it.up).is_some_and(|it| it.id == self.id());
         _ = views.wait_for(|view| view.gate().floor >= format::V3).await;
         while !is_first(&self.0.catalog.view()) || self.widen_once().await > 0 {
             sleep(pause).await;
@@ -52,7 +55,12 @@ impl Peer {
             let (narrow, next) = view.narrow_names(cursor);
             let names = self.agreed_names(&view, &narrow).await;
             let agreed = names.len();
-            if agreed > 0 && matches!(self.0.catalog.propose(Command::Widen(names)).await, Ok((_, catalog::Outcome::Done))) {
+            if agreed > 0
+                && matches!(
+                    self.0.catalog.propose(Command::Widen(names)).await,
+                    Ok((_, catalog::Outcome::Done))
+                )
+            {
                 widened += agreed;
             }
             (cursor, met) = (next, met + narrow.len());
@@ -62,7 +70,11 @@ impl Peer {
             sleep(BETWEEN_STEPS).await;
         }
         if widened > 0 {
-            tracing::info!(widened, left = met - widened, "stripes that version 2 folded have got wider names");
+            tracing::info!(
+                widened,
+                left = met - widened,
+                "stripes that version 2 folded have got wider names"
+            );
         }
         met
     }

@@ -3,6 +3,7 @@
 //! Rows join only a table that is still in the trash. Once it has been restored or purged, later finds get another, so no
 //! answer ever changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,6 +79,25 @@ impl State {
         }
     }
 
+    /// Comes just before the floor rises to `floor`. Version 2 noted no times of its finds, which keep their names and so are never folded.
+    pub(super) fn note_earlier_finds(&mut self, floor: format::Version) {
+        if self.spares_needed_rows() || floor < format::V3 {
+            return;
+        }
+        let mut finds = BTreeMap::<_, Vec<_>>::new();
+        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.iter());
+        for stripe in stripes.filter(|it| it.keeps_name && it.first == it.last) {
+            let times =
+                stripe.summary.time.map(|(first, last)| (first..last.saturating_add(1), stripe.first));
+            finds.entry(stripe.table).or_default().extend(times);
+        }
+        for (table, rows) in finds {
+            let trashed = self.common.trash.get(&table).and_then(|it| it.retention.as_ref());
+            let horizon = self.common.retentions.get(&table).or(trashed).map_or(i64::MIN, |it| it.horizon());
+            Arc::make_mut(self.arrivals.entry(table).or_default()).note_earlier(rows, horizon);
+        }
+    }
+
     fn fits(&self, view: &View, find: &Find) -> bool {
         let has_group = view.groups().any(|group| group.members == find.members)
             || self.cell_of(&find.members) == Ok(view.cell) && view.homes().next().is_some();
@@ -139,8 +159,9 @@ impl State {
         let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
-        // The members' definition has the name from before an `UNDROP ... AS`.
-        let name = &self.common.tables.get(&definition.id).map_or(definition, Arc::as_ref).name;
+        // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
+        let same = self.common.tables.get(&definition.id).filter(|_| !self.common.salvages_forgotten());
+        let name = &same.map_or(definition, Arc::as_ref).name;
         let table = match &known {
             Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,
             Some(known) if known.table.decodes(&edition) => known.table.clone(),

@@ -272,7 +272,8 @@ impl Folded {
 
     /// Those that are new, gone, or placed or named differently, if both are of one history. The cost follows the changes.
     pub fn changed_since(&self, earlier: &Folded) -> Vec<StripeId> {
-        let placed = |volume: &Volume| BTreeSet::from_iter(volume.rows().map(|row| (row.id, row.pile, row.check)));
+        let placed =
+            |volume: &Volume| BTreeSet::from_iter(volume.rows().map(|row| (row.id, row.pile, row.check)));
         let mut changed = Vec::new();
         for item in earlier.volumes.diff(&self.volumes) {
             match item {

@@ -30,7 +30,9 @@ impl View {
         }
         let next = volumes.next().map(|(&key, _)| key);
         if next.is_none() {
-            names.extend(self.holdings.stripes.iter().map(|stripe| stripe.name()).filter(is_narrow).take(STEP));
+            names.extend(
+                self.holdings.stripes.iter().map(|stripe| stripe.name()).filter(is_narrow).take(STEP),
+            );
         }
         names.retain(is_narrow);
         (names, next)
@@ -48,7 +50,9 @@ impl Holdings {
         let mut by_table: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for name in names {
             match self.folded.get(name.id) {
-                Some(stripe) => drop(by_table.entry(stripe.table).or_default().insert(name.id, name.digest.0)),
+                Some(stripe) => {
+                    drop(by_table.entry(stripe.table).or_default().insert(name.id, name.digest.0))
+                }
                 None => self.stripes.update(name.id, |stripe| stripe.digest = name.digest),
             }
         }
