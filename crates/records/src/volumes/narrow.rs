@@ -51,7 +51,7 @@ impl Holdings {
         for name in names {
             match self.folded.get(name.id) {
                 Some(stripe) => {
-                    drop(by_table.entry(stripe.table).or_default().insert(name.id, name.digest.0))
+                    by_table.entry(stripe.table).or_default().insert(name.id, name.digest.0);
                 }
                 None => self.stripes.update(name.id, |stripe| stripe.digest = name.digest),
             }
