@@ -108,6 +108,13 @@ def test_found_refuses_to_found_again_on_an_empty_disk(plan):
     assert not data.exists()
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the lock fail")
+def test_a_peer_that_cannot_lock_its_directory_does_not_start(plan):
+    no_locks = ["strace", "-Df", "-o", "/dev/null", "-e", "trace=flock", "-e", "inject=flock:error=ENOLCK"]
+    with program(*no_locks, plan.binary, "peer", "--config", plan.file(1), stderr=subprocess.PIPE, text=True) as peer:
+        assert peer.wait(PATIENCE) == 1 and "cannot lock" in peer.stderr.read()
+
+
 @open_bug(1023)
 def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan):
     data, log = plan.directory / "data", plan.directory / "logs/p0.log"

@@ -33,6 +33,9 @@ That happens:
 The first cannot be mended with what the disks hold. Say that the restored logs end at index 100, and the peer has a list of index 300. The very same disks arise if the cluster had gone on from that entry 100 to 300, and had been put back
 only just now. Then the logs are old, and to stop is right. A peer that never voted keeps no entry by which to tell the two apart.
 
+Two ways to have a restored cluster's lists outrank the abandoned ones [were looked into](../restores.md). A leap of the log could delete the catalog, and terms that follow the clock would let given-up voters outrank a recovery.
+Neither helps at the first start after the restore.
+
 In that case each voter that it reaches logs `p15 has started with a later list of voters`. The way out is `recover`, which keeps the rows since the restore.
 Found by reading, while fixing this: `recover` took the late peer's log if that ranked higher, and lost those rows. It now passes over a log that contradicts what five voters have committed, as a returning voter does.
 

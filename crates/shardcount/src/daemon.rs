@@ -162,22 +162,20 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
 /// Two processes in one directory would delete and overwrite each other's files. The ports do not rule that out: the
 /// other may have other addresses, or a network of its own.
 async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
-    let try_lock = || {
-        // This makes the directory durably.
-        let made = if dir.exists() { Ok(()) } else { LocalDisk::new(dir).sync_dir("") };
-        let open = made.and_then(|()| File::open(dir));
-        let dir = open.map_err(TryLockError::Error)?;
-        dir.try_lock().map(|()| dir)
+    // This makes the directory durably.
+    let made = if dir.exists() { Ok(()) } else { LocalDisk::new(dir).sync_dir("") };
+    let opened = made.and_then(|()| File::open(dir));
+    // A peer whose disk fails is still of use.
+    let Ok(held) = opened.inspect_err(|error| tracing::warn!(%error, "cannot open `dir` to lock it")) else {
+        return Ok(None);
     };
     // One that was killed a moment ago may still have it.
     for _ in 0..50 {
-        match try_lock() {
-            Ok(held) => return Ok(Some(held)),
+        match held.try_lock() {
+            Ok(()) => return Ok(Some(held)),
             Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(100)).await,
-            // Some file systems have no locks, and a peer whose disk fails is still of use.
             Err(TryLockError::Error(error)) => {
-                tracing::warn!(%error, "cannot lock `dir`, so nothing keeps a second process out of it");
-                return Ok(None);
+                return Err(error).context("cannot lock `dir`; put it on a local file system");
             }
         }
     }
