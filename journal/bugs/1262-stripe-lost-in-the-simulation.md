@@ -3,8 +3,8 @@
 **Fixed.** The simulation found it at commit 9d2af418, as `simulate 364`. One peer of 16 was destroyed. Once all was repaired, four more were, and the power failed. A stripe then had nine fragments.
 
 **Cause.** A restarted voter's view passes through old states while it replays its log, and upkeep acts on any view. That was harmless while a peer only ever had one slot of a stripe.
-After the last resort of [bug 73](73-spares-used-up.md), an old view gave a peer its former slot. It rebuilt that, and published it over the fragment of its present slot, which was one of the last ten.
-The failed repairs in the log, with "this peer may not see those columns of that slice", were the same chore, where the view had caught up in time.
+After the last resort of [bug 73](73-spares-used-up.md), an old view could give a peer its former slot. That commit, with a log line for each chore, showed it: p6 held slot 11, one of the last ten fragments, and acted on snapshot 315 of over 700, in which it had slot 12.
+It rebuilt slot 12, and published it in that fragment's place. By then it had also taken slot 12 as a hand-over, so both ways in were open.
 
 **Fix.** The store replaces no fragment by one of another slot, unless it is told which slot may go. Only the latest view may tell it (`peer::upkeep::misplaced`).
 The reverse could lose rows too: after a `recover`, members may hold each other's slots, and each would have overwritten the only copy of another's. They now hand those over.
