@@ -72,7 +72,6 @@ Find 1 is bug 1210, and so on.
 | --- | --- |
 | operator: pieces on under ten peers | Find 4 |
 | operator: `RESUME EXPIRY` and the trash | Find 3. It holds if the drop came before the recovery |
-| operator: a trial restore on other machines | **Seen once, with no control or test.** The copies, at other loopback addresses, ended 13 of the 14 real peers. Restarted, those had every row, but raised the alarm for lost commits. It is beyond the four twins of 160. The guide should warn of it |
 | operator 1: one later disk acknowledges a piece that it cannot use | Held, once. The append was readable without four other peers, ten seconds later. Losses within those seconds were not tried |
 | design: starting afresh drops a listener's queue | **Seen once, with no control or test.** 100 records were received, none stored, and the counters were back at 0. The peer ran on through a restore, against the guide. A sibling of 1022 |
 | design: fragments are deleted before the note | Held 3 of 3 with every disk at its cap (the third test of that file, which passes). A slow disk was not tried |
@@ -97,5 +96,5 @@ Find 1 is bug 1210, and so on.
 
 - `ops_load.py --upgrade N` is written, and has never got as far as the upgrade.
 - An HTTP head of 140,000 bytes got 200, where 59 says 128 KiB (once).
-- From the code: a second `recover` that cuts back forgets a whole producer, with its fence and its note (`Producers::forget_after`). A sender that goes on from its note would send kept rows again.
+- From the code: a second `recover` that cuts back forgets a whole producer, with its fence and its note (`Producers::forget_after`). A sender that goes on from its note would send kept rows again. That is [bug 1320](bugs/1320-second-recover-forgets-a-producer.md).
 - A guess: a restore or a recovery may let a spent invitation work again (65).

@@ -7,7 +7,7 @@
 //! closes when the last of these tasks ends.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use peer::Peer;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -26,11 +26,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::counters::{Counters, Loss, Seldom};
+use crate::dating::time_of;
 use crate::duplicates::Duplicates;
 use crate::framing::{self, Frame, Framing};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
-use crate::record::{Record, Time};
+use crate::record::Record;
 use crate::saved::ExportersFile;
 use crate::trail::Trail;
 use crate::{Listener, Protocol};
@@ -53,7 +54,6 @@ struct Receiver {
     queue: Queue,
     counters: Arc<Counters>,
     peer: Peer,
-    started: Instant,
     stopping: CancellationToken,
     /// When it noticed that it is stopping.
     stopped: OnceLock<Instant>,
@@ -73,19 +73,9 @@ pub fn start(
 ) -> io::Result<Arc<Counters>> {
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
     let receiver = |inode| {
-        let (counters, started) = (Arc::new(Counters::new(&listener, inode, trail)), Instant::now());
+        let counters = Arc::new(Counters::new(&listener, inode, trail));
         let (stopped, warnings_of_rates, warnings_of_room) = Default::default();
-        Receiver {
-            listener,
-            queue,
-            counters,
-            peer,
-            started,
-            stopping,
-            stopped,
-            warnings_of_rates,
-            warnings_of_room,
-        }
+        Receiver { listener, queue, counters, peer, stopping, stopped, warnings_of_rates, warnings_of_room }
     };
     if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
@@ -113,7 +103,7 @@ impl Receiver {
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
-                file.save_if_due(exporters, self.started.elapsed());
+                file.save_if_due(exporters, self.counters.started.elapsed());
             }
             let arrived = tokio::select! {
                 biased;
@@ -140,7 +130,7 @@ impl Receiver {
         }
         drop(socket);
         if let (Some(file), Parser::Netflow(exporters)) = (file, &mut parser) {
-            file.close(exporters, self.started.elapsed()).await;
+            file.close(exporters, self.counters.started.elapsed()).await;
         }
     }
 
@@ -171,13 +161,23 @@ impl Receiver {
     }
 
     async fn stream(&self, mut stream: TcpStream, sender: SocketAddr) {
-        let (reader, mut writer) = stream.split();
+        let (reader, writer) = stream.split();
+        let socket = SockRef::from(writer.as_ref());
         let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
         let mut framing = Framing::default();
         let read = async {
-            while let Some(Ok(Some(frame))) =
-                self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, framing::next(&mut reader, &mut framing)).await
-            {
+            loop {
+                let mut next = pin!(framing::next(&mut reader, &mut framing));
+                let frame = match self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, &mut next).await {
+                    Some(frame) => frame,
+                    None if self.is_overdue() => break,
+                    // The framing may hold a message, which it gives up at the end of the stream.
+                    None => {
+                        _ = socket.shutdown(Shutdown::Read);
+                        next.await
+                    }
+                };
+                let Ok(Some(frame)) = frame else { break };
                 match frame {
                     // Some senders end a counted message with a newline or a NUL as well.
                     Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}
@@ -192,7 +192,7 @@ impl Receiver {
         };
         let say_goodbye = async {
             self.stopping.cancelled().await;
-            _ = writer.shutdown().await;
+            _ = socket.shutdown(Shutdown::Write);
             std::future::pending().await
         };
         tokio::select! {
@@ -201,10 +201,13 @@ impl Receiver {
         }
     }
 
+    fn is_overdue(&self) -> bool {
+        self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
+    }
+
     /// What comes `next` on a socket, unless the listener is stopping and that takes longer than `last_wait`.
     async fn unless_stopped<T>(&self, last_wait: Duration, next: impl Future<Output = T>) -> Option<T> {
-        if self.stopping.is_cancelled() && self.stopped.get_or_init(Instant::now).elapsed() > LONGEST_GOODBYE
-        {
+        if self.is_overdue() {
             tracing::warn!(listen = %self.listener.listen, "a listener stops with messages unread, which are lost");
             self.counters.has_left_unread.store(true, Ordering::Relaxed);
             return None;
@@ -248,15 +251,17 @@ impl Receiver {
     ) -> Vec<Record> {
         let Some(numbered) = parser.numbered(bytes) else { return self.parse(parser, bytes, sender) };
         let parse = || self.parse(parser, bytes, sender);
-        duplicates.parse_once((sender, bytes), numbered, self.started.elapsed(), parse).unwrap_or_else(|| {
-            self.counters.lose(Loss::Duplicate, 1);
-            Vec::new()
-        })
+        duplicates
+            .parse_once((sender, bytes), numbered, self.counters.started.elapsed(), parse)
+            .unwrap_or_else(|| {
+                self.counters.lose(Loss::Duplicate, 1);
+                Vec::new()
+            })
     }
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {
-        let time = Time::from_micros(self.peer.time().into()).unwrap_or_default();
-        let (elapsed, given) = (self.started.elapsed(), self.listener.given_rates(sender.ip()));
+        let time = time_of(self.peer.host().wall_clock());
+        let (elapsed, given) = (self.counters.started.elapsed(), self.listener.given_rates(sender.ip()));
         let arrival = Arrival { sender, time, elapsed, given };
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));

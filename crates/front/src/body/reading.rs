@@ -1,12 +1,12 @@
-//! What a sender may say of how its body is to be read: the unit of its times, and the names to pass over.
+//! What a sender may say of how its body is to be read: the unit of its times, the names to pass over, and what an empty row is.
 
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 
-use super::Flaw;
 use super::text::Number;
+use super::{BodyError, Flaw};
 
 /// In a list of names to ignore: all that the table lacks.
 const ALL_UNKNOWN: &str = "*";
@@ -21,11 +21,31 @@ pub struct Reading {
     pub schema: SchemaRef,
     pub epoch: Option<Epoch>,
     pub ignored: Ignored,
+    pub empty_rows: EmptyRows,
+}
+
+/// What becomes of a line of CSV such as `,,`, if the table can hold it. A spreadsheet saves unused lines in that way, and a
+/// data frame its rows of NULLs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EmptyRows {
+    /// As the HTTP interface defines it.
+    Store,
+    Skip,
+    Refuse,
+}
+
+impl Reading {
+    /// With only the columns before the one that the error blames.
+    pub(crate) fn before(&self, error: &BodyError) -> Option<Self> {
+        let BodyError::Value { column, .. } = error else { return None };
+        let earlier = &self.schema.fields()[..self.schema.column_with_name(column)?.0];
+        Some(Self { schema: Arc::new(Schema::new(earlier)), ..self.clone() })
+    }
 }
 
 impl From<SchemaRef> for Reading {
     fn from(schema: SchemaRef) -> Self {
-        Self { schema, epoch: None, ignored: Ignored::default() }
+        Self { schema, epoch: None, ignored: Ignored::default(), empty_rows: EmptyRows::Store }
     }
 }
 
