@@ -142,11 +142,18 @@ impl From<Error> for Failure {
 
 impl Failure {
     pub fn of_statement(error: Error, statement: &str) -> Self {
-        // PostgreSQL's code for a timeout also says that the statement has had no effect.
-        let is_in_doubt =
-            matches!(error, Error::Timeout) && !statement.is_empty() && !script::is_query(statement);
+        // PostgreSQL's codes for a timeout and for a server that is not ready also say that the statement has had no effect.
+        let is_in_doubt = matches!(error, Error::Timeout | Error::NoQuorum | Error::SentBefore)
+            && !statement.is_empty()
+            && !script::is_query(statement);
         let code = if is_in_doubt { state::STATEMENT_COMPLETION_UNKNOWN } else { sqlstate(&error) };
         let mut complaint = Complaint::new(code, error.message_for(statement));
+        if is_in_doubt {
+            complaint.detail = Some(
+                "An INSERT without PRODUCER that is sent again may store its rows twice, so look first."
+                    .into(),
+            );
+        }
         if let Error::RangeUnavailable(ranges) = &error {
             complaint.detail = Some(ranges.iter().map(describe_range).collect::<Vec<_>>().join("\n"));
         }
