@@ -4,7 +4,7 @@
 
 **Cause.** They went when quotients became exact. Rollups were mapped, but a view is text.
 
-**Fix.** Their names are read as the operators, and `width_bucket`, on numerics (`sql::syntax::respell`). The changelog has the step for the refused cast that a review found beside this.
+**Fix.** They are back (`expr::functions::former`). Reading them as operators on numerics was tried first, and was [bug 1362](1362-views-of-version-1-round.md). The changelog has the step for the refused cast that a review found beside this.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@
 mod addresses;
 mod buckets;
 mod fields;
+mod former;
 mod from_char;
 mod kernel;
 mod number_text;
@@ -51,6 +52,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         to_char::ALL,
         number_text::ALL,
         from_char::ALL,
+        former::ALL,
     ];
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for overload in lists.into_iter().flatten() {
@@ -94,7 +96,8 @@ pub fn names() -> impl Iterator<Item = &'static str> {
 
 /// Every overload of every name and alias, for people, as in `round(DECIMAL, INTEGER)`.
 pub fn signatures() -> impl Iterator<Item = String> {
-    let names = written_names().map(|name| (name, name)).chain(ALIASES);
+    let is_offered = |name: &&str| former::ALL.iter().all(|former| former.name != *name);
+    let names = written_names().filter(is_offered).map(|name| (name, name)).chain(ALIASES);
     let ours = names.flat_map(|(name, of)| {
         OVERLOADS[of].iter().map(move |overload| {
             let parameters: Vec<_> = overload.parameters.iter().map(ToString::to_string).collect();

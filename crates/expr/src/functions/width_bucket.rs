@@ -41,7 +41,7 @@ const BY_ROW: &[Overload] = overloads! {
         of_double([x, low, high], buckets(count, low != high)?)?;
 };
 
-fn buckets(count: i64, bounds_differ: bool) -> Result<i64> {
+pub(super) fn buckets(count: i64, bounds_differ: bool) -> Result<i64> {
     if !bounds_differ || !(1..=i32::MAX.into()).contains(&count) {
         return Err(Error::Invalid("width_bucket needs bounds that differ and a positive count".into()));
     }
@@ -71,7 +71,7 @@ fn of_small_integers(arguments: &[Value]) -> Option<Int64Array> {
     }))
 }
 
-fn exact([x, low, high]: [i128; 3], count: i64) -> Result<i64> {
+pub(super) fn exact([x, low, high]: [i128; 3], count: i64) -> Result<i64> {
     let (before, beyond) = if low < high { (x < low, x >= high) } else { (x > low, x <= high) };
     if before || beyond {
         return Ok(if before { 0 } else { count + 1 });
@@ -90,7 +90,7 @@ pub(super) fn of_numerics(x: &Numeric, low: &Numeric, high: &Numeric, count: i64
     Ok(before.small().map_or(count, |before| before.min(count.into()) as i64) + 1)
 }
 
-fn of_double([x, low, high]: [f64; 3], count: i64) -> Result<i64> {
+pub(super) fn of_double([x, low, high]: [f64; 3], count: i64) -> Result<i64> {
     if x.is_nan() || !low.is_finite() || !high.is_finite() {
         return Err(Error::Invalid("width_bucket needs finite bounds, and a value that is not NaN".into()));
     }

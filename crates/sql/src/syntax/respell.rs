@@ -3,12 +3,11 @@
 use std::mem::replace;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, SelectItem, Value,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArgumentList, FunctionArguments, Ident, Value,
 };
 
-use super::scalars::cast;
-use super::{default_name, folded};
+use super::folded;
 use crate::functions::{ROW, ROW_OR_NULL};
 
 /// A balanced tree's left edge is shorter than this too, so its parts are not taken apart again and again.
@@ -142,49 +141,9 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
                 right: Box::new(take(b)),
             });
         }
-        // Version 1 had these names for operations on numerics, and its views may still have them.
-        (_, [Unnamed(Argument::Expr(a)), Unnamed(Argument::Expr(b))], [])
-            if let Some(op) = name.strip_prefix("numeric_").and_then(operator) =>
-        {
-            return Some(Expr::BinaryOp { left: Box::new(numeric(a)), op, right: Box::new(numeric(b)) });
-        }
-        ("numeric_width_bucket", [numbers @ .., _], []) => {
-            for number in numbers {
-                if let Unnamed(Argument::Expr(number)) = number {
-                    *number = numeric(number);
-                }
-            }
-            call.name = Ident::new("width_bucket").into();
-        }
         _ => {}
     }
     None
-}
-
-/// A column is named after its function, also if [`respell`] makes an operator of that.
-pub(super) fn keep_name(item: &mut SelectItem) {
-    if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
-        && let name = default_name(expr)
-        && name.starts_with("numeric_")
-    {
-        *item = SelectItem::ExprWithAlias { expr: take(expr), alias: Ident::new(name) };
-    }
-}
-
-fn operator(name: &str) -> Option<BinaryOperator> {
-    Some(match name {
-        "add" => BinaryOperator::Plus,
-        "sub" => BinaryOperator::Minus,
-        "mul" => BinaryOperator::Multiply,
-        "div" => BinaryOperator::Divide,
-        "mod" => BinaryOperator::Modulo,
-        _ => return None,
-    })
-}
-
-/// Those functions took doubles, and their results were shown as doubles.
-fn numeric(value: &mut Expr) -> Expr {
-    call("numeric", [cast(take(value), DataType::DoublePrecision)])
 }
 
 pub(super) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query, Select, TableFactor, VisitMut, VisitorMut};
 
-use super::respell::{flatten, keep_name, number, respell};
+use super::respell::{flatten, number, respell};
 use super::{clauses, folded};
 use crate::SqlError;
 use crate::typing::MAX_CASE_DEPTH;
@@ -80,11 +80,6 @@ impl VisitorMut for Tidy {
             }
             None => self.read(relations),
         }
-    }
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
-        select.projection.iter_mut().for_each(keep_name);
-        ControlFlow::Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
