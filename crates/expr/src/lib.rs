@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::address::show_addresses;
 pub use self::address::{Address, Inside};
-pub use self::calendar::without_offset;
+pub use self::calendar::{split_at_the_microsecond, without_offset};
 pub use self::cast::{compact, conform, logical};
 pub use self::cast::{comparable, distinguishable};
 pub use self::error::{Error, Result};

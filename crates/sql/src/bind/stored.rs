@@ -4,13 +4,13 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr};
-use expr::without_offset;
+use expr::{split_at_the_microsecond, without_offset};
 use itertools::Itertools;
 use layout::Type;
 
 use super::{Binder, wrong};
 use crate::store::stored_constant;
-use crate::syntax::parameter_place;
+use crate::syntax::{constant_real, parameter_place};
 use crate::typing::fold_all;
 
 /// The name and type of the table's column that each of a query's fills, where there is one.
@@ -51,6 +51,20 @@ impl Binder<'_> {
                 if matches!(ty, Type::Timestamp | Type::Date) && self.times_with_offsets.contains(text) =>
             {
                 *text = without_offset(text).expect("it has an offset");
+            }
+            // The cast that a declared type becomes would round, where the column drops digits. A parameter is longer than its `$n`.
+            ast::Expr::Cast { expr: time, data_type: ast::DataType::Timestamp(..), .. } => {
+                if let ast::Expr::Value(ast::ValueWithSpan {
+                    value: ast::Value::SingleQuotedString(text),
+                    span,
+                }) = &mut **time
+                    && span.end.column.saturating_sub(span.start.column) < text.len() as u64
+                {
+                    *text = split_at_the_microsecond(text).0;
+                }
+            }
+            _ if let (Some(real), Type::Decimal { .. }) = (constant_real(value), ty) => {
+                *value = ast::Expr::value(ast::Value::SingleQuotedString(real.to_string()));
             }
             _ => {}
         }

@@ -9,7 +9,7 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{and, cast as relabel, concat};
 use arrow::datatypes::{DataType, Date32Type, Field, Fields, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
-use expr::{DAY, ValueType, checkpoint, comparable};
+use expr::{DAY, ValueType, checkpoint, comparable, split_at_the_microsecond};
 use layout::{Column, DAYS, MAX_STRING_BYTES, Schema, Type};
 
 use crate::output::{cast, sql_name};
@@ -129,13 +129,6 @@ pub(crate) fn stored_constant(
     Ok(ScalarValue::try_from_array(&stored, 0)?)
 }
 
-/// As in an append, further digits are dropped. A cast would round them, perhaps into the next day.
-fn to_the_microsecond(time: &str) -> String {
-    let Some((whole, fraction)) = time.split_once('.') else { return time.into() };
-    let digits = fraction.bytes().take_while(u8::is_ascii_digit).count();
-    format!("{whole}.{}{}", &fraction[..digits.min(6)], &fraction[digits..])
-}
-
 fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef, SqlError> {
     let refuse = |why: String| Err(SqlError::Mistaken(Mistake::BadValue, why));
     if !column.nullable && values.logical_null_count() > 0 {
@@ -154,8 +147,9 @@ fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef,
         (shown, _) => shown,
     };
     let values = match values.as_string_opt::<i32>() {
+        // As in an append, further digits are dropped. A cast would round them, perhaps into the next day.
         Some(texts) if from == ValueType::Timestamp => {
-            Arc::new(StringArray::from_iter(texts.iter().map(|text| text.map(to_the_microsecond))))
+            Arc::new(StringArray::from_iter(texts.iter().map(|text| Some(split_at_the_microsecond(text?).0))))
         }
         _ if own.is_address() => expr::show_addresses(values, own)?,
         _ => values.clone(),

@@ -109,7 +109,7 @@ impl Filled {
             (Value::Text(text), Some("TIMESTAMP")) if let Some(local) = without_offset(text) => {
                 Token::SingleQuotedString(local)
             }
-            // As one that came in binary does, though it is an instant.
+            // One that came in binary lacks a zone, though it is an instant.
             (Value::Text(text), Some("TIMESTAMPTZ")) if lacks_zone(text) => {
                 Token::SingleQuotedString(format!("{text}+00"))
             }

@@ -6,8 +6,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use expr::Interval;
 
-use super::numbers;
 use super::respell::{call, number, take, text};
+use super::{numbers, reals};
 use crate::SqlError;
 
 pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
@@ -15,6 +15,7 @@ pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
     untyped_operands(expr);
     operator(expr)?;
     function(expr);
+    reals::respell(expr);
     // Last, since the others write casts.
     cast_with_limit(expr)
 }
@@ -198,7 +199,7 @@ pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
-fn string(expr: &Expr) -> Option<&str> {
+pub(super) fn string(expr: &Expr) -> Option<&str> {
     let Expr::Value(value) = expr else { return None };
     if let Value::SingleQuotedString(text) = &value.value { Some(text) } else { None }
 }
