@@ -2,6 +2,7 @@
 import pytest
 
 from conftest import running
+from fuzzer.readings import Readings
 from fuzzer.rounds import FLAGS, fuzz
 
 
@@ -14,4 +15,10 @@ def cluster(binary, tmp_path_factory):
 @pytest.mark.parametrize("seed", range(10))
 def test_random_queries_agree_with_duckdb(cluster, seed):
     failures, _ = fuzz(cluster, seed, queries=60)
+    assert not failures, "\n\n".join(failures)
+
+
+@pytest.mark.parametrize("seed", range(10, 13))
+def test_so_do_several_readings_of_one_aggregate(cluster, seed):
+    failures, _ = fuzz(cluster, seed, queries=40, make=Readings)
     assert not failures, "\n\n".join(failures)

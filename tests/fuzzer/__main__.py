@@ -12,16 +12,18 @@ from pathlib import Path
 
 from cluster import Cluster
 
+from .queries import Queries
+from .readings import Readings
 from .rounds import FLAGS, fuzz
 
 ROUND = 200  # queries
 
 
-def work(binary, peers, seeds):
+def work(binary, peers, make, seeds):
     failed = 0
     with tempfile.TemporaryDirectory() as directory, Cluster(binary, directory, peers, FLAGS) as cluster:
         for seed in seeds:
-            failures, routes = fuzz(cluster, seed, ROUND, threads=8)
+            failures, routes = fuzz(cluster, seed, ROUND, threads=8, make=make)
             failed += len(failures)
             print(*failures, f"seed {seed}: {ROUND - len(failures)} of {ROUND} agree; {dict(routes)}", sep="\n\n", flush=True)
     return failed
@@ -33,12 +35,13 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10 ** 9), help="of the first round; the others count on")
     parser.add_argument("--clusters", type=int, default=1, help="how many to run side by side")
     parser.add_argument("--peers", type=int, default=14, help="in each cluster")
+    parser.add_argument("--readings", dest="make", action="store_const", const=Readings, default=Queries, help="read each aggregate several times")
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/shardcount")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed - -options.queries // ROUND)
     shares = [seeds[i::options.clusters] for i in range(options.clusters)]
     with ProcessPoolExecutor(options.clusters) as pool:
-        failed = sum(pool.map(partial(work, options.binary.resolve(), options.peers), shares))
+        failed = sum(pool.map(partial(work, options.binary.resolve(), options.peers, options.make), shares))
     print(f"{failed} of {len(seeds) * ROUND} queries went wrong, from seed {options.seed}")
     sys.exit(failed > 0)
 

@@ -16,6 +16,9 @@ class Query(NamedTuple):
 
 
 class Queries:
+    # Keys of a request that change how it is answered, and must never change the answer.
+    PLANS = [{}, {"screen": True}, {"route": "coded"}, {"route": "two_phase"}, {"route": "rebuilt"}, {"rollups": False, "screen": True}]
+
     def __init__(self, rng, table):
         self.rng, self.table, self.exprs = rng, table, Expressions(rng, table.columns)
         self.rollups = []  # the keys and the aggregates of each

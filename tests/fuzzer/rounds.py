@@ -11,8 +11,6 @@ from .tables import Table
 
 # So that most tables have both sealed stripes and an open one.
 FLAGS = ["--stripe-rows", 500]
-# Keys of a request that change how it is answered, and must never change the answer.
-PLANS = [{}, {"screen": True}, {"route": "coded"}, {"route": "two_phase"}, {"route": "rebuilt"}, {"rollups": False, "screen": True}]
 
 
 class Round:
@@ -42,7 +40,7 @@ class Round:
     def cases(self, count):
         rng, queries, snapshots = self.rng, self.queries, self.reference.snapshots
         moments = [{}] * len(snapshots) + [{"snapshot": snapshot - back} for snapshot in snapshots[1:] for back in (0, 1)]
-        return [(queries.next(), rng.choice(PLANS) | rng.choice(moments)) for _ in range(count)]
+        return [(queries.next(), rng.choice(queries.PLANS) | rng.choice(moments)) for _ in range(count)]
 
     def ask(self, cases, threads=4):
         """Returns a description of each query that went wrong."""

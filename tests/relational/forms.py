@@ -10,6 +10,11 @@ from .tables import Twins, agrees, rough_key
 
 # What no table can keep, by docs/sql.md.
 UNSTORABLE = "decimal places, which no column can|nothing was stored|has a time zone"
+CHOICES = ["SELECT * FROM {} LIMIT 2", "SELECT row_number() OVER (), * FROM {}", "SELECT DISTINCT ON (c0 IS NULL) * FROM {}"]
+
+
+def are_alike(got, want):
+    return len(got) == len(want) and all(all(map(agrees, ours, theirs)) for ours, theirs in zip(got, want))
 
 
 class Forms(Twins):
@@ -24,13 +29,22 @@ class Forms(Twins):
     def check(self, sql, ordered=False):
         count = super().check(sql, ordered)
         want = sorted(self.rows(sql), key=rough_key)
-        for form in [self.by_ranges, self.in_pages, self.read_twice, self.stored, self.shown_view] if count else []:
+        for form in [self.by_ranges, self.in_pages, self.read_twice, self.stored, self.created, self.shown_view] if count else []:
             names = ", ".join(f"c{place}" for place in range(len(want[0])))
             got = form(sql, f"form{next(self.numbers)}", names)
             got = want if got is None else sorted(got, key=rough_key)
-            if len(got) != count or not all(all(map(agrees, ours, theirs)) for ours, theirs in zip(got, want)):
+            if not are_alike(got, want):
                 raise Mismatch(f"{form.__name__} gave {got[:9]} for {want[:9]}")
+        if count:
+            self.check_choices(f"({sql}) AS q ({names})")
         return count
+
+    def check_choices(self, source):
+        """Where SQL leaves a choice, every route makes the same."""
+        for sql in (choice.format(source) for choice in CHOICES):
+            by_ranges, at_the_root = (sorted(self.rows(sql, ranges=it, screen=not it), key=rough_key) for it in (True, False))
+            if not are_alike(by_ranges, at_the_root):
+                raise Mismatch(f"{sql}\ngave {by_ranges[:9]} by ranges, and {at_the_root[:9]} without")
 
     def by_ranges(self, sql, *_):
         return self.rows(sql, ranges=True, screen=False)
@@ -44,9 +58,16 @@ class Forms(Twins):
                          f"UNION ALL (SELECT * FROM {name} ORDER BY {columns} OFFSET 2)")
 
     def stored(self, sql, name, columns):
+        return self.read_back(name, f"CREATE LOOKUP TABLE {name} ({columns}) AS SELECT * FROM ({sql}) AS q LIMIT 0",
+                              f"INSERT INTO {name} SELECT * FROM ({sql}) AS q")
+
+    def created(self, sql, name, columns):
+        return self.read_back(name, f"CREATE LOOKUP TABLE {name} ({columns}) AS SELECT * FROM ({sql}) AS q")
+
+    def read_back(self, name, *statements):
         try:
-            self.cluster.ask(f"CREATE LOOKUP TABLE {name} ({columns}) AS SELECT * FROM ({sql}) AS q LIMIT 0")
-            self.cluster.ask(f"INSERT INTO {name} SELECT * FROM ({sql}) AS q")
+            for statement in statements:
+                self.cluster.ask(statement)
         except Refused as error:
             if re.search(UNSTORABLE, error.message):
                 return None
