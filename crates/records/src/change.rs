@@ -59,6 +59,10 @@ pub enum CommonChange {
         draft: TableId,
         at: Snapshot,
     },
+    Leap {
+        at: Snapshot,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +106,12 @@ pub enum CellChange {
     TailDropped(StripeId),
     /// These stripes stay. None of them is folded.
     TableDroppedBut(TableId, Vec<StripeId>),
+    /// Members may have sealed this closed stripe with further appends.
+    Cut(StripeId),
+    /// Forgotten entries may have given these serial numbers to stripes.
+    Reserved(std::ops::Range<u64>),
+    /// The peer no longer counts as having held a slot.
+    Vacated(StripeId, PeerId),
 }
 
 impl Change {
@@ -140,6 +150,7 @@ impl Common {
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Gate(gate) => self.gate = *gate,
             CommonChange::Replaced { table, draft, at } => self.replace(*table, *draft, *at),
+            CommonChange::Leap { at, offset } => self.lost.leap(*at, *offset),
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
@@ -194,6 +205,9 @@ impl Holdings {
                 it.past.retain(|&(holder, _)| holder != peer);
                 it.past.push((peer, slot));
             }),
+            CellChange::Vacated(stripe, peer) => {
+                self.unfolded(stripe).update(stripe, |it| it.past.retain(|&(holder, _)| holder != peer));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |(rollup, chain): (_, Chain)| {
                     (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })
@@ -218,6 +232,11 @@ impl Holdings {
             CellChange::SearchEnded => {
                 (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
             }
+            CellChange::Cut(id) => {
+                self.stripes.update(id, |it| it.keeps_name = true);
+                self.cut.insert((self.stripes[id].name(), self.stripes[id].last));
+            }
+            CellChange::Reserved(ref serials) => self.lost_serials.push(serials.clone()),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();

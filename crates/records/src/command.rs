@@ -279,6 +279,26 @@ pub enum Command {
         draft: TableId,
         rows: Option<u64>,
     },
+    /// Has the snapshots' numbers leap, unless they have done so since `after`. See `numbering`.
+    Leap {
+        after: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    },
+    /// A member has files of these stripes with appends that the catalog lacks. No later append takes their place.
+    Reserve {
+        cell: CellId,
+        stripes: Vec<StripeId>,
+    },
+    /// The alarm for lost commits has been raised. See `state::forgotten`.
+    NoteForgotten,
+    /// `peer` has erased all that it had of the stripe, and may be given any slot of it. It needs version 3.
+    Vacate {
+        stripe: StripeId,
+        peer: PeerId,
+        /// The stripe's count of moves, from before the peer was asked.
+        moves: u32,
+    },
 }
 
 /// A change whose request does not say when it was sent.
@@ -407,6 +427,12 @@ pub enum Outcome {
     Forgot(u64),
     Fenced(crate::Fenced),
     Redeemed(u64),
+    /// [`Self::Committed`], for a proposer whose view may be too old to number the snapshot.
+    CommittedPastALeap {
+        snapshot: Snapshot,
+        rows: u64,
+        behind: Option<Behind>,
+    },
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.
@@ -469,6 +495,8 @@ pub enum Refusal {
     MayBeLate,
     #[error("the draft has {rows} rows")]
     OtherRows { rows: u64 },
+    #[error("a recovery has lost the record of the producer's last kept append")]
+    PlaceLost,
 }
 
 /// A command as it is stored in the log.

@@ -32,8 +32,7 @@ pub struct Common {
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,
-    /// The snapshots that each `recover` passed over, oldest first.
-    pub lost: Vec<Range<Snapshot>>,
+    pub lost: crate::Breaks,
     /// The last entry that each kept.
     #[serde(default)]
     pub cuts: Vec<layout::log::EntryId>,
@@ -117,6 +116,11 @@ impl View {
         self.common.lost.iter().any(|lost| lost.contains(&snapshot))
     }
 
+    /// What clients call a snapshot that is not after this view's.
+    pub fn number_of(&self, snapshot: Snapshot) -> u64 {
+        self.common.lost.number_of(snapshot)
+    }
+
     /// The first snapshot after the last `recover`.
     pub fn recovered_at(&self) -> Option<Snapshot> {
         self.common.lost.last().map(|lost| lost.end)
@@ -124,7 +128,8 @@ impl View {
 
     /// From a `recover` until an administrator has confirmed it, and what it gave up has been purged.
     pub fn is_recovering(&self) -> bool {
-        self.common.salvage.is_some() || self.common.clock.is_recovered
+        self.salvage().is_some_and(crate::Salvage::follows_a_recovery)
+            || self.common.clock.is_recovered && !self.common.salvages_forgotten()
     }
 
     pub fn gate(&self) -> format::Gate {

@@ -16,6 +16,7 @@ use super::packet::{self, Layer};
 use super::sequence::{Missed, Numbered, Sequence};
 use super::{Arrival, Parsed, word};
 use crate::counters::Loss;
+use crate::dating::Supplied;
 use crate::rate::{Announced, Given, Rate};
 use crate::record::{Content, Flow, Record};
 
@@ -50,8 +51,8 @@ impl Agents {
         let Some((header, samples)) = header_and_samples(bytes) else { return vec![Err(Loss::Malformed)] };
         self.note_sequence(arrival.sender.ip(), header);
         let sender = agent(header).unwrap_or(arrival.sender.ip());
-        let record =
-            |flow| Record { time: arrival.time, is_dated_here: true, sender, content: Content::Flow(flow) };
+        let supplied = Supplied::All(arrival.elapsed);
+        let record = |flow| Record { time: arrival.time, supplied, sender, content: Content::Flow(flow) };
         let flows = samples.iter().filter(|it| matches!(word(it, 0), Some(COMPACT_SAMPLE | EXPANDED_SAMPLE)));
         flows.map(|sample| flow(header, sample, arrival.given).map(record)).collect()
     }
@@ -152,7 +153,7 @@ impl Sample {
             Flow { in_interface, out_interface, sampling, packets: Some(sampling.into()), ..Flow::default() };
         let [came_in, went_out] = self.interfaces.map(|it| it.is_some() && it == self.sampled_at);
         flow.is_egress = (came_in != went_out).then_some(went_out);
-        let (mut length, mut frame_length, mut ip_length) = (None, None, None);
+        let (mut length, mut frame_length, mut ip_length, mut vlan) = (None, None, None, None);
         for record in self.records {
             match record.flow_data {
                 FlowData::SampledHeader(sampled) => {
@@ -178,10 +179,7 @@ impl Sample {
                     let addresses = [ip.src_ip, ip.dst_ip].map(IpAddr::from);
                     set_ends(&mut flow, addresses, [ip.protocol, ip.src_port, ip.dst_port, ip.tcp_flags]);
                 }
-                FlowData::ExtendedSwitch(switch) => {
-                    let vlan = switch.src_vlan.try_into().ok();
-                    flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
-                }
+                FlowData::ExtendedSwitch(switch) => vlan = switch.src_vlan.try_into().ok(),
                 FlowData::ExtendedRouter(route) => {
                     flow.next_hop = match route.next_hop {
                         Address::IPv4(address) => Some(address.into()),
@@ -198,6 +196,7 @@ impl Sample {
                 _ => {}
             }
         }
+        flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
         let length = length.or(frame_length.filter(|&length| length > 0)).or(ip_length);
         flow.bytes = length.map(|length| rate.scale(length.into())).transpose()?;
         Ok(flow)

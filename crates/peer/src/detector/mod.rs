@@ -35,7 +35,6 @@ use self::plan::Planner;
 pub(crate) use self::present::Witnessed;
 use self::probes::Readings;
 use self::purge::Purger;
-pub use self::stopwatch::EarlyTime;
 use self::stopwatch::Lap;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::stragglers::Stragglers;
@@ -165,6 +164,7 @@ impl Peer {
         );
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
+        let mut drift = clocks::Drift::default();
         let watched = self.0.catalog.view().cell();
         let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
         while called.borrow().by_senior <= began && belongs() {
@@ -207,7 +207,9 @@ impl Peer {
                 let reading = self.read_clocks(&view, &answers);
                 let lacks_room =
                     purge::lacks_room(&view, |peer| answers.get(&peer).is_some_and(|it| it.is_full));
-                commands.extend(reading.tick(&view, purger.least_age(lacks_room)).map(Command::Tick));
+                let (tick, now) =
+                    (reading.tick(&view, purger.least_age(lacks_room)), self.0.host.unadjusted_time());
+                commands.extend(tick.map(|tick| Command::Tick(drift.count_in(tick, &reading, now))));
                 commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
                 commands.extend(purger.plan(&view, lacks_room));
                 proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));
@@ -250,6 +252,8 @@ impl Peer {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };
             decided = self.propose_all(vec![command]).await;
         }
-        decided && self.propose_all(plan::moves(&view(), &leaving)).await
+        decided
+            && self.propose_all(plan::moves(&view(), &leaving)).await
+            && self.propose_all(self.vacate_slots(&view(), &leaving).await).await
     }
 }
