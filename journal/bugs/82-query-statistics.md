@@ -27,3 +27,6 @@ It costs 12 bytes in every request between peers. A round that used a stand-in o
 With one or four peers frozen, the median times of three small queries were within the noise of those without ledgers.
 
 In one later run on a starved machine, two of 12 queries claimed up to 3.5% more than a firewall had counted. It was not repeated. By reading, a reply counts once it is made, also if its call is cancelled before it is sent.
+
+**Short rounds.** For speed, a round under 50 ms, and later any of small tasks, did not ask for the ledgers. A review of the journal pointed it out: with nobody frozen, a lost hedge made one answer in 24 report 0.47 of its bytes.
+That exception is gone, and the same 24 queries gave 0.99 to 1.04 (`test_network_bytes_has_the_hedges_that_lose_in_short_rounds`). It costs a round that has lost a hedge one more round trip again.

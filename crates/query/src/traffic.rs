@@ -3,7 +3,7 @@
 //! Each peer has all its calls for a round in one [`Ledger`], and its replies say where that stands. So a later reading
 //! replaces an earlier one. If some calls were cancelled, or passed on by those who served them, no reply tells of them. The
 //! relay then asks the members of those groups for their ledgers, which also have the calls that they served for peers that are
-//! now out. A short round does not wait for that.
+//! now out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,10 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::protocol::Spent;
 
-/// One more round trip would be much of a shorter round, whose lost hedges have had no time to move much.
-const SHORT_ROUND: Duration = Duration::from_millis(50);
-/// The same for a round of only small tasks, in timeouts. A relay of a whole cell takes far longer over a round trip.
-const SHORT_SMALL_ROUND: f64 = 2.5;
 /// A round waits for a slow member's ledger for one part in so many of its own time.
 const PATIENCE_PARTS: u32 = 8;
 
@@ -64,11 +60,6 @@ impl Node {
     pub(crate) fn traffic(&self) -> Traffic {
         let bytes = self.net.with_ledger(|ledger| ledger.called);
         Traffic((bytes > 0).then_some((self.net.me(), bytes)).into_iter().collect())
-    }
-
-    /// Whether a round that `took` so long does without the ledgers.
-    pub(crate) fn is_short_round(&self, took: Duration, has_scans: bool) -> bool {
-        took < SHORT_ROUND || !has_scans && took < self.net.timeout().mul_f64(SHORT_SMALL_ROUND)
     }
 
     /// Of a round that `took` so long, by the ledgers of the `peers` that answer soon.

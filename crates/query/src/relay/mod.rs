@@ -135,13 +135,12 @@ impl Round {
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
-        let (began, mut uncounted, mut has_scans) = (Instant::now(), BTreeSet::new(), false);
+        let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
         for part in self.retained(view, table)? {
             let relay = Relay::new(node, &part, view, table);
             let sought = Sought::new(view, self, relay.bounds.time, &relay.times).await;
             groups.extend(sought.lists.iter().map(|list| list.group));
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
-            has_scans |= relay.has_scans.into_inner();
             traffic.add(relay.traffic.into_inner());
             uncounted.extend(relay.uncounted.into_inner().into_iter().filter(|it| it.1 > 0).map(|it| it.0));
         }
@@ -155,8 +154,7 @@ impl Round {
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
-        let is_worth_asking =
-            self.is_repeated || !uncounted.is_empty() && !node.is_short_round(began.elapsed(), has_scans);
+        let is_worth_asking = self.is_repeated || !uncounted.is_empty();
         if is_worth_asking && gathered.lost.is_empty() && !self.origin.options.background {
             let mut members = members_of(if self.is_repeated { &groups } else { &uncounted });
             members.insert(node.net.me());
@@ -193,7 +191,6 @@ pub(crate) struct Relay<'a> {
     /// A wave of its stripes has been read, so it is not to be refused as new work.
     is_under_way: AtomicBool,
     /// Some of its tasks are not small.
-    has_scans: AtomicBool,
     traffic: Mutex<Traffic>,
     /// How many tasks of each group have been sent whose replies have not told of all their traffic.
     uncounted: Mutex<BTreeMap<GroupId, usize>>,
@@ -213,7 +210,6 @@ impl<'a> Relay<'a> {
             began: Instant::now(),
             deleted: Mutex::new(Deleted::since(view)),
             is_under_way: AtomicBool::new(false),
-            has_scans: AtomicBool::new(false),
             traffic: Mutex::default(),
             uncounted: Mutex::default(),
         }

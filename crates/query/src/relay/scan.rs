@@ -23,7 +23,6 @@ use crate::Route;
 use crate::error::Failure;
 use crate::merge::Gathered;
 use crate::plan::{Cut, Share, contains, is_whole_hours};
-use crate::protocol::Size;
 
 /// Tasks that take so many times their work, and this much more, may be waiting for members that are gone.
 const OVERDUE: u32 = 10;
@@ -52,7 +51,6 @@ impl Relay<'_> {
             groups.push((group, wanted, linear));
         }
         let tasks = Tasks::of(self, &groups);
-        self.has_scans.fetch_or(tasks.pending.iter().any(|it| it.task.portion.size != Size::Small), Relaxed);
         let watch = Watch::begin(&node.net, round, &tasks, self.is_under_way.load(Relaxed))?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
