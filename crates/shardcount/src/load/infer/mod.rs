@@ -5,13 +5,15 @@
 
 mod columns;
 mod csv;
+mod decimal;
 mod guess;
 mod watch;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
-use arrow::datatypes::DataType;
+use anyhow::{Context, Result, bail, ensure};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, FieldRef};
 use arrow::ipc::reader::StreamReader;
 use columns::Tally;
 use front::body::csv::Kind;
@@ -86,19 +88,24 @@ fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {
 }
 
 fn from_arrow(body: &[u8]) -> Result<Columns> {
-    let schema = StreamReader::try_new(body, None)?.schema();
-    schema.fields().iter().map(|field| Ok((field.name().clone(), type_of(field.data_type())?))).collect()
+    let reader = StreamReader::try_new(body, None)?;
+    let (schema, batches) = (reader.schema(), reader.collect::<Result<Vec<_>, _>>()?);
+    let column = |(at, field): (usize, &FieldRef)| {
+        let (name, values) = (field.name(), batches.iter().map(|batch| batch.column(at)).collect_vec());
+        Ok((name.clone(), type_of(field.data_type(), &values).with_context(|| format!("column {name}"))?))
+    };
+    schema.fields().iter().enumerate().map(column).collect()
 }
 
-fn type_of(ty: &DataType) -> Result<String> {
+fn type_of(ty: &DataType, values: &[&ArrayRef]) -> Result<String> {
     use DataType::*;
     let name = match ty {
-        Dictionary(_, values) => return type_of(values),
+        Dictionary(_, ty) => return type_of(ty, values),
         Decimal32(digits, scale)
         | Decimal64(digits, scale)
         | Decimal128(digits, scale)
         | Decimal256(digits, scale) => {
-            return Ok(format!("DECIMAL({}, {scale})", digits.min(&18)));
+            return decimal::type_of(*digits, *scale, values);
         }
         Boolean => "BOOLEAN",
         Int8 | UInt8 | Int16 => "SMALLINT",
