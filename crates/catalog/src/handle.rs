@@ -28,6 +28,7 @@ use crate::steward::{Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
 use crate::warrant::{Courier, Guard, Warrant};
+use crate::whereabouts;
 use crate::{CatalogError, Config};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -123,6 +124,7 @@ impl Catalog {
         });
 
         recovery.check_saved_note().await?;
+        whereabouts::check_alone(&link, arbiters.own_stored_address()).await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));
@@ -135,6 +137,7 @@ impl Catalog {
         reader.start();
         link.spawn(tokens.clone().keep());
         link.spawn(gate.clone().keep());
+        link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
@@ -164,6 +167,13 @@ impl Catalog {
     /// Gives this peer's duties to others, if there are any, before its process ends.
     pub async fn hand_over(&self) {
         self.0.departure.hand_over().await;
+    }
+
+    /// See [`Net::superseded`]. The disk has then noted where the other process is.
+    pub async fn superseded(&self) -> String {
+        let address = self.0.link.net.superseded().await;
+        whereabouts::note(&self.0.link, address.clone()).await;
+        address
     }
 
     /// Ends its tasks, as the death of the process would.
@@ -335,6 +345,10 @@ impl Catalog {
         reply: impl Future<Output = Option<Receipt>>,
     ) -> Result<(Snapshot, Outcome), CatalogError> {
         match self.0.link.within(PROPOSAL_LIMIT, reply).await? {
+            Some((decided, Some(Outcome::CommittedPastALeap { snapshot, rows, behind }))) => {
+                self.view_at(snapshot, None).await?;
+                Ok((decided, Outcome::Committed { snapshot, rows, behind }))
+            }
             Some((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),
         }
@@ -368,12 +382,12 @@ impl Catalog {
         self.0.seat.is_caught_up()
     }
 
-    /// A snapshot that was committed and then lost, if this peer knows of one. That takes over 4 losses.
-    pub fn lost_snapshot(&self) -> Option<Snapshot> {
-        self.0.seat.alarm()
+    /// For snapshots that were committed and then lost. That takes over 4 losses.
+    pub fn alarm(&self) -> &consensus::Alarm {
+        &self.0.seat.alarm
     }
 
-    /// Like [`Catalog::lost_snapshot`], but it asks the voters too, for at most a second.
+    /// The latest snapshot in the alarm of this peer or of a voter. It asks for at most a second.
     pub async fn survey_lost_snapshot(&self) -> Option<Snapshot> {
         self.0.seat.survey_alarms().await
     }
@@ -396,6 +410,11 @@ impl Catalog {
     /// Whether a peer that was drained by that snapshot is still an arbiter. As a rule that ends within a second.
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
         Ok(self.0.link.within(PROPOSAL_LIMIT, self.0.arbiters.is_leaving_the_panel(peer, drained)).await?)
+    }
+
+    /// A recovery leaves one voter. This waits until there are 13 again, or no more are coming.
+    pub async fn await_voters(&self) {
+        self.0.recovery.await_voters().await;
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this

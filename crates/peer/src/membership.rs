@@ -175,7 +175,7 @@ impl Peer {
     async fn may_need_unlisted(&self, view: &View, peer: PeerId) -> Result<bool, Error> {
         Ok(match self.stripes_kept_by(peer).await {
             Some(0) => false,
-            Some(_) => self.status().await?.stripes.degraded > 0,
+            Some(_) => view.salvage().is_some() || self.status().await?.stripes.degraded > 0,
             None if view.access().is_revoked(peer) || view.recovered_at().is_none() => false,
             None => self.status().await?.stripes.unreadable > 0,
         })
@@ -188,6 +188,11 @@ impl Peer {
         let catalog = self.0.catalog.clone();
         let recovery = tokio::spawn(async move { catalog.recover(operator).await });
         Ok(recovery.await.unwrap_or(Err(catalog::RecoverError::DidNotStart))?)
+    }
+
+    /// See [`catalog::Catalog::await_voters`].
+    pub async fn await_voters(&self) {
+        self.0.catalog.await_voters().await;
     }
 
     /// Forgets a peer that has been drained.

@@ -151,7 +151,8 @@ impl Peer {
             .killable(permit, text, &options.brake, answering.map(|done| done.unwrap_or(Err(Error::Timeout))))
             .await;
         self.0.metrics.statements.record(&answer, start.elapsed());
-        answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
+        let answer = answer.map_err(|error| error.with_numbers(&self.0.catalog.view()))?;
+        Ok(Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }
 
     /// The types of a statement's parameters and columns. Nothing is run.
@@ -206,7 +207,7 @@ impl Peer {
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let (host, session, now) = (&self.0.host, session.clone(), self.now().await);
+        let (host, session, now) = (&self.0.host, session.clone(), self.now().await?);
         let (planned, as_of) = script::split_as_of(&text);
         let planned = if as_of.is_some() { planned.into() } else { text.clone() };
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
@@ -241,7 +242,8 @@ impl Peer {
             }
             statement => statement?,
         };
-        let date = as_of.map(Snapshot).into_iter().chain(options.once.map(|ticket| ticket.after)).min();
+        let as_of = as_of.map(|number| crate::numbers::numbered(&view, number)).transpose()?;
+        let date = as_of.into_iter().chain(options.once.map(|ticket| ticket.after)).min();
         // A snapshot that is still to come would name whatever there is by then.
         if let Some(date) =
             date.filter(|&date| date > latest && (as_of.is_some() || late::is_final(&statement)))

@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, FetchType, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
-use layout::{Schema, Snapshot, SqlView, Table, Type};
+use layout::{Schema, SqlView, Table, Type};
 
 use crate::above::Above;
 use crate::algebra::Names;
@@ -54,7 +54,7 @@ pub trait Tables {
     }
 
     /// The value of `current_snapshot()`, if it is known yet.
-    fn snapshot(&self) -> Option<Snapshot> {
+    fn snapshot(&self) -> Option<u64> {
         None
     }
 }
@@ -276,8 +276,12 @@ impl Planner {
             };
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
+        let (types, mut stored) = (unbound.types.take(), unbound.stored.take());
+        stored.retain(|place, _| !types.contains_key(place));
+        let of_columns = stored.iter().map(|(&place, ty)| (place, ty.to_string()));
         Ok(Description {
-            parameters: unbound.types.take().into_iter().map(name).collect(),
+            parameters: types.into_iter().map(name).chain(of_columns).collect(),
+            stored: stored.into_keys().collect(),
             columns: gives_rows.then_some(columns),
         })
     }

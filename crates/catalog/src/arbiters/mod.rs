@@ -113,9 +113,8 @@ pub(crate) struct Arbiters {
 impl Arbiters {
     pub async fn open(link: Arc<Link>, seat: Arc<Seat>, routes: Arc<Routes>) -> io::Result<Arbiters> {
         let disk = link.host.disk().clone();
-        let stored = Arc::new(Mutex::new(
-            link.host.blocking(move || files::read(&*disk, FILE)).await?.pop().map(Arc::new),
-        ));
+        let load = move || files::read(&*disk, FILE).inspect(|_| files::hold_place(&*disk, FILE.name));
+        let stored = Arc::new(Mutex::new(link.host.blocking(load).await?.pop().map(Arc::new)));
         let (storing, unconfirmed, uncounted, seen_a_join) = Default::default();
         Ok(Arbiters { link, seat, routes, stored, storing, unconfirmed, uncounted, seen_a_join })
     }
@@ -173,6 +172,10 @@ impl Arbiters {
             stored: stored.as_ref().map(|panels| panels.edition),
             newer: stored.filter(|panels| panels.edition > request.known),
         })
+    }
+
+    pub(crate) fn own_stored_address(&self) -> Option<String> {
+        Some(self.stored.lock().as_ref()?.arbiters().find(|it| it.id == self.link.me())?.address.clone())
     }
 
     fn vouches_for(&self, log_end: u64) -> bool {
