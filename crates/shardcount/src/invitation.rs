@@ -110,10 +110,11 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
         &domain,
         args.zone.at(args.machine)?.as_ref(),
     )?;
-    let listed = || cluster.peers.iter().map(|peer| peer.http.clone()).collect();
-    let asked = if args.peer.is_empty() { listed() } else { args.peer.clone() };
+    let listed = || cluster.peers.iter().map(|peer| (peer.http.clone(), peer.id.clone())).unzip();
+    let (asked, ids) = if args.peer.is_empty() { listed() } else { (args.peer.clone(), Vec::new()) };
     ensure!(!asked.is_empty(), "the peers in cluster.json are revoked; name another with --peer");
-    let client = || Client::trusting(cluster.authority.clone(), asked.clone(), &cluster.token).anywhere();
+    let client =
+        || Client::wary(cluster.authority.clone(), asked.clone(), ids.clone(), &cluster.token).anywhere();
     let dir = ConfigDir(args.dir.join("config"));
     let next_peer = || block_on(async { Ok(client().with(BRIEF).next_peer().await?) });
     let hint =

@@ -3,7 +3,7 @@
 //! A peer believes its own clock while that agrees with the catalog's last tick. If they differ, either may be wrong: the tick
 //! may be from before a blackout, or have been heard of late. So the peer asks others, and goes by what over four of them say until the next tick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -97,48 +97,55 @@ impl Peer {
     }
 
     async fn hear_witnesses(&self) -> Option<Moment> {
-        let ask = async |peer| Some((self.0.net.call(peer, ReadClock).await.ok()?, Instant::now()));
-        let mut unasked = self.witnesses().into_iter().map(ask);
+        let ask = async |(peer, clock)| {
+            Some((clock, (self.0.net.call(peer, ReadClock).await.ok()?, Instant::now())))
+        };
+        let (witnesses, clocks) = self.witnesses();
+        let mut unasked = witnesses.into_iter().map(ask);
         let mut calls = FuturesUnordered::from_iter(unasked.by_ref().take(AT_ONCE));
-        let mut moments = vec![(self.0.host.wall_clock(), Instant::now())];
+        let mut moments = BTreeMap::from([(self.id(), (self.0.host.wall_clock(), Instant::now()))]);
         loop {
             match timeout(ASK_AGAIN, calls.next()).await {
                 Ok(reply) => match reply? {
-                    Some(moment) => moments.push(moment),
+                    Some((clock, moment)) => _ = moments.insert(clock, moment),
                     None => calls.extend(unasked.next()),
                 },
                 Err(_) => calls.extend(unasked.by_ref().take(AT_ONCE)),
             }
-            let times = moments.iter().map(|&moment| self.carried_on(moment)).collect();
-            if let Some(time) = settled(times, MOST_SKEW * self.0.host.wall_clock_pace()) {
+            let times = moments.values().map(|&moment| self.carried_on(moment)).collect();
+            let wrong = MOST_WRONG.min(clocks.saturating_sub(1) / 2).max(1);
+            if let Some(time) = settled(times, wrong, MOST_SKEW * self.0.host.wall_clock_pace()) {
                 return Some((time, Instant::now()));
             }
         }
     }
 
-    /// From as many machines as can be, since the peers of one share its clock. Each peer asks those that follow it.
-    fn witnesses(&self) -> Vec<PeerId> {
-        let (view, net, mut seen) = (self.0.catalog.view(), &self.0.net, BTreeMap::<&str, usize>::new());
-        let (own, others): (Vec<_>, Vec<_>) = view.peers().partition(|peer| peer.id == net.me());
-        let live = own.into_iter().chain(others.into_iter().filter(|peer| !net.is_down(peer.id)));
-        let mut live = Vec::from_iter(live);
-        live.sort_by_key(|peer| peer.id.0.wrapping_sub(net.me().0));
-        live.sort_by_cached_key(|peer| {
-            *seen.entry(&peer.domain).and_modify(|count| *count += 1).or_default()
-        });
-        live.into_iter().map(|peer| peer.id).filter(|&peer| peer != net.me()).take(MOST_ASKED).collect()
+    /// The peers that follow this one, each with the first peer that shares its clock, and how many clocks there are in all.
+    /// One or two machines cannot outvote each other, so there each peer counts.
+    fn witnesses(&self) -> (Vec<(PeerId, PeerId)>, usize) {
+        let (view, net, mut firsts) = (self.0.catalog.view(), &self.0.net, BTreeMap::new());
+        let mut peers = Vec::from_iter(view.peers().filter(|peer| peer.up || peer.id == net.me()));
+        peers.sort_by_key(|peer| peer.id.0.wrapping_sub(net.me().0));
+        let machines = BTreeSet::from_iter(peers.iter().map(|peer| &peer.domain)).len();
+        let mut witnesses = Vec::from_iter(peers.iter().map(|peer| {
+            (peer.id, if machines > 2 { *firsts.entry(&peer.domain).or_insert(peer.id) } else { peer.id })
+        }));
+        let clocks = witnesses.iter().filter(|(peer, clock)| peer == clock).count();
+        witnesses.retain(|&(peer, clock)| clock != net.me() && !net.is_down(peer));
+        witnesses.sort_by_key(|(peer, clock)| peer != clock);
+        witnesses.truncate(MOST_ASKED);
+        (witnesses, clocks)
     }
 }
 
-/// A time that a right clock vouches for, if at most [`MOST_WRONG`] of these are wrong.
-fn settled(mut times: Vec<SystemTime>, skew: Duration) -> Option<SystemTime> {
+/// A time that a right clock vouches for, if at most so many of these are `wrong`.
+fn settled(mut times: Vec<SystemTime>, wrong: usize, skew: Duration) -> Option<SystemTime> {
     times.sort_unstable();
-    if times.len() > 2 * MOST_WRONG {
+    if times.len() > 2 * wrong {
         return Some(times[times.len() / 2]);
     }
-    let agree =
-        |run: &&[SystemTime]| run[MOST_WRONG].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
-    times.windows(MOST_WRONG + 1).find(agree).map(|run| run[MOST_WRONG / 2])
+    let agree = |run: &&[SystemTime]| run[wrong].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
+    times.windows(wrong + 1).find(agree).map(|run| run[wrong / 2])
 }
 
 #[cfg(test)]
@@ -148,7 +155,7 @@ mod tests {
     #[test]
     fn four_wrong_clocks_settle_nothing() {
         let at = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
-        let of = |seconds: &[u64]| settled(seconds.iter().copied().map(at).collect(), MOST_SKEW);
+        let of = |seconds: &[u64]| settled(seconds.iter().copied().map(at).collect(), MOST_WRONG, MOST_SKEW);
         assert_eq!(of(&[0, 0, 0, 0, 900, 900, 900, 900]), None);
         assert_eq!(of(&[0, 0, 0, 0, 900, 910, 920, 930, 940]), Some(at(900)));
         assert_eq!(of(&[0, 900, 901, 902, 903, 904]), Some(at(902)));
