@@ -154,7 +154,13 @@ def test_stripes_that_were_sealed_and_moved_in_the_lost_end_come_back_and_can_be
     ledger.check()
 
 
-def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
+def erasures(cluster):
+    """How often a peer has been told to erase a slot, as the last resort of repair does before it gives another."""
+    metrics = "".join(cluster.request("/metrics", peer=peer) for peer in cluster.healthy())
+    return sum(map(int, re.findall(r'calls_total\{request="erase former slots"\} (\d+)', metrics)))
+
+
+def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other_but_as_a_last_resort(start_cluster):
     cluster = start_cluster(peers=15, flags=["--stripe-rows", 5 * ROWS])
     ledger, voters = Ledger(cluster), voters_of(cluster)
     ledger.fill(40)
@@ -166,19 +172,13 @@ def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
     assert first not in voters
     old_logs = copy_logs(cluster, voters[:4])
 
-    before = {file.name for file in files()}
     drain = lambda peer: cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"]
     eventually(lambda: drain(first) == 0, "a drained peer")
-    taken = {file: file.read_bytes() for file in files() if file.name in before}
     go_back_to(cluster, voters, old_logs)
 
-    def is_settled():
-        stripes = cluster.status()["stripes"]
-        return drain(second) == 0 or (stripes["stranded"] > 0 and stripes["moving"] == 0)
-
-    eventually(is_settled, "the second drain to go as far as it can")
-    assert [file for file, content in taken.items() if file.exists() and file.read_bytes() != content] == []
-    assert drain(second) > 0, "the only spare peer has had another slot"
+    assert not erasures(cluster)
+    eventually(lambda: drain(second) == 0, "the second drain")
+    assert erasures(cluster), "the only spare peer has had another slot"
 
 
 def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):
@@ -200,10 +200,7 @@ def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):
     eventually(lambda: not stripes_at(passing), "its fragments to be deleted")
     go_back_to(cluster, voters, old_logs)
 
-    def is_settled():
-        stripes = cluster.status()["stripes"]
-        return order("drain", second)["stripes"] == 0 or (stripes["stranded"] > 0 and stripes["moving"] == 0)
-
     order("undrain", passing)
-    eventually(is_settled, "the second drain to go as far as it can")
-    assert not kept & stripes_at(passing)
+    assert not erasures(cluster)
+    eventually(lambda: order("drain", second)["stripes"] == 0, "the second drain")
+    assert kept <= stripes_at(passing) and erasures(cluster)
