@@ -2,10 +2,11 @@
 
 **Partly fixed.** A review of the documents found it.
 
-**Cause.** Both twins exit with 1, so systemd starts both again. PostgreSQL's text cannot hold a NUL. The catalog's files have no second name.
+**Cause.** Both twins exit with 1, so systemd starts both again. PostgreSQL's text cannot hold a NUL. The catalog's files had no second name.
 
-**Fix.** A query's NUL is sent as `␀`, with a warning. To refuse it on the way in would lose rows, and leave those that are stored. `COPY` still refuses it, since a copy is loaded again. Nothing has been tried for the others.
+**Fix.** A query's NUL is sent as `␀`, with a warning. To refuse it on the way in would lose rows, and leave those that are stored. `COPY` still refuses it, since a copy is loaded again. Nothing has been tried for the twins.
+A file of the catalog whose inode is damaged is written anew as `NAME.spare`, which then counts in its place (`format::files`). That costs one more `open` for each.
 
-**What is left.** Two processes of one id end each other for ever. A damaged inode in `catalog/` keeps a voter out. **Meanwhile.** Stop the twin, or check the file system.
+**What is left.** Two processes of one id end each other for ever. **Meanwhile.** Stop the twin.
 
-**Tests.** `tests/protocol/test_stored_nul.py`.
+**Tests.** `tests/protocol/test_stored_nul.py`, and the voter in `tests/test_dead_disk.py`.

@@ -24,7 +24,7 @@ use host::Host;
 use layout::{Snapshot, Table};
 use net::Net;
 use store::Store;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 pub use self::admission::Admission;
 pub(crate) use self::commit::error_of;
@@ -266,13 +266,16 @@ impl Peer {
             // Only after a refusal, since a retry of what has been committed gets its first reply.
             times.check(self.closed_times(table))?;
         }
+        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, Some(&times));
+        if delivery.is_repeated {
+            return recall.await;
+        }
         let refusal = delivery.into_refusal();
         if producer.is_none() {
             return Err(refusal);
         }
-        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, Some(&times));
-        match timeout(RECALL, recall).await {
-            Ok(
+        match self.0.net.within(RECALL, recall).await {
+            Some(
                 earlier @ (Ok(_)
                 | Err(Error::StaleSequence { .. } | Error::ForeignProducer | Error::Recovered)),
             ) => earlier,

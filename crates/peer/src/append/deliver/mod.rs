@@ -111,6 +111,8 @@ pub(super) struct Delivery<'a> {
     /// Until an attempt has gone directly.
     may_post: bool,
     met_full_disk: bool,
+    /// A member has said that the producer's sequence is committed.
+    pub is_repeated: bool,
     started: Instant,
     /// When an attempt was last seen going well, and when last with all its members alive.
     untroubled: Instant,
@@ -147,6 +149,7 @@ impl<'a> Delivery<'a> {
             scouted: BTreeSet::new(),
             may_post: peer.0.writer.draws.count(rows, &peer.0.config.settings),
             met_full_disk: false,
+            is_repeated: false,
             started: now,
             untroubled: now,
             hopeful: now,
@@ -202,7 +205,10 @@ impl<'a> Delivery<'a> {
                         self.failed.push(attempt.members[usize::from(slot.0)]);
                         break;
                     }
-                    News::Ended(Receipt::Repeated) => return None,
+                    News::Ended(Receipt::Repeated) => {
+                        self.is_repeated = true;
+                        return None;
+                    }
                 }
             }
         }
