@@ -28,6 +28,7 @@ pub fn type_of(digits: u8, scale: i8, values: &[&ArrayRef]) -> Result<String> {
          round them, or create the table yourself with a DOUBLE"
     );
     let spare = MOST_DIGITS - whole - places;
-    let scale = if whole.max(1) + own_scale <= MOST_DIGITS { own_scale } else { own_scale.min(places + spare / 2) };
+    let scale =
+        if whole.max(1) + own_scale <= MOST_DIGITS { own_scale } else { own_scale.min(places + spare / 2) };
     Ok(format!("DECIMAL({MOST_DIGITS}, {scale})"))
 }
