@@ -1,13 +1,13 @@
 # 1032. A fragment of an abandoned history passes for a folded stripe
 
-**Partly fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
+**Fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
 
 **Cause.** A restored catalog gives out its ids again, and a folded stripe kept one byte of its digest.
 
 **Fix.** From version 3 on, a fold keeps 39 bits. A spare bit of each volume says which width it has, so no stored type changed. A random leap of the ids was rejected: a cell has too few to leap far at every start.
+Stripes that version 2 folded get their bits back once the upgrade is finalized. One peer of each cell asks the members for their names, and proposes those on which ten agree. The leader asks again, since a false name would make a stripe unreadable (`peer::upkeep::widen`).
+It cannot be done sooner, since version 2 has no room for the names and no message to ask for them.
 
-**Cost.** Four more bytes for each folded stripe, which about doubles their memory.
-
-**What is left.** A stripe that was folded before the upgrade to version 3 was finalized keeps a short name, so a disk from a history that a restore abandoned can pass for it. **Meanwhile.** Empty the directory of every peer that a restore leaves out, and discard later backups.
+**Cost.** Four more bytes for each folded stripe, which about doubles their memory. After each start, the first peer of a cell reads through its view's volumes once, some 50,000 stripes a second.
 
 **Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

@@ -112,6 +112,7 @@ pub enum CellChange {
     Reserved(std::ops::Range<u64>),
     /// The peer no longer counts as having held a slot.
     Vacated(StripeId, PeerId),
+    Widened(Vec<layout::StripeName>),
 }
 
 impl Change {
@@ -237,6 +238,7 @@ impl Holdings {
                 self.cut.insert((self.stripes[id].name(), self.stripes[id].last));
             }
             CellChange::Reserved(ref serials) => self.lost_serials.push(serials.clone()),
+            CellChange::Widened(ref names) => self.widen(names),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();

@@ -299,6 +299,8 @@ pub enum Command {
         /// The stripe's count of moves, from before the peer was asked.
         moves: u32,
     },
+    /// The short names of stripes of one cell that have only a byte of theirs.
+    Widen(Vec<layout::StripeName>),
 }
 
 /// A change whose request does not say when it was sent.
