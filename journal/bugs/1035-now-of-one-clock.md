@@ -10,7 +10,8 @@ The tick alone, which listeners use, would not do. After a start it cannot tell 
 An independent tester of 300 peers broke the first fix twice. It took the median of five, and every peer asked p0 to p7, so four peers that booted in 1970 misled 109 sound ones.
 And it fell back on the doubted clock if the witnesses were a second late.
 Another tester broke the second: six peers of one machine agreed with each other. So a machine now has one vote, and under nine machines a majority of them decides.
+And a clock that had stood still through a blackout agreed with the tick from before it. So a peer now always asks once after its start.
 
 **Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
 
-**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`, `test_now_after_a_boot_in_1970.py` and `test_now_of_one_machine.py`.
+**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`, `test_now_after_a_boot_in_1970.py`, `test_now_of_one_machine.py` and `test_now_of_a_clock_that_stood_still.py`.

@@ -1,7 +1,7 @@
 //! The value of `now()` and a listener's time of arrival, which must not rest on one peer's clock.
 //!
-//! A peer believes its own clock while that agrees with the catalog's last tick. If they differ, either may be wrong: the tick
-//! may be from before a blackout, or have been heard of late. So the peer asks others, and goes by what over four of them say until the next tick.
+//! A peer believes its own clock while that agrees with the catalog's last tick, and with what others last said. The tick alone
+//! may be from before a blackout, or have been heard of late. Otherwise the peer asks, and goes by what over four say until the next tick.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -54,12 +54,11 @@ impl Peer {
     /// `None` while this peer's clock is in doubt, and too few others answer.
     pub async fn checked_now(&self) -> Option<SystemTime> {
         let (host, tick) = (&self.0.host, self.0.catalog.view().clock().ticked);
-        let witnessed = self.0.witnessed.0.lock().filter(|(then, _)| *then == tick);
-        let known = witnessed.map(|(_, moment)| moment).or(self
-            .0
-            .stopwatch
-            .last_tick()
-            .filter(|&it| self.agrees_with(it)));
+        let known = (*self.0.witnessed.0.lock()).and_then(|(then, moment)| {
+            let moments = [self.0.stopwatch.last_tick(), Some(moment)];
+            let is_believed = || moments.iter().all(|it| it.is_some_and(|it| self.agrees_with(it)));
+            (then == tick || is_believed()).then_some(moment)
+        });
         let moment = match known {
             Some(moment) => Some(moment),
             None if self.0.net.gate().active < format::V3 => {
@@ -83,9 +82,12 @@ impl Peer {
 
     /// `None` if too few answer to outvote the wrong clocks.
     async fn ask_the_time(&self) -> Option<Moment> {
+        let knows_nobody = || self.0.catalog.view().peers().next().is_none();
+        if knows_nobody() && self.fresh_view().await.is_err() && knows_nobody() {
+            return None;
+        }
         let deadline = Instant::now() + self.0.net.stretched(LONGEST_WAIT);
         let rounds = async {
-            self.0.catalog.placed().await;
             loop {
                 if let Some(moment) = self.hear_witnesses().await {
                     return moment;
