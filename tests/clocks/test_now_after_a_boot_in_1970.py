@@ -35,7 +35,7 @@ def test_peers_with_right_clocks_answer_rightly_after_a_blackout(start_cluster, 
     boots_in_1970(cluster, *wrong)
     time.sleep(6)
     cluster.restart(*range(28))
-    answers = {peer: eventually(lambda: cluster.rows(SQL, peer=peer), "an answer") for peer in range(28) if peer not in wrong}
+    answers = {peer: eventually(lambda peer=peer: cluster.rows(SQL, peer=peer), "an answer") for peer in range(28) if peer not in wrong}
     assert not (bad := {peer: rows for peer, rows in answers.items() if rows != RIGHT}), f"{len(bad)} of 24 sound peers: {bad}"
 
 
