@@ -1,6 +1,6 @@
 # 1032. A fragment of an abandoned history passes for a folded stripe
 
-**Fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
+**Partly fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
 
 **Cause.** A restored catalog gives out its ids again, and a folded stripe kept one byte of its digest.
 
@@ -9,5 +9,7 @@ Stripes that version 2 folded get their bits back once the upgrade is finalized.
 It cannot be done sooner, since version 2 has no room for the names and no message to ask for them.
 
 **Cost.** Four more bytes for each folded stripe, which about doubles their memory. After each start, the first peer of a cell reads through its view's volumes once, some 50,000 stripes a second.
+
+**What is left.** Until the upgrade to version 3 is finalized, and each cell has logged that no stripe is left to get a wider name, a disk from a history that a restore abandoned can pass for an old stripe. **Meanwhile.** Finalize, or empty the directory of every peer that a restore leaves out.
 
 **Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

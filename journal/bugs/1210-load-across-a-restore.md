@@ -9,4 +9,6 @@ At its end a load reads all its producers again. Nothing here has to know that t
 
 **Cost.** One more entry in the catalog's log for each of a load's appends. A peer of version 2 refuses `follows`, so the loader makes the check itself, and sends that chunk a second time.
 
-**Tests.** `recovery/test_load_across_a_restore.py`.
+**Attacked.** A restore that gave up only a few appends let the other producers go on for two rounds, and `--resume` refused such gaps. It now fills them. And a producer's first append followed nothing; it now follows its fence.
+
+**Tests.** `recovery/test_load_across_a_restore.py` and `recovery/test_slow_load_across_a_restore.py`.

@@ -1,13 +1,16 @@
 # 1300. A trial of a backup on other machines ends the real peers
 
-**Fixed.** Found by an independent tester of the operator's tools. The copies, at other addresses, ended 13 of the 14 real peers.
+**Partly fixed.** Found by an independent tester of the operator's tools. The copies, at other addresses, ended 13 of the 14 real peers.
 
 **Cause.** Of two processes with one id the newer won, so that a peer can be moved. The copies knew the real addresses from their disks.
 
 **Fix.** A directory notes where its id last ran. A process at another address asks there before it calls anybody, and does not start if its id answers (`catalog::whereabouts`).
 A process that gives way notes the other's address in the same file, which ends the twins of [1090](1090-twins-nuls-and-inodes.md) too.
-A copy whose peer is silent still starts: that is just what a move looks like.
+A second tester showed that the peer may have moved since the backup, so the voters are asked where it is listed, too.
+A copy whose peer is silent still starts: that is just what a move from a dead machine looks like. Only a flag could tell them apart, which would break every documented move.
 
 **Cost.** The first start after a move waits up to 5 s if the old address is silent.
+
+**What is left.** A copy of a peer's directory that is started at another address takes that peer's place, if the peer is off, paused or cut off just then. **Meanwhile.** Try backups on a network that cannot reach the cluster.
 
 **Tests.** `recovery/test_trial_restore.py`.

@@ -1,14 +1,17 @@
 """After a restore from backups, an earlier snapshot or table's id does not name other rows (promises 18 and 115)."""
 import json
+import os
 import shutil
 
 import pytest
 
 from clients_tools import connect
 from cluster import Refused, eventually
+from known_issues import open_bug
 from operator_tools import copy_out, put_back
 
 ALL, SUM = range(14), "SELECT sum(a) FROM t"
+NEEDS_VERSION_2 = pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
 
 
 def outcome(request):
@@ -18,9 +21,11 @@ def outcome(request):
         return error.code
 
 
-@pytest.mark.parametrize("restored", ["copied", pytest.param(None, id="control-dropped")])
-def test_old_names_get_no_second_meaning(start_cluster, tmp_path, restored):
-    cluster = start_cluster()
+@pytest.mark.parametrize("restored", ["copied", pytest.param("version_2", marks=[open_bug(1211), NEEDS_VERSION_2]), pytest.param(None, id="control-dropped")])
+def test_old_names_get_no_second_meaning(start_cluster, binary, tmp_path, restored):
+    cluster = start_cluster(os.environ["SHARDCOUNT_VERSION_2"] if restored == "version_2" else binary)
+    for peer in cluster.peers:
+        peer["argv"][0] = str(binary)
     run = lambda sql: eventually(lambda: cluster.ask(sql), sql)
     cluster.kill(*ALL)
     for peer in ALL:
@@ -63,7 +68,8 @@ def test_one_backup_is_restored_again_and_again(start_cluster, tmp_path):
         given = [cluster.deliver("t", "a,b\n10,1\n")["snapshot"] for _ in range(30)]
         assert given[0] > max([kept, *abandoned])
         assert [cluster.rows(SUM, snapshot=it)[0][0] for it in (kept, *given)] == list(range(1, 302, 10))
-        for old in abandoned[::7]:
+        # The last is as if the abandoned history had had a recovery.
+        for old in [*abandoned[::7], given[-1] + 2**31]:
             assert outcome(lambda old=old: cluster.ask(SUM, snapshot=old)) == "unknown_snapshot"
             assert outcome(lambda old=old: cluster.ask(f"DROP TABLE t PURGE AS OF {old}")) == "unknown_snapshot"
             assert outcome(lambda old=old: cluster.ask_with({"sql": "DROP TABLE t", "once": {"id": old, "after": old}})) == "unknown_snapshot"

@@ -1,9 +1,13 @@
 """A process whose directory says that its id runs elsewhere does not end that one."""
 import contextlib
+import json
 import subprocess
 
 from cluster import PATIENCE, eventually
+from installation import within
+from known_issues import open_bug
 from operator_tools import copy_out
+from recovery.lost_end import files
 from test_after_recover import start_twin
 
 ALL, COUNT = range(14), "SELECT count(*) FROM t"
@@ -38,3 +42,32 @@ def test_a_process_that_gave_way_stays_out_until_the_other_has_gone(start_cluste
         assert twin.poll() is None
     cluster.restart(5)
     cluster.await_whole()
+
+
+def test_a_copy_does_not_end_a_peer_that_has_moved_since(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.kill(5)
+    for folder in "moved", "trial":
+        copy_out(cluster, tmp_path / folder, [5])
+    with start_twin(cluster, 5, tmp_path / "moved") as moved:
+        address = json.loads((tmp_path / "moved/p5.json").read_text())["peer"]["listen"]
+        others = cluster.healthy()
+        eventually(lambda: all(address.encode() in files(cluster, peer, "catalog/roster")[0].read_bytes() for peer in others), "the move")
+        for peer in others:
+            eventually(lambda peer=peer: cluster.ask(COUNT, peer=peer), "a fresh view")
+        with start_twin(cluster, 5, tmp_path / "trial") as copy:
+            eventually(lambda: copy.poll() or moved.poll(), "one to end")
+            assert (copy.poll(), moved.poll()) == (1, None)
+
+
+@open_bug(1300)
+def test_a_copy_does_not_end_a_peer_that_was_paused_as_it_started(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.freeze(5)
+    copy_out(cluster, tmp_path / "trial", [5])
+    with start_twin(cluster, 5, tmp_path / "trial") as copy:
+        within(20, copy.poll)
+        cluster.thaw(5)
+        eventually(lambda: copy.poll() or not cluster.listens(5), "one to end")
+        assert cluster.listens(5)

@@ -138,6 +138,7 @@ impl Catalog {
         link.spawn(tokens.clone().keep());
         link.spawn(gate.clone().keep());
         link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
+        whereabouts::serve(&link, views.clone());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,

@@ -99,7 +99,7 @@ pub fn hold_place(disk: &dyn Disk, name: &str) {
 
 /// Gives a file, if it is there, a name that nothing reads.
 pub fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    match disk.rename(&path(name), &(path(name) + ".set-aside")) {
+    match disk.rename(&place(disk, name)?, &(path(name) + ".set-aside")) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         renamed => renamed.and_then(|()| disk.sync_dir(directory_of(name))),
     }

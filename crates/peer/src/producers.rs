@@ -27,17 +27,18 @@ impl Peer {
         self.raise_generation(&table, producer, generation, Some(permit)).await
     }
 
-    /// Fails unless the catalog still has the producer's append of this `sequence`. A restore ends this process, so none can
-    /// come between the check and the caller's commit.
+    /// Fails unless the catalog still has the producer's fence of this `generation`, and its append of this `sequence`.
+    /// A restore ends this process, so none can come between the check and the caller's commit.
     pub async fn check_kept(
         &self,
         permit: Permit,
         table: (&str, Option<TableId>),
         producer: String,
-        sequence: u64,
+        (generation, sequence): (u64, Option<u64>),
     ) -> Result<(), Error> {
         let latest = self.fence(permit, table, producer, 0).await?;
-        if latest.snapshot > Snapshot(0) && latest.sequence >= sequence {
+        let kept = (latest.snapshot > Snapshot(0)).then_some(latest.sequence);
+        if latest.generation.number >= generation && kept >= sequence {
             Ok(())
         } else {
             Err(Error::Recovered)

@@ -245,9 +245,7 @@ impl Peer {
         let as_of = as_of.map(|number| crate::numbers::numbered(&view, number)).transpose()?;
         let date = as_of.into_iter().chain(options.once.map(|ticket| ticket.after)).min();
         // A snapshot that is still to come would name whatever there is by then.
-        if let Some(date) =
-            date.filter(|&date| date > latest && (as_of.is_some() || late::is_final(&statement)))
-        {
+        if let Some(date) = date.filter(|&date| date > latest) {
             return Err(Error::UnknownSnapshot { asked: date.0, latest: latest.0 });
         }
         if may_change && date.is_none() && late::is_final(&statement) {

@@ -52,7 +52,7 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
-    follows: Option<u64>,
+    follows: Option<String>,
     generation: Option<u64>,
     note: Option<String>,
     table_id: Option<u64>,
@@ -90,7 +90,7 @@ pub async fn append(
         .into_iter()
         .flatten()
         .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
-    let follows = parameters.follows;
+    let follows = parameters.follows()?;
     let (table_id, producer) = (parameters.table_id.map(id_from_client), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -100,6 +100,11 @@ pub async fn append(
     let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
+    if recovered_at > Some(front.peer.recovered_at()) {
+        // Unless this peer is behind, a restore has undone that recovery.
+        front.peer.confirm_afresh(permit).await?;
+        (recovered_at <= Some(front.peer.recovered_at())).then_some(()).ok_or(Error::Recovered)?;
+    }
     if let Some(((name, _), earlier)) = producer.as_ref().zip(follows) {
         front.peer.check_kept(permit, (&table.name, table_id), name.clone(), earlier).await?;
     }
@@ -286,6 +291,16 @@ impl Parameters {
             (None, None) => Ok(None),
             (Some(name), Some(sequence)) => Ok(Some((checked_name(name)?, sequence))),
             _ => Err(Refusal::bad_request("give both a producer and a sequence, or neither")),
+        }
+    }
+
+    /// The generation and the sequence that its producer must have reached.
+    fn follows(&self) -> Result<Option<(u64, Option<u64>)>, Refusal> {
+        let Some(follows) = self.follows.as_deref() else { return Ok(None) };
+        match (follows.parse(), self.generation) {
+            (Ok(sequence), _) => Ok(Some((0, Some(sequence)))),
+            (_, Some(generation)) if follows == "fence" => Ok(Some((generation, None))),
+            _ => Err(Refusal::bad_request("follows takes a sequence, or with a generation the word fence")),
         }
     }
 

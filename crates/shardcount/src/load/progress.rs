@@ -136,20 +136,23 @@ impl Run {
 
     /// Whether the table still has every append that was acknowledged.
     pub async fn is_kept(&self, client: &Client, table: &Target) -> Result<bool, Failure> {
-        let checks = self.producers.iter().map(|it| has_reached(client, table, &it.name, it.last_sequence));
+        let checks = self
+            .producers
+            .iter()
+            .map(|it| has_reached(client, table, &it.name, (self.generation, it.last_sequence)));
         Ok(!try_join_all(checks).await?.contains(&false))
     }
 }
 
-/// Whether the catalog has the producer's append of this `sequence`.
+/// Whether the catalog has the producer's fence of this `generation`, and its append of this `sequence`.
 pub async fn has_reached(
     client: &Client,
     table: &Target,
     producer: &str,
-    sequence: Option<u64>,
+    (generation, sequence): (u64, Option<u64>),
 ) -> Result<bool, Failure> {
-    Ok(sequence.is_none()
-        || fence(client, table, producer.into(), 0).await?.latest.map(|it| it.sequence) >= sequence)
+    let now = fence(client, table, producer.into(), 0).await?;
+    Ok(now.generation >= generation && now.latest.map(|it| it.sequence) >= sequence)
 }
 
 fn names(load: &str) -> impl Iterator<Item = String> {

@@ -37,6 +37,8 @@ use crate::shell::render::printable;
 
 /// Of one chunk. Each further refusal takes another change of the retention.
 const MOST_REFUSALS: usize = 8;
+/// Of the chunks before a load's furthest. After a restore the other producers go on for two rounds before one's refusal stops them.
+const MOST_MISSING: usize = 4 * PRODUCERS;
 
 /// The table, as it was when the load began.
 #[derive(Clone)]
@@ -56,6 +58,8 @@ pub struct Sender {
     run: Run,
     /// Oldest first.
     in_flight: VecDeque<Flight>,
+    /// What earlier runs left out, oldest first.
+    missing: Vec<(Progress, Checked)>,
     pub tally: Tally,
 }
 
@@ -100,10 +104,10 @@ impl Sender {
     pub fn new(client: Client, table: Target, run: Run) -> Sender {
         let first_peer = rand::random_range(0..client.peers());
         let tally = Tally { snapshot: run.snapshot, ..Tally::default() };
-        Sender { client, first_peer, table, run, in_flight: VecDeque::new(), tally }
+        Sender { client, first_peer, table, run, in_flight: VecDeque::new(), missing: Vec::new(), tally }
     }
 
-    /// Reads as many chunks as the load had got to, refuses to go on if they have changed, and sends what is missing.
+    /// Reads as many chunks as the load had got to, refuses to go on if they have changed, and keeps what is missing.
     pub async fn catch_up(&mut self, load: &str, chunks: &mut Chunks) -> anyhow::Result<()> {
         let furthest = self.run.furthest();
         let refusal = || {
@@ -135,15 +139,12 @@ impl Sender {
                 if chunks.progress().chunks == furthest {
                     check_times(&rest)?;
                 }
-                ensure!(
-                    chunks.progress().chunks + PRODUCERS as u64 > furthest,
-                    "another sender has used the producers of load {load}"
-                );
+                ensure!(missing.len() < MOST_MISSING, "another sender has used the producers of load {load}");
                 missing.push((chunks.progress(), rest));
             }
         }
         chunks.bad_rows.iter_mut().try_for_each(|file| file.replace_earlier())?;
-        missing.into_iter().for_each(|(progress, checked)| self.send(progress, checked));
+        self.missing = missing;
         Ok(())
     }
 
@@ -172,15 +173,16 @@ impl Sender {
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
+        for (progress, checked) in std::mem::take(&mut self.missing) {
+            self.await_turn(progress).await?;
+            self.send(progress, checked);
+        }
         // One look at the table serves all the chunks that can go without a wait.
         let mut just_seen = None;
         while let Some(ahead) = chunks.next().await? {
             let progress = chunks.progress();
-            while let Some(oldest) = self.in_flight.front()
-                && oldest.progress.chunks + PRODUCERS as u64 <= progress.chunks
-            {
-                just_seen.take_if(|_| !oldest.append.is_finished());
-                self.await_oldest().await?;
+            if self.await_turn(progress).await? {
+                just_seen = None;
             }
             let closed_times = match just_seen {
                 Some(closed_times) => closed_times,
@@ -192,6 +194,18 @@ impl Sender {
             just_seen = chunks.has_one_ready().then_some(closed_times);
         }
         Ok(())
+    }
+
+    /// Returns, once the chunk's producer is free, whether it had to wait.
+    async fn await_turn(&mut self, progress: Progress) -> anyhow::Result<bool> {
+        let mut has_waited = false;
+        while let Some(oldest) = self.in_flight.front()
+            && oldest.progress.chunks + PRODUCERS as u64 <= progress.chunks
+        {
+            has_waited |= !oldest.append.is_finished();
+            self.await_oldest().await?;
+        }
+        Ok(has_waited)
     }
 
     fn send(&mut self, progress: Progress, checked: Checked) {
@@ -235,14 +249,14 @@ impl Target {
     async fn append(
         &self,
         client: &Client,
-        &AppendName { ref producer, sequence, mut follows }: &AppendName,
+        &AppendName { ref producer, sequence, follows }: &AppendName,
         (generation, note): (u64, &str),
         checked: Checked,
     ) -> anyhow::Result<Ack> {
         let Checked { mut chunk, rows, .. } = checked;
         let mut parameters =
             [&self.parameters[..], &[("generation", generation.to_string()), ("note", note.into())]].concat();
-        parameters.extend(follows.map(|earlier| ("follows", earlier.to_string())));
+        parameters.push(("follows", follows.map_or("fence".into(), |earlier| earlier.to_string())));
         let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
         loop {
             let (content_type, body) = (chunk.content_type(), chunk.body.clone());
@@ -262,10 +276,10 @@ impl Target {
             {
                 // A peer of version 2 cannot make that check.
                 Err(failure)
-                    if follows.is_some() && failure.to_string().contains("unknown field `follows`") =>
+                    if failure.to_string().contains("unknown field `follows`")
+                        && parameters.pop_if(|it| it.0 == "follows").is_some() =>
                 {
-                    ensure!(has_reached(client, self, producer, follows.take()).await?, Recovered);
-                    parameters.pop();
+                    ensure!(has_reached(client, self, producer, (generation, follows)).await?, Recovered);
                 }
                 Err(failure) if failure.code() == Some("bad_rows") => {
                     refusals += 1;
