@@ -29,7 +29,7 @@ def test_the_cluster_serves_again(install, peers, retirees):
     eventually(lambda: all((catalog(peer) / "roster").exists() and cluster.listens(peer) for peer in cluster.healthy()), "all to be back")
     cluster.request("/v1/catalog/recover", "{}", peer=asked)
 
-    time.sleep(2)  # The panel has changed by now, and some voters have been added.
+    time.sleep(2)
     voters, living = cluster.voters(), cluster.healthy()
     cluster.kill(*living)
     away = sorted(lost, key=lambda peer: peer in voters)[:3] if retired else voters[-1:]

@@ -60,7 +60,7 @@ def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp
         time.sleep(3)
 
     lose_commits(cluster, tmp_path, kept, lost, go_on)
-    eventually(lambda: given_up(cluster) == [("t", sum(lost))], "the rows to be found")
+    assert within(20, lambda: given_up(cluster) == [("t", sum(lost))])
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE t AS lost")
     assert by_every_route(cluster, "SELECT max(a), b, count(*) FROM lost GROUP BY b") == [[2, "lost", sum(lost)]]
@@ -95,10 +95,9 @@ def test_a_forgotten_tail_outlasts_moves_before_the_alarm(start_cluster, tmp_pat
 def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_path):
     cluster = start_cluster(peers=22, flags=PATIENT)
     lose_commits(cluster, tmp_path)
-    eventually(lambda: alarm(cluster) and given_up(cluster), "the alarm")
-    cluster.await_whole()
+    eventually(lambda: alarm(cluster), "the alarm")
     black_out(cluster)
-    assert within(20, lambda: alarm(cluster))
+    assert within(20, lambda: alarm(cluster) and given_up(cluster) == [("t", 1)])
 
     ask(cluster, "RESUME EXPIRY")
     assert within(20, lambda: alarm(cluster) is None)
