@@ -6,10 +6,10 @@
 
 **Fix.** Before a writer answers with a refusal or with the reply to an earlier copy, it has members list its pieces as spent (`append::deliver::disown`).
 A cell tells no claims while over four of its peers are starting, and it also claims the stripes that it cannot read yet. Among several cells, a stripe that only a few have sealed is taken piece by piece, as it would be were those silent.
-If no member can list a refused append, its client gets `no_quorum`, which leaves the outcome open. A retry is not taken while silent peers may have its first attempt in a stripe:
+If five members cannot list a refused append, its client gets `no_quorum`, which leaves the outcome open. A retry is not taken while silent peers may have its first attempt in a stripe:
 five holders of that attempt, or ten peers of another cell. It used to be taken after two minutes.
 
-**Cost.** Such a refusal or retry takes two more syncs on five members, and up to five seconds. It leaves a small file on each until that segment of the log is freed. Disowning begins when the upgrade is activated.
+**Cost.** Such a refusal or retry takes two more syncs on five to nine members, and up to five seconds. It leaves a small file on each until that segment of the log is freed. Disowning begins when the upgrade is activated.
 While a cell is off and not being removed, the other cells' unsealed given-up rows count as unreadable.
 
 **Tests.** `test_an_append_that_was_refused_is_not_among_the_given_up_rows`, `test_an_append_that_was_sent_to_two_cells_comes_back_once` and `recovery/test_retries_beside_silent_peers.py`.

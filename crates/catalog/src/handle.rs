@@ -413,8 +413,8 @@ impl Catalog {
     }
 
     /// A recovery leaves one voter. This waits until there are 13 again, or no more are coming.
-    pub async fn await_voters(&self) {
-        self.0.recovery.await_voters().await;
+    pub async fn await_voters(&self) -> bool {
+        self.0.recovery.await_voters().await
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this

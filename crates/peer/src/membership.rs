@@ -191,8 +191,8 @@ impl Peer {
     }
 
     /// See [`catalog::Catalog::await_voters`].
-    pub async fn await_voters(&self) {
-        self.0.catalog.await_voters().await;
+    pub async fn await_voters(&self) -> bool {
+        self.0.catalog.await_voters().await
     }
 
     /// Forgets a peer that has been drained.

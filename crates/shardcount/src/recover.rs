@@ -31,6 +31,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let given_up =
             reply["given_up"].as_array().into_iter().flatten().filter_map(Value::as_str).join(", ");
         println!("The catalog goes on from snapshot {}. Any later append has left its table.", reply["kept"]);
+        if reply["has_all_voters"] == false {
+            println!(
+                "The catalog has under 13 voters yet, so a blackout could stop it again. Start more peers, and watch `status`."
+            );
+        }
         println!("Never start these with their old disks: {given_up}");
         println!(
             "Those rows are being collected in the trash, where `status` lists them. Restore them into a new table with \

@@ -180,13 +180,13 @@ impl Recovery {
         }
     }
 
-    /// Returns once all seats of the voters are filled, or no more are being filled.
-    pub async fn await_voters(&self) {
+    /// Waits while the seats of the voters are being filled. Says whether all are.
+    pub async fn await_voters(&self) -> bool {
         let (mut rosters, mut seated) = (self.link.rosters(), 0);
         let count = |roster: &Option<Arc<Roster>>| roster.as_ref().map_or(0, |it| it.voters.len());
         while seated < VOTERS {
             let more = rosters.wait_for(|roster| count(roster) > seated).map_ok(|roster| count(&roster));
-            let Ok(Ok(more)) = self.link.within(NEXT_VOTER, more).await else { return };
+            let Ok(Ok(more)) = self.link.within(NEXT_VOTER, more).await else { return false };
             seated = more;
         }
         let are_ready = async {
@@ -194,7 +194,7 @@ impl Recovery {
                 sleep(RETRY).await;
             }
         };
-        _ = self.link.within(NEXT_VOTER, are_ready).await;
+        self.link.within(NEXT_VOTER, are_ready).await.is_ok()
     }
 
     /// A read would not do, since it needs no leader.

@@ -78,10 +78,10 @@ pub async fn plan_rollout(
 pub async fn recover(State(front): State<Arc<Front>>, headers: HeaderMap) -> Result<Json<Value>, Refusal> {
     let recovered = front.peer.recover(token_in(&headers)?).await?;
     // Until then a blackout would take another recovery, so the operator is not told that this one is done.
-    front.peer.await_voters().await;
+    let is_complete = front.peer.await_voters().await;
     let given_up: Vec<String> = recovered.silent.iter().map(PeerId::to_string).collect();
     Ok(Json(
-        json!({"source": recovered.source.to_string(), "kept": recovered.kept_number, "given_up": given_up}),
+        json!({"source": recovered.source.to_string(), "kept": recovered.kept_number, "given_up": given_up, "has_all_voters": is_complete}),
     ))
 }
 

@@ -18,12 +18,23 @@ use futures::stream::FuturesUnordered;
 use layout::{AppendId, PARITY, Snapshot, StripeId};
 use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Peer;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
+/// For voters that have just started to compare their logs with the catalog.
+const LONGEST_CHECK: Duration = Duration::from_secs(8);
+
+/// What the voters say.
+#[derive(PartialEq)]
+enum Word {
+    Sure,
+    /// All answer, but not all can tell yet.
+    Soon,
+    Missing,
+}
 
 pub(crate) struct Doubt {
     /// With neither rows nor a roster, it need not be sure unless it becomes a voter.
@@ -77,7 +88,7 @@ impl Peer {
             _ = views
                 .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
                 .await;
-            while !self.try_to_be_sure().await {
+            while self.try_to_be_sure().await != Word::Sure {
                 let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
                 let before = up(&catalog.view());
                 let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
@@ -92,18 +103,21 @@ impl Peer {
         self.0.doubt.voters.get_or_init(|| self.0.catalog.voters().into_iter().collect())
     }
 
-    async fn try_to_be_sure(&self) -> bool {
+    async fn try_to_be_sure(&self) -> Word {
         let (view, doubt) = (self.0.catalog.view(), &self.0.doubt);
-        if doubt.sure_at.get().is_none()
-            && (!doubt.lasts_in(&view) || self.voters_vouch(&view).await)
-            && let Ok(latest) = self.0.catalog.latest().await
-        {
+        if doubt.sure_at.get().is_some() {
+            return Word::Sure;
+        }
+        let word = if doubt.lasts_in(&view) { self.ask_voters(&view).await } else { Word::Sure };
+        if word == Word::Sure {
+            let Ok(latest) = self.0.catalog.latest().await else { return Word::Soon };
             doubt.sure_at.get_or_init(|| latest);
         }
-        doubt.sure_at.get().is_some()
+        word
     }
 
-    async fn voters_vouch(&self, view: &View) -> bool {
+    async fn ask_voters(&self, view: &View) -> Word {
+        let mut otherwise = Word::Soon;
         let (net, mut awaited, mut sure) = (&self.0.net, self.voters_of_before().clone(), 0);
         awaited.extend(self.0.catalog.voters());
         awaited.retain(|&voter| view.peer(voter).is_some() && !view.access().is_revoked(voter));
@@ -115,9 +129,11 @@ impl Peer {
             if let Some(Ok(Some(is_sure))) = reply {
                 awaited.remove(&voter);
                 sure += usize::from(is_sure && self.voters_of_before().contains(&voter));
+            } else if !matches!(reply, Some(Ok(None))) {
+                otherwise = Word::Missing;
             }
         }
-        awaited.is_empty() || sure > PARITY
+        if awaited.is_empty() || sure > PARITY { Word::Sure } else { otherwise }
     }
 
     /// Comes before any upkeep, and before any piece is taken. Returns once no new stripe can take the place of a file in doubt.
@@ -132,13 +148,16 @@ impl Peer {
         {
             return;
         }
+        let began = Instant::now();
         loop {
-            let is_sure = self.try_to_be_sure().await;
-            if let Ok(view) = self.fresh_view().await {
+            let word = self.try_to_be_sure().await;
+            if (word != Word::Soon || began.elapsed() > LONGEST_CHECK)
+                && let Ok(view) = self.fresh_view().await
+            {
                 self.0.store.withhold(unborn(&view));
                 let (cell, stripes) = (view.cell(), self.files_beyond(&view));
                 if stripes.is_empty()
-                    || is_sure && !view.common().salvages_forgotten()
+                    || word == Word::Sure && !view.common().salvages_forgotten()
                     || self.propose_all(vec![Command::Reserve { cell, stripes }]).await
                         && self.fresh_view().await.is_ok()
                 {

@@ -1,14 +1,13 @@
 //! Telling members which of their pieces will never be committed.
 //!
 //! After a `recover`, a search takes every loose piece for a given-up append. So before a writer answers with a refusal, or
-//! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough. Without any, the
+//! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough. Without five, the
 //! rows may yet turn up among given-up ones, so the client is not told that they were refused.
 
 use std::time::Duration;
 
 use catalog::Members;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use layout::{AppendId, DATA, GroupId, PARITY, Snapshot, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
@@ -90,18 +89,19 @@ impl Peer {
         }
     }
 
-    /// Tells the first five, and waits for one. The others' lists are wanted in case that disk is lost.
-    /// Fails if it `is_whole`, and none has listed it.
+    /// Tells five at a time. Fails if it `is_whole`, and fewer have listed it, since a search may miss any four.
     async fn disown_at(&self, members: Members, append: AppendId, is_whole: bool) -> bool {
         let wait = if is_whole { LONGEST_WAIT_IF_WHOLE } else { LONGEST_WAIT };
-        let tell = |&member: &PeerId| {
+        let tell = |member: PeerId| {
             let net = self.0.net.clone();
             tokio::spawn(async move { net.within(wait, net.call(member, Disown { append, is_whole })).await })
         };
         if self.0.net.gate().active < format::V3 {
             return true;
         }
-        let replies = FuturesUnordered::from_iter(members[..=PARITY].iter().map(tell));
-        replies.any(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true)))))).await || !is_whole
+        let (told, needed) = if is_whole { (&members[..], PARITY + 1) } else { (&members[..=PARITY], 1) };
+        let replies = stream::iter(told.to_vec()).map(tell).buffer_unordered(PARITY + 1);
+        let listed = replies.filter(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true))))));
+        listed.take(needed).count().await == needed || !is_whole
     }
 }
