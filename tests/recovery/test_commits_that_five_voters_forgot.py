@@ -16,15 +16,15 @@ def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None):
     """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound."""
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
     cluster.ask("CREATE TABLE t (a INT, b VARCHAR)")
-    if kept:
-        cluster.deliver("t", "a,b\n" + "1,kept\n" * kept)
     state = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it["leader"] and it, "all voters")
     voters = [int(voter[1:]) for voter in sorted(state["voters"], key=lambda voter: voter != state["leader"])]
     mindful, forgetful, behind = voters[:4], voters[4:9], voters[9:]
+    cluster.kill(*behind)
+    if kept:
+        cluster.deliver("t", "a,b\n" + "1,kept\n" * kept, peer=mindful[0])
     for peer in forgetful:
         with cluster.while_frozen(peer):
             shutil.copytree(catalog(peer), shelf / str(peer))
-    cluster.kill(*behind)
     for rows in lost:
         cluster.deliver("t", "a,b\n" + "2,lost\n" * rows, peer=mindful[0])
     cluster.kill(*cluster.healthy())

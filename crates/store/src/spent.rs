@@ -47,12 +47,14 @@ impl Shared {
 }
 
 impl Store {
-    /// The staged pieces that no list has, with when each was born.
+    /// The staged pieces that are neither sealed nor disowned, with when each was born.
     pub async fn unspent_pieces(&self) -> BTreeMap<AppendId, Snapshot> {
         let (mut staged, disk) = (self.staged_where(|_, _| true), self.0.host.disk().clone());
         if !staged.is_empty() {
             let lists = self.0.host.blocking(move || SPENT.all(&*disk)).await;
-            lists.iter().flat_map(|it| &it.appends).for_each(|(entry, _)| _ = staged.remove(&entry.append));
+            // A list is written just before its file gets its name.
+            let lists = lists.iter().filter(|it| it.stripe == StripeId(0) || self.is_sealed(it.stripe));
+            lists.flat_map(|it| &it.appends).for_each(|(entry, _)| _ = staged.remove(&entry.append));
         }
         staged.into_iter().map(|(append, (_, born))| (append, born)).collect()
     }

@@ -39,7 +39,7 @@ enum Word {
 pub(crate) struct Doubt {
     /// With neither rows nor a roster, it need not be sure unless it becomes a voter.
     pub(super) was_empty: bool,
-    /// The pieces that were on the disk at the start, and not listed as spent, with when each was born.
+    /// The pieces that were on the disk at the start, neither sealed nor disowned, with when each was born.
     pub(super) pieces: BTreeMap<AppendId, Snapshot>,
     /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
     /// If its disk named none, they are the first that it hears of.
