@@ -8,6 +8,7 @@
 That alone would come too late: members dropped the pieces within a second, and the alarm comes only with the late voters. So a peer that starts keeps its loose pieces, and its files of stripes that the catalog lacks,
 until the voters of before have vouched for the catalog (`peer::salvage::doubt`). It has those stripes' ids reserved, and keeps their labels beside the ones that get the same numbers.
 An independent tester broke that twice. Peers without rows waited only for the present voters, and then vouched to all. And a move let go of a file with a forgotten tail.
+The test of that found a third: pieces that were listed as spent were not kept, though a blackout may come between the list and the sealed file, on all members at once.
 
 Members cannot note commits themselves, since an append is acknowledged before they hear of it. So if no voter remembers, its pieces look just like those of an append that a blackout cut short, and every blackout under load leaves such pieces.
 

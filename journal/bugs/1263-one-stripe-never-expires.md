@@ -9,4 +9,4 @@ The stripe had rows of second 81, which were thus due at 165. The check allows f
 
 **Cost.** None.
 
-**Tests.** That seed, at that commit, passes with only this change of the check.
+**Tests.** `simulate --alter`. The times above are from the log of that seed at that commit, which was not run again with the new check.
