@@ -395,12 +395,36 @@ impl<'a> Lead<'a> {
             }
         };
         let given_up = |peer| self.until_out_of_reach(peer);
-        let done = first_of(candidates, ask, given_up).await.map_err(|failure| match failure {
+        let done = tokio::select! {
+            biased;
+            done = first_of(candidates, ask, given_up) => done,
+            () = self.until_cut_off(candidates) => return Err(unable("the lead reaches too few of the members")),
+        };
+        let done = done.map_err(|failure| match failure {
             Failure::Unable => plan::failure_of_all(self.node, candidates, families),
             failure => failure,
         })?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
+    }
+
+    /// Resolves once a step's best place and over four members have long been silent. The relay may well reach them, and another
+    /// lead too. This one would try them in turn, and then wait until its connections broke.
+    async fn until_cut_off(&self, candidates: &[PeerId]) {
+        let (Portion { origin, share, .. }, net) = (&self.task.portion, &self.node.net);
+        let is_silent = |peer: &PeerId| net.health(*peer).is_silent();
+        loop {
+            tokio::time::sleep(GIVE_UP_AFTER / 8).await;
+            if origin.options.no_hedges || !candidates.first().is_some_and(is_silent) {
+                continue;
+            }
+            share.scan.members.iter().for_each(|&peer| net.ping(peer, GIVE_UP_AFTER / LOOKS));
+            let is_lost =
+                |peer: &&PeerId| is_silent(peer) && net.unanswered(**peer) >= net.stretched(GIVE_UP_AFTER);
+            if share.scan.members.iter().filter(is_lost).count() > layout::PARITY {
+                return;
+            }
+        }
     }
 
     async fn until_out_of_reach(&self, peer: PeerId) {
@@ -410,7 +434,8 @@ impl<'a> Lead<'a> {
         }
         let is_urgent = *size == Size::Small && !origin.options.background;
         let least = if is_urgent { SILENCE_IN_A_SMALL_STEP } else { GIVE_UP_AFTER };
-        let mut borne = least;
+        // A silence that earlier steps have borne is not borne again.
+        let mut borne = if net.unanswered(peer) >= GIVE_UP_AFTER { SILENCE_IN_A_SMALL_STEP } else { least };
         loop {
             tokio::time::sleep(borne / LOOKS).await;
             // If this process was held up, the answer may lie unread.

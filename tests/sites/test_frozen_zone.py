@@ -1,0 +1,38 @@
+"""Promise 93: no append waits over 5 s for a zone that is cut off, whichever duties its peers had."""
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import eventually
+from core_tools import attempt
+from installation import Installation
+from known_issues import open_bug
+
+ZONES, PEERS = 8, 72
+
+
+@open_bug(1088, every_time=False)
+def test_every_writer_goes_round_the_leaders_zone(binary, tmp_path):
+    cluster = Installation(binary, tmp_path, PEERS, flags=["--memory-mib", 64, "--stripe-rows", 100])
+    cluster.argv[cluster.argv.index("--machines") + 1] = ",".join(f"{machine}=z{n % ZONES}" for n, machine in enumerate(cluster.machines))
+    with cluster:
+        cluster.ask("CREATE TABLE t (a INT, b INT)")
+        eventually(lambda: all(zone["can_be_lost"] for zone in cluster.status()["zones"]), "zones that can be lost")
+        zone = range(int(cluster.status()["catalog"]["leader"][1:]) % ZONES, PEERS, ZONES)
+        outcomes, until = [], time.monotonic() + 25
+
+        def write(peer):
+            time.sleep(peer / PEERS)
+            for sequence in range(1, 100):
+                if (began := time.monotonic()) < until:
+                    reply = attempt(cluster.append, "t", "a,b\n" + "1,2\n" * 10, producer=f"w{peer}", sequence=sequence, peer=peer)
+                    outcomes.append((round(time.monotonic() - began, 1), reply if isinstance(reply, str) else "ok", round(until - began)))
+                    time.sleep(1)
+
+        with ThreadPoolExecutor(PEERS) as pool:
+            writers = pool.map(write, [peer for peer in range(PEERS) if peer not in zone])
+            time.sleep(8)
+            with cluster.while_frozen(*zone):
+                time.sleep(12)
+            list(writers)
+        print(sorted(outcomes)[-10:])
+        assert {code for _, code, _ in outcomes} == {"ok"} and max(outcomes)[0] <= 5
