@@ -22,9 +22,13 @@ use crate::algebra::{self, Names};
 
 pub(super) const ARRIVAL: &str = "arrival";
 
-/// It costs a column, so a plan with no `LIMIT` or `OFFSET` is left as it is.
+/// It costs a column, so a plan with no `LIMIT`, `OFFSET` or sort of sorted rows is left as it is.
 pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
-    if !plan.exists(|operator| Ok(matches!(operator, LogicalPlan::Limit(_))))? {
+    let shows_ties = |operator: &LogicalPlan| match operator {
+        LogicalPlan::Sort(sort) => Ok(is_sorted(&sort.input)),
+        _ => Ok(matches!(operator, LogicalPlan::Limit(_))),
+    };
+    if !plan.exists(shows_ties)? {
         return Ok(plan);
     }
     let stable = plan.transform_up(|operator| {

@@ -321,7 +321,7 @@ fn inputs_of(plan: &LogicalPlan) -> Vec<Arc<LogicalPlan>> {
     }
 }
 
-fn subqueries_of(operator: &LogicalPlan) -> Vec<Arc<LogicalPlan>> {
+pub(super) fn subqueries_of(operator: &LogicalPlan) -> Vec<Arc<LogicalPlan>> {
     let mut plans = Vec::new();
     _ = operator.apply_expressions(|expr| {
         expr.apply(|node| {
