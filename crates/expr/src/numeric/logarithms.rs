@@ -4,6 +4,7 @@
 //! units of `2^-bits`, with enough spare bits that only the last rounding shows.
 
 use std::f64::consts::{LN_2, LOG10_E};
+use std::sync::LazyLock;
 
 use num_bigint::BigInt;
 use num_traits::{One, Signed, Zero};
@@ -49,7 +50,12 @@ impl Fixed {
     }
 
     fn ln_2(self) -> BigInt {
-        self.ln_of_ratio(&2.into(), &1.into())
+        const USUAL: Fixed = Fixed(512);
+        static KNOWN: LazyLock<BigInt> = LazyLock::new(|| USUAL.ln_of_ratio(&2.into(), &1.into()));
+        USUAL
+            .0
+            .checked_sub(self.0)
+            .map_or_else(|| self.ln_of_ratio(&2.into(), &1.into()), |spare| &*KNOWN >> spare)
     }
 
     /// Of the absolute value, which is not 0.
@@ -59,8 +65,8 @@ impl Fixed {
         self.ln_of_ratio(&(a << (-twos).max(0)), &(b << twos.max(0))) + self.ln_2() * twos
     }
 
-    /// `near` is about `x`.
-    fn exp(self, x: BigInt, near: f64) -> BigInt {
+    /// `near` is about `x`. A small result comes with more bits after the point, so the series does not carry its leading zeros.
+    fn exp(self, x: BigInt, near: f64) -> (Self, BigInt) {
         let twos = (near / LN_2).round() as i64;
         let rest = x - self.ln_2() * twos;
         let (mut term, mut sum) = (BigInt::one() << self.0, BigInt::zero());
@@ -71,7 +77,7 @@ impl Fixed {
             sum += &term;
             term = ((term * &rest) >> self.0) / count;
         }
-        sum << twos.max(0) >> (-twos).max(0)
+        (Self(self.0 + twos.min(0).unsigned_abs()), sum << twos.max(0))
     }
 }
 
@@ -94,7 +100,7 @@ impl Numeric {
         fixed.rounded(&quotient.ok_or(Error::DivisionByZero)?, scale)
     }
 
-    /// A result under 1e-28 would take hundreds of places, and so long that a statement over a million groups timed out.
+    /// A result under 1e-28 is computed in doubles. With the series, a statement over a million groups nearly timed out.
     pub(crate) fn exp(&self) -> Result<Self> {
         match self.to_double()? {
             near @ -700.0..-65.0 => Self::approximately(near.exp()),
@@ -119,8 +125,11 @@ impl Numeric {
             let more = Fixed::with_places(exponent.size()).0;
             (Fixed(fixed.0 + more).ln(self) * fixed.of(exponent)) >> (fixed.0 + more)
         };
-        let rough = Fixed::with_places(0);
-        let near = rough.rounded(&ln_of_power(rough), 8)?.to_double()?;
+        // At a power of ten, the scale goes by the way in which PostgreSQL's estimate of eight digits errs.
+        let size = if self.signum() < 0 { self.clone().negated() } else { self.clone() }.size_of_ln()?;
+        let (rough, places) = (Fixed::with_places(8 - size), (8 - size).max(0) as u32);
+        let near =
+            rough.rounded(&rough.ln(self), places.min(MAX_DIGITS))?.to_double()? * exponent.to_double()?;
         let power = self.exp_of(near, exponent.scale(), ln_of_power)?;
         Ok(if self.signum() < 0 && trimmed.large_at(0).bit(0) { power.negated() } else { power })
     }
@@ -135,8 +144,9 @@ impl Numeric {
             return Ok(Self::new(0, MAX_DIGITS));
         }
         let scale = self.0.scale_for(size).max(least_scale);
-        let fixed = Fixed::with_places(scale as i32 + size.max(0));
-        fixed.rounded(&fixed.exp(x(fixed), near), scale)
+        let fixed = Fixed::with_places(scale as i32 + size);
+        let (fixed, value) = fixed.exp(x(fixed), near);
+        fixed.rounded(&value, scale)
     }
 
     /// The power of ten that its first digit is worth.
