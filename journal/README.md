@@ -112,6 +112,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [A top-k across families that bounds first](screening.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
 - [Aggregates, windows and joins over millions of groups](ranges.md)
+- [Why each cache has a complete key](keys-of-caches.md)
 - [Storing an answer as a table](summaries.md)
 - [Sums that cancel, and sketches](sketches.md)
 - [A coded second phase, against rebuilding the measure](second-phase.md)
