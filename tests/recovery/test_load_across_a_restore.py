@@ -55,7 +55,7 @@ def test_a_load_that_waits_for_input_throughout_a_restore_fails(start_cluster, t
     cluster.kill(*ALL)
     copy_out(cluster, tmp_path / "backup", ALL)
     cluster.restart(*ALL)
-    argv = [cluster.binary, "load", "t", "-", "--batch-rows", "20000", "--cluster", cluster.directory]
+    argv = [cluster.binary, "load", "t", "-", "--format", "csv", "--batch-rows", "20000", "--cluster", cluster.directory]
     with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as load:
         print("n,one\n" + lines(0, 400_000), end="", file=load.stdin, flush=True)
         eventually(lambda: cluster.rows(COUNT)[0][0] >= 200_000, "the first rows")

@@ -17,6 +17,7 @@ mod strays;
 #[cfg(test)]
 mod tests;
 mod vacate;
+mod widen;
 
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ impl Peer {
     pub(crate) fn start_upkeep(&self) {
         self.serve_offers();
         self.serve_erasures();
+        self.serve_names();
+        tokio::spawn(vital(self.clone().widen_names()));
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().return_strays()));
         tokio::spawn(vital(self.clone().scrub()));
