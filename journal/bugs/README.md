@@ -373,7 +373,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
 | [1215](1215-four-slow-machines.md) | Four slow machines of several peers stop all appends | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
-| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
+| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Partly fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
 | [1263](1263-one-stripe-never-expires.md) | One unsealed stripe outlasted its retention in the simulation | Fixed |
 | [1300](1300-trial-restore-ends-the-cluster.md) | A trial of a backup on other machines ends the real peers | Partly fixed |
@@ -385,6 +385,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1324](1324-finds-on-draining-peers.md) | Given-up rows on peers that were being drained never reached the trash | Fixed |
 | [1340](1340-files-of-refused-appends.md) | Each refused append left a file on five members | Fixed |
 | [1341](1341-retry-while-commits-are-slow.md) | The retry of a stored append gets `too_few_peers` while commits are slow | Fixed |
+| [1342](1342-leader-and-feeders-stutter.md) | Appends get `no_quorum` while the leader and a cell's feeders stutter | Open |
 | [1360](1360-insert-stored-despite-57p03.md) | An `INSERT` that gets 57P03 is stored, and the guide says to try again | Fixed |
 | [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
 | [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
