@@ -321,3 +321,21 @@ fn no_other_version_passes_for_a_stripe_that_was_folded_under_version_3() {
     assert_eq!(passing(format::V3), 0);
     assert!(passing(format::Version(2)) > 0, "an earlier fold has the effect that it had");
 }
+
+#[test]
+fn a_name_of_one_byte_is_widened_once_and_only_by_one_that_it_is_part_of() {
+    let mut twins = Twins::new();
+    twins.folding.state.common.gate.floor = format::Version(2);
+    twins.folding.followed = twins.folding.state.view(CELL);
+    fill(&mut twins, 1);
+    let exact = twins.plain.view(CELL).stripes(twins.folding.table).next().unwrap().name();
+    let (state, before) = (&mut twins.folding.state, twins.folding.followed.clone());
+    assert!(before.narrow_names(None).0.contains(&exact.by_one_byte()));
+    let mut widen = |flipped: u64| {
+        let name = layout::StripeName { digest: layout::Digest(exact.digest.0 ^ flipped), ..exact };
+        state.widen(vec![name.short()]).unwrap();
+        state.view(CELL).stripe(exact.id).unwrap().name()
+    };
+    assert_eq!([1, 0, 256].map(&mut widen), [exact.by_one_byte(), exact.short(), exact.short()]);
+    assert_eq!(state.view(CELL).stripes_changed_since(&before), [exact.id], "so members look again");
+}
