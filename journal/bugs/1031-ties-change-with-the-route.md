@@ -10,6 +10,7 @@ Sorting each range's groups first would not do: a sort is not stable, and a join
 An independent tester of that fix found more forms, since it looked only at the operator right above such rows. Now every sort, `LIMIT`, window and `string_agg` with such rows anywhere below it is ordered by all columns.
 That holds in correlated subqueries too, and in those under an aggregate, which were planned without it. An aggregate's own `ORDER BY` breaks its ties in the same way.
 That at first threw away an order that was given further down, as a third tester found with `count(*) OVER ()` over a sorted subquery. The sort now goes below whatever keeps an order, and into each branch of a union.
+That tester also found ties varying in a sorted subquery that a range reads whole. A sort is now stable wherever a window, an aggregate or another sort reads its order.
 
 **Cost.** Those sorts have more keys, and such a `LIMIT` no longer stops a join early. Ties at old snapshots may change once. If a top-k with a subquery is ordered by a scaled or rounded aggregate, all its groups travel.
 

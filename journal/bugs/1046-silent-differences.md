@@ -18,6 +18,6 @@ Not changed, each for its reason:
 
 **Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ.
 
-**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, an `exp` under 1e-28 has only 13 right digits, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
+**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives, an instant as text, a date or a midnight taken as an instant, and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, an `exp` under 1e-28 has only 13 right digits, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 
 **Tests.** `tests/answers/test_admitted_wrong_answers.py` and `tests/times/test_zone_given_at_login.py`.

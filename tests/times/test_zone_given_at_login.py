@@ -7,7 +7,7 @@ import pytest
 from analyst import log_in
 from postgres_oracle import postgres  # noqa: F401
 
-ZONES = ["Pacific/Kiritimati", "America/New_York", "Etc/GMT+12", "GMT-05:30"]
+ZONES = ["Pacific/Kiritimati", "America/New_York", "Etc/GMT+12", "GMT-05:30", "GMT+2"]
 READINGS = ["({})::DATE", "date({})", "({})::TIMESTAMP", "({})::TIME::TEXT", "extract(hour FROM {})::INT", "extract(day FROM {})::INT",
             "to_char({}, 'DD HH24')", "date_trunc('day', {})::DATE", "({} + INTERVAL '1 minute')::DATE", "date_trunc('hour', {})::DATE"]
 INSTANTS = ["TIMESTAMPTZ '2027-01-04 23:30:00+00'", "to_timestamp(1799020800)", "(TIMESTAMP '2027-01-04 00:30' AT TIME ZONE 'UTC')"]

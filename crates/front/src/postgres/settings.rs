@@ -192,6 +192,12 @@ impl Settings {
     /// `None` is the default.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let definition @ &(name, default, ..) = definition(name)?;
+        if name == "TimeZone" && value.is_none() && !local {
+            // That is the zone of the login again.
+            self.local.remove(name);
+            self.session.remove(name);
+            return Ok(());
+        }
         let value = checked(definition, value.unwrap_or(self.startup.get(name).map_or(default, |it| it)))?;
         self.local.remove(name);
         let layer =

@@ -22,10 +22,12 @@ use crate::algebra::{self, Names};
 
 pub(super) const ARRIVAL: &str = "arrival";
 
-/// It costs a column, so a plan with no `LIMIT`, `OFFSET` or sort of sorted rows is left as it is.
+/// It costs a column, so a plan in which no operator can tell is left as it is.
 pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let shows_ties = |operator: &LogicalPlan| match operator {
-        LogicalPlan::Sort(sort) => Ok(is_sorted(&sort.input)),
+        LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Aggregate(_) => {
+            Ok(is_sorted(operator.inputs()[0]))
+        }
         _ => Ok(matches!(operator, LogicalPlan::Limit(_))),
     };
     if !plan.exists(shows_ties)? {

@@ -121,7 +121,8 @@ fn names_an_instant(node: &Expr) -> bool {
 /// JDBC gives a zone without a name as POSIX does, where `GMT-02:00` is east of Greenwich.
 fn argument_for(zone: &str) -> Expr {
     let minutes_west = || {
-        let (hours, minutes) = zone.strip_prefix("GMT")?.split_once(':')?;
+        let offset = zone.strip_prefix("GMT").or(zone.strip_prefix("UTC"))?;
+        let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
         let minutes = i64::from(minutes.parse::<u8>().ok()?);
         Some(
             i64::from(hours.parse::<i8>().ok()?) * 60
