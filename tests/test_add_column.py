@@ -141,13 +141,13 @@ def test_an_append_to_a_look_up_table_is_charged_for_columns_that_come_while_it_
     assert refused(cluster.append, "ids", body(), peer=0).code == "too_large"
 
 
-def test_a_look_up_table_with_16_mib_of_nulls_can_be_read(start_cluster):
+def test_a_full_look_up_table_of_nulls_can_be_read(start_cluster):
     """Its rows take four times as much in memory as they count."""
     cluster = start_cluster(flags=["--memory-mib", 1024])
     cluster.ask(f"CREATE LOOKUP TABLE names (id INT{''.join(f', c{n} VARCHAR' for n in range(100))})")
-    for first in range(0, 161_000, 23_000):
+    for first in range(0, 391_000, 23_000):
         cluster.deliver("names", "id\n" + "".join(f"{n}\n" for n in range(first, first + 23_000)))
-    assert cluster.rows("SELECT count(*) FROM names", timeout_ms=80_000) == [[161_000]]
+    assert cluster.rows("SELECT count(*) FROM names", timeout_ms=80_000) == [[391_000]]
 
 
 def test_a_column_that_makes_no_sense_is_refused(cluster):

@@ -1,6 +1,6 @@
 # 1102. Commands sent an administrator's token to a revoked peer
 
-**Fixed.** Found by a review of the project's documents. With a second copy of `cluster.json`, 5 of 100 commands sent the token to the thief.
+**Partly fixed.** Found by a review of the project's documents. With a second copy of `cluster.json`, 5 of 100 commands sent the token to the thief.
 
 **Cause.** `revoke` mended only the file that it was run with, and a revoked peer's certificate stays valid.
 
@@ -10,5 +10,9 @@ Addresses in `--peer` have no ids, and are asked as they are given. A tester of 
 
 **Cost.** Up to seven more handshakes for each command, and a second if under three peers answer. A client with no token can learn the ids of revoked peers.
 Peers that have missed a revocation cannot name it, which is [bug 53](53-revoked-peer-gets-in.md).
+
+A second reader noted that the check fails open. To fail shut would deny `status` to an operator with one or two peers left.
+
+**What is left.** A command with an older copy of `cluster.json` may send its token to a revoked peer if under two others answer within a second. So may `bench`. **Meanwhile.** Run `revoke` with each copy, or hand out the new file.
 
 **Tests.** The last of `theft/test_admitted_leaks.py`, `theft/test_invite_after_revoke.py`, and those of `client/src/revoked.rs`.
