@@ -53,7 +53,7 @@ def cluster(binary, tmp_path_factory):
 def start_cluster(binary, tmp_path_factory):
     """Starts a cluster for one test: start_cluster(peers=28, flags=["--cell-size", 14])."""
     with contextlib.ExitStack() as stack:
-        yield lambda **options: stack.enter_context(running(binary, tmp_path_factory.mktemp("cluster"), **options))
+        yield lambda binary=binary, **options: stack.enter_context(running(binary, tmp_path_factory.mktemp("cluster"), **options))
 
 
 @pytest.fixture

@@ -426,7 +426,7 @@ mod tests {
         }
         let left_by_a_crash = fs::read(&patch)?;
         checkpoint(3, text(0..320_000)).save(&disk)?;
-        assert!(!patch.exists());
+        assert!(fs::metadata(&patch)?.len() < FIRST_BYTES && found(&disk) == Some((3, text(0..320_000))));
         fs::write(&patch, left_by_a_crash)?;
         assert!(found(&disk) == Some((3, text(0..320_000))));
         Ok(())
