@@ -123,7 +123,7 @@ def test_so_they_are_if_the_fifth_could_not_be_written_at_first(start_cluster):
 
     expiry = Expiry(start_with_an_obstacle)
     notes = Path(expiry.cluster.peers[expiry.lapse.bystander]["dir"], "recovery")
-    assert not (notes / "note").read_bytes()
+    assert (notes / "note").stat().st_size == 24, "it has only its stamp"
     (notes / "note.new").rmdir()
     expiry.restart_the_others(keep_notes=5)
     expiry.lapse.recover()

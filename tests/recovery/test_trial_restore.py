@@ -47,6 +47,7 @@ def test_a_process_that_gave_way_stays_out_until_the_other_has_gone(start_cluste
 def test_a_copy_does_not_end_a_peer_that_has_moved_since(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.ask("CREATE TABLE t (a INT, b INT)")
+    eventually(lambda: files(cluster, 5, "catalog/address"), "its address to be noted")
     cluster.kill(5)
     for folder in "moved", "trial":
         copy_out(cluster, tmp_path / folder, [5])

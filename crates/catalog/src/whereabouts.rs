@@ -12,8 +12,7 @@ use consensus::Link;
 use format::{Kind, files};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use net::{Request, timing};
-use serde::{Deserialize, Serialize};
+use net::{TellAddress, timing};
 
 use crate::gate::GateFile;
 use crate::views::Views;
@@ -21,15 +20,6 @@ use crate::views::Views;
 const FILE: Kind<String> = Kind::first("address", 23);
 /// A process whose disk is frozen must end all the same.
 const WRITE_LIMIT: Duration = Duration::from_secs(1);
-
-/// Asks where the catalog lists the caller.
-#[derive(Serialize, Deserialize)]
-struct TellAddress;
-
-impl Request for TellAddress {
-    type Reply = Option<String>;
-    const NAME: &'static str = "catalog.tell_address";
-}
 
 /// `as_arbiter` is its address by the stored panels. That and the roster serve a directory of version 2.
 pub(crate) async fn check_alone(link: &Link, as_arbiter: Option<String>) -> io::Result<()> {

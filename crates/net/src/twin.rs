@@ -1,12 +1,22 @@
 //! Two processes with one id. They can greet each other, but only so that one of them ends.
 
 use host::Stream;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::Net;
 use crate::handshake::Hello;
+use crate::{Net, Request};
 
 const TAKING_OVER: u8 = 1;
+
+/// Asks where the catalog lists the caller. It needs no witnesses, since only a process with the caller's key counts there.
+#[derive(Serialize, Deserialize)]
+pub struct TellAddress;
+
+impl Request for TellAddress {
+    type Reply = Option<String>;
+    const NAME: &'static str = "catalog.tell_address";
+}
 
 impl Net {
     /// Resolves, with its address, once another process has taken this one's place. This one must then end.

@@ -35,7 +35,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const REFERRALS: usize = 16;
 
-/// The one request that is sent to anybody, and taken from anybody, who is not known to be revoked.
+/// It is sent to anybody, and taken from anybody, who is not known to be revoked.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WhoIsRevoked {
     /// Whether the asker knows too few peers that answer.
@@ -208,7 +208,8 @@ impl Net {
 
     /// Whether the request of this name may pass between this peer and `peer`.
     pub(crate) async fn may_exchange(&self, peer: PeerId, name: &str) -> bool {
-        if let Some(verdict) = if name == WhoIsRevoked::NAME { Some(true) } else { self.verdict(peer) } {
+        let is_open = [WhoIsRevoked::NAME, crate::TellAddress::NAME].contains(&name);
+        if let Some(verdict) = if is_open { Some(true) } else { self.verdict(peer) } {
             return verdict;
         }
         let wait = async {
