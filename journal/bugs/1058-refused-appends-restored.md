@@ -8,6 +8,7 @@
 A cell tells no claims while over four of its peers are starting, and it also claims the stripes that it cannot read yet. Among several cells, a stripe that only a few have sealed is taken piece by piece, as it would be were those silent.
 If five members cannot list a refused append, its client gets `no_quorum`, which leaves the outcome open. A retry is not taken while silent peers may have its first attempt in a stripe:
 five holders of that attempt, or ten peers of another cell. It used to be taken after two minutes.
+Its test then showed a race: a searcher that took over in the middle of a report told other cells claims without the stripe just reported. Such a survey is now made again.
 
 **Cost.** Such a refusal or retry takes two more syncs on five to nine members, and up to five seconds. It leaves a small file on each until that segment of the log is freed. Disowning begins when the upgrade is activated.
 While a cell is off and not being removed, the other cells' unsealed given-up rows count as unreadable.

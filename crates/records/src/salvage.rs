@@ -125,6 +125,11 @@ impl Salvage {
         !self.serials.is_empty()
     }
 
+    /// A search by an older view may miss what has been found since.
+    pub fn last_report(&self, cell: CellId) -> Snapshot {
+        self.cells.get(&cell).map_or(self.since, |&(at, _)| at)
+    }
+
     /// `None` until the cell has been searched since the last recovery.
     pub fn remainder(&self, cell: CellId) -> Option<Remainder> {
         Some(self.cells.get(&cell)?.1)

@@ -128,6 +128,10 @@ impl Peer {
         let view = self.fresh_view().await.ok()?;
         let reported = view.salvage()?.remainder(view.cell());
         let found = (view.clone(), Arc::new(self.survey_disks(&view).await));
+        // Members do not list what another searcher has reported meanwhile, so the claims would lack it.
+        if self.fresh_view().await.ok()?.salvage()?.last_report(view.cell()) > view.snapshot() {
+            return None;
+        }
         let (host, same) = (&self.0.host, found.clone());
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
         let loose = claims.in_pieces.clone();

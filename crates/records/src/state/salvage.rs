@@ -28,7 +28,7 @@ impl State {
     pub(super) fn salvage(&mut self, Finds { cell, seen, tables, finds, remainder }: Finds) -> Decision {
         let mut salvage = self.common.salvage.clone().ok_or(Refusal::Outdated)?;
         let view = self.view(cell);
-        let last_report = salvage.cells.get(&cell).map_or(salvage.since, |&(at, _)| at);
+        let last_report = salvage.last_report(cell);
         if seen < last_report || !finds.iter().all(|find| find.table < tables.len() && self.fits(&view, find))
         {
             return Err(Refusal::Outdated);
