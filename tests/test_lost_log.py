@@ -170,15 +170,21 @@ def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other_but_as_a_last_res
     eventually(lambda: len(holders()) == 14, "all its members to seal it")
     first, second = cluster.most_dispensable(2, holders())
     assert first not in voters
+    [spare] = set(range(15)) - set(holders())
     old_logs = copy_logs(cluster, voters[:4])
 
+    before = {file.name for file in files()}
     drain = lambda peer: cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"]
     eventually(lambda: drain(first) == 0, "a drained peer")
+    at_spare = lambda: {file.name: file.read_bytes() for file in Path(cluster.peers[spare]["dir"]).glob("fragments/[0-9]*") if file.name in before}
+    taken = at_spare()
     go_back_to(cluster, voters, old_logs)
 
     assert not erasures(cluster)
     eventually(lambda: drain(second) == 0, "the second drain")
     assert erasures(cluster), "the only spare peer has had another slot"
+    assert taken and not set(taken.values()) & set(at_spare().values())
+    assert all(Path(cluster.peers[first]["dir"], "fragments", name).exists() for name in taken)
 
 
 def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):

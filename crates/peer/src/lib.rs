@@ -98,6 +98,7 @@ struct Parts {
     doubt: salvage::Doubt,
     /// Those that are not to linger for queries, since repair needs this peer for another slot.
     unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
+    has_displaced: tokio::sync::Notify,
     metrics: metrics::Metrics,
 }
 
@@ -164,6 +165,7 @@ impl Peer {
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
             unwanted_stripes: Default::default(),
+            has_displaced: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.guard_catalog();

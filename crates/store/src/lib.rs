@@ -10,6 +10,7 @@
 mod bookmark;
 mod caches;
 mod definitions;
+mod displaced;
 pub mod envelope;
 mod fragment;
 mod given_up;
@@ -191,6 +192,7 @@ impl Store {
                 index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
                 bookmark::BOOKMARKS.check(&**host.disk())?;
+                displaced::DISPLACED.check(&**host.disk())?;
                 spent::SPENT.check(&**host.disk())?;
                 definitions::DEFINITIONS.check(&**host.disk())?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;

@@ -50,14 +50,16 @@ impl Peer {
         let peer = self.clone();
         self.0.net.serve(move |from, offer| peer.clone().answer_offer(from, offer));
         let peer = self.clone();
-        self.0.net.serve(move |_, CountKept| std::future::ready(peer.count_kept()));
+        self.0.net.serve(move |_, CountKept| peer.clone().count_kept());
     }
 
-    fn count_kept(&self) -> usize {
+    async fn count_kept(self) -> usize {
+        let displaced = self.0.store.displaced().await.len();
         let (spare, view) = (self.0.spare_stripes.lock(), self.0.catalog.view());
         // No search asks a peer whose joining was given up.
         let is_unsearched = view.salvage().is_some() && view.peer(self.id()).is_none();
-        self.0.store.stripes().iter().filter(|stripe| !spare.contains(stripe)).count()
+        displaced
+            + self.0.store.stripes().iter().filter(|stripe| !spare.contains(stripe)).count()
             + usize::from(is_unsearched && self.0.store.has_loose_pieces())
     }
 
@@ -92,7 +94,7 @@ impl Peer {
             let is_replacement = self.slot_in(&view, stripe.group).is_some();
             self.0.store.check_room_to_install(is_replacement).await.ok()?;
             let _arrival = self.make_way_for_fragment(offer.slot, is_replacement).await.ok()?;
-            self.take_over(&view, stripe, whole).await?;
+            self.take_over(stripe, whole).await?;
             self.0.metrics.fragments_repaired.inc();
         }
         Some(self.holds(stripe, offer.slot))

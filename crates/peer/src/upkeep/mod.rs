@@ -38,6 +38,7 @@ impl Peer {
         tokio::spawn(vital(self.clone().widen_names()));
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().return_strays()));
+        tokio::spawn(vital(self.clone().pass_on_displaced()));
         tokio::spawn(vital(self.clone().scrub()));
         tokio::spawn(vital(self.clone().shed_when_idle()));
     }
