@@ -8,22 +8,23 @@ import pytest
 from cluster import eventually
 from installation import within
 from known_issues import open_bug
-from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status
+from operator_tools import outcome
+from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
 
 def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None):
     """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound."""
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
     cluster.ask("CREATE TABLE t (a INT, b VARCHAR)")
-    if kept:
-        cluster.deliver("t", "a,b\n" + "1,kept\n" * kept)
     state = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it["leader"] and it, "all voters")
     voters = [int(voter[1:]) for voter in sorted(state["voters"], key=lambda voter: voter != state["leader"])]
     mindful, forgetful, behind = voters[:4], voters[4:9], voters[9:]
+    cluster.kill(*behind)
+    if kept:
+        cluster.deliver("t", "a,b\n" + "1,kept\n" * kept, peer=mindful[0])
     for peer in forgetful:
         with cluster.while_frozen(peer):
             shutil.copytree(catalog(peer), shelf / str(peer))
-    cluster.kill(*behind)
     for rows in lost:
         cluster.deliver("t", "a,b\n" + "2,lost\n" * rows, peer=mindful[0])
     cluster.kill(*cluster.healthy())
@@ -59,20 +60,44 @@ def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp
         time.sleep(3)
 
     lose_commits(cluster, tmp_path, kept, lost, go_on)
-    eventually(lambda: given_up(cluster) == [("t", sum(lost))], "the rows to be found")
+    assert within(20, lambda: given_up(cluster) == [("t", sum(lost))])
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE t AS lost")
     assert by_every_route(cluster, "SELECT max(a), b, count(*) FROM lost GROUP BY b") == [[2, "lost", sum(lost)]]
     assert by_every_route(cluster, "SELECT b, count(*) FROM t GROUP BY b ORDER BY b") == [["kept", kept]] * bool(kept) + [["later", 21]]
 
 
+def test_they_are_kept_after_the_late_voters_have_lost_their_seats(start_cluster, tmp_path):
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--stripe-rows", 10])
+
+    def stay_away():
+        eventually(lambda: not cluster.dead & set(voters_now(cluster)), "new voters")
+        time.sleep(30)
+
+    lose_commits(cluster, tmp_path, 0, [10] * 8 + [3], stay_away)
+    assert within(40, lambda: given_up(cluster) == [("t", 83)])
+
+
+def test_a_forgotten_tail_outlasts_moves_before_the_alarm(start_cluster, tmp_path):
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--stripe-rows", 10])
+
+    def drain():
+        for peer in [peer for peer in cluster.healthy() if files(cluster, peer, "fragments/[0-9]*")][:5]:
+            within(10, lambda peer=peer: not cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"])
+        time.sleep(25)
+
+    lose_commits(cluster, tmp_path, 4, [6] * 8, drain)
+    assert within(40, lambda: given_up(cluster) == [("t", 48)])
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert within(30, lambda: outcome(cluster, "SELECT sum(a) FROM lost") == [[96]])
+
+
 def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_path):
     cluster = start_cluster(peers=22, flags=PATIENT)
     lose_commits(cluster, tmp_path)
-    eventually(lambda: alarm(cluster) and given_up(cluster), "the alarm")
-    cluster.await_whole()
+    eventually(lambda: alarm(cluster), "the alarm")
     black_out(cluster)
-    assert within(20, lambda: alarm(cluster))
+    assert within(20, lambda: alarm(cluster) and given_up(cluster) == [("t", 1)])
 
     ask(cluster, "RESUME EXPIRY")
     assert within(20, lambda: alarm(cluster) is None)

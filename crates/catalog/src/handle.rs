@@ -138,6 +138,7 @@ impl Catalog {
         link.spawn(tokens.clone().keep());
         link.spawn(gate.clone().keep());
         link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
+        whereabouts::serve(&link, views.clone());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
@@ -413,8 +414,8 @@ impl Catalog {
     }
 
     /// A recovery leaves one voter. This waits until there are 13 again, or no more are coming.
-    pub async fn await_voters(&self) {
-        self.0.recovery.await_voters().await;
+    pub async fn await_voters(&self) -> bool {
+        self.0.recovery.await_voters().await
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
