@@ -49,7 +49,7 @@ A prepared statement is only its text, so no plan is kept. Its digest of columns
 | a producer's append | each column's number, values and NULLs | Columns that are all NULL, so that `ADD COLUMN` does not change it |
 | an append's body | its bytes, `epoch` and `ignore` | The content type. It only marks a request as a possible copy |
 | a producer's `INSERT` | its text and its parameters' values | The parameters' declared types. The same sequence, text and values are a retry whatever a driver declares |
-| a load's progress | a chain of SHA-256 over its chunks | How they are read. A resumption with another `--epoch` passes for the same load |
+| a load's progress | a chain of SHA-256 over its chunks | `--epoch` and `--ignore`. A load that stopped for want of one must be able to go on with it, so they hold for the rows that are still to be sent |
 | a listener's files | its table and address | Nothing, now that the trail of syslog by TCP has its own extension |
 | a datagram in the trail | sender, header, length and 16 bits of its contents | The other bits, which would confirm a guess at a record. With none, a restarted sFlow agent's datagrams passed for copies |
 | a flow with running totals | its key fields, and apart from them those that may be keys | Its measurements |

@@ -1,13 +1,16 @@
 # 1037. `INSERT` shifts a driver's local time
 
-**Fixed.** An independent tester of clients inserted 09:15 from JDBC in Oslo, and read back 08:15.
+**Partly fixed.** An independent tester of clients inserted 09:15 from JDBC in Oslo, and read back 08:15. No value is shifted any more.
 
 **Cause.** A parameter without a type stayed text, whose offset counts.
 
 **Fix.** One that stands alone for a `TIMESTAMP` or a `DATE` loses its offset (`sql::bind::stored`). A second tester still got one shifted through a union or a subquery, and that is now refused.
-It is also described with its column's type, as PostgreSQL does, so asyncpg can send numbers and times. A first try cast the value to that type, which cut a time to a `DATE` where the column would have refused it.
-Now the type is only told: a value that comes as text is still read by the column.
+The first fix also described it with its column's type, as PostgreSQL does. That was undone: asyncpg then refuses the strings that today's programs have to pass, and it has no type for which it takes both.
+A second attempt told the type but left text to the column. It worked, and was undone for the same reason. A program that will pass strings and one that will pass numbers send the same `Parse` and `Describe`,
+and asyncpg refuses one of them before it sends a value. So no description serves both, and the one that works today is kept.
 
-**Cost.** asyncpg has no type for which it takes both strings and other values. A program that passes it a string for a column of another type must now write `$1::TEXT`.
+**Cost.** None.
+
+**What is left.** A parameter that stands alone in an `INSERT` is described as text, so asyncpg refuses any value for it but a string. **Meanwhile.** Cast it, as in `$1::INT`.
 
 **Tests.** `tests/times/test_inserted_local_times.py` and `tests/clients/test_inserts_and_parameters.py`.

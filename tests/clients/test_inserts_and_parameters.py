@@ -1,7 +1,6 @@
 """sql.md: "Values are stored exactly, or the statement is bad_sql". And a program's query keeps its answer over an upgrade."""
 import asyncio
 import datetime
-import decimal
 import time
 
 import asyncpg
@@ -69,22 +68,3 @@ def test_asyncpg_gets_the_month_and_day_that_it_names(cluster, monkeypatch, zone
         answer = asyncio.run(ask())
     time.tzset()
     assert answer == (datetime.datetime(2027, 1, 1), datetime.date(2027, 1, 3))
-
-
-def test_asyncpg_inserts_values_of_the_columns_types(cluster):
-    cluster.ask("CREATE LOOKUP TABLE typed (b BOOLEAN, s SMALLINT, n BIGINT, p DECIMAL(8, 2), f DOUBLE, v VARCHAR, d DATE, t TIMESTAMP)")
-    row = (True, 7, 2**60 + 1, decimal.Decimal("1.25"), 0.1, "x", datetime.date(2027, 1, 4), datetime.datetime(2027, 1, 4, 9, 15))
-    nulls = (None,) * 8
-
-    async def insert():
-        host, port = cluster.peers[0]["postgres"].split(":")
-        link = await asyncpg.connect(host=host, port=port, user="admin", password=cluster.token, database="shardcount")
-        await link.execute("INSERT INTO typed VALUES ($1, $2, $3, $4, $5, $6, $7, $8), ($9, $10, $11, $12, $13, $14, $15, $16)", *row, *nulls)
-        await link.execute("INSERT INTO typed SELECT $1, $2::TEXT, $3, $4, $5, $6, $7, $8", True, "7", *row[2:])
-        with pytest.raises(asyncpg.PostgresError, match="column p"):
-            await link.execute("INSERT INTO typed (p) VALUES ($1)", decimal.Decimal("1.005"))
-        rows = await link.fetch("SELECT * FROM typed ORDER BY n")
-        await link.close()
-        return [tuple(row) for row in rows]
-
-    assert asyncio.run(insert()) == [row, row, nulls]

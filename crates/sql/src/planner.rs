@@ -276,12 +276,8 @@ impl Planner {
             };
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
-        let (types, mut stored) = (unbound.types.take(), unbound.stored.take());
-        stored.retain(|place, _| !types.contains_key(place));
-        let of_columns = stored.iter().map(|(&place, ty)| (place, ty.to_string()));
         Ok(Description {
-            parameters: types.into_iter().map(name).chain(of_columns).collect(),
-            stored: stored.into_keys().collect(),
+            parameters: unbound.types.take().into_iter().map(name).collect(),
             columns: gives_rows.then_some(columns),
         })
     }

@@ -1,6 +1,6 @@
 //! What a client sends beside a statement's text: the values of `$1`, `$2`, ..., and its settings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -58,8 +58,6 @@ pub enum Value {
 pub struct Description {
     /// The SQL types that parameters without one were found to need, by their places from 0. An array's ends in `[]`.
     pub parameters: BTreeMap<usize, String>,
-    /// The places of those that have the type of the column which they fill. One that comes as text is to be left to the column.
-    pub stored: BTreeSet<usize>,
     /// `None` if it gives no rows.
     pub columns: Option<Vec<OutputColumn>>,
 }

@@ -37,8 +37,6 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// The places of the parameters that are written once, and have a type only because the statement was described.
     guessed: BTreeSet<usize>,
-    /// Of those that have no declared type, and are [stored](Description::stored). A cast could cut what a column would refuse.
-    stored: BTreeSet<usize>,
     /// A digest of its columns, if the client was told them. It will read its rows by those.
     promised: Option<u64>,
     /// A digest of the columns that its last portal to be described had. The client may read later portals by those.
@@ -259,7 +257,6 @@ impl Session<'_> {
             text: text.into(),
             parameter_types,
             guessed: BTreeSet::new(),
-            stored: BTreeSet::new(),
             promised: None,
             announced: Arc::default(),
         };
@@ -288,9 +285,6 @@ impl Session<'_> {
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let mut parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
         statement.guessed.iter().for_each(|&place| parameters[place].leave_offset_open());
-        for &place in statement.stored.iter().filter(|&&place| !sent_as.is_binary(place)) {
-            parameters[place].ty = None;
-        }
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
         self.kept.open(name.into(), Progress::Bound(statement, parameters), formats, bytes)?;
         self.wire.put(Backend::BindComplete(BindComplete::new()));
@@ -316,10 +310,6 @@ impl Session<'_> {
             (statement.parameter_types.iter().enumerate(), statement.repeated_without_type());
         let open = types.filter(|&(place, &oid)| values::is_unspecified(oid) && !repeated.contains(&place));
         statement.guessed.extend(open.map(|(place, _)| place));
-        let lacks_type = |place: &&usize| {
-            statement.parameter_types.get(**place).is_some_and(|&oid| values::is_unspecified(oid))
-        };
-        statement.stored.extend(description.stored.iter().filter(lacks_type));
         fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
         let parameters = ParameterDescription::new(statement.parameter_types.clone());

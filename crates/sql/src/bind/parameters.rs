@@ -24,8 +24,6 @@ const NUMERIC: DataType = DataType::Decimal128(2, 1);
 pub(crate) struct Unbound {
     /// By their places. Of two uses of one parameter, the first to be bound that calls for a type decides.
     pub types: RefCell<BTreeMap<usize, DataType>>,
-    /// The types of the table's columns for which parameters stand alone. Those are bound as text, which any column reads exactly.
-    pub stored: RefCell<BTreeMap<usize, layout::Type>>,
     /// In the order in which PostgreSQL would come to them, which is not that of binding.
     uses: RefCell<Vec<Use>>,
     /// Those in windows' keys, which PostgreSQL comes to at the end of their `SELECT`.

@@ -10,15 +10,14 @@ use layout::Type;
 
 use super::{Binder, wrong};
 use crate::store::stored_constant;
-use crate::syntax::{constant_real, parameter_place};
+use crate::syntax::constant_real;
 use crate::typing::fold_all;
 
 /// The name and type of the table's column that each of a query's fills, where there is one.
 pub(super) type Filling<'a> = &'a [Option<(String, Type)>];
 
 impl Binder<'_> {
-    /// A parameter without a type that stands alone for a column is described with the column's type. For a column of times it
-    /// loses its offset, as it does beside one.
+    /// A parameter that stands alone is read as its column reads text. One without a type loses a time's offset, as it does beside a column.
     pub(super) fn settle_parameters(&self, body: &mut SetExpr, filling: Filling) {
         let settle = |(value, column): (&mut ast::Expr, &Option<(String, Type)>)| {
             if let Some((_, ty)) = column {
@@ -39,14 +38,6 @@ impl Binder<'_> {
     fn settle_parameter(&self, value: &mut ast::Expr, ty: Type) {
         match value {
             ast::Expr::Nested(inner) => self.settle_parameter(inner, ty),
-            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
-                if let Some((unbound, place)) = self.unbound.zip(parameter_place(name)) {
-                    let mut stored = unbound.stored.borrow_mut();
-                    // Only text may fill columns of two types.
-                    let has_another = stored.get(&place).is_some_and(|&other| other != ty);
-                    stored.insert(place, if has_another { Type::Varchar } else { ty });
-                }
-            }
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })
                 if matches!(ty, Type::Timestamp | Type::Date) && self.times_with_offsets.contains(text) =>
             {
