@@ -8,7 +8,7 @@
 
 **Fix.** A line of one value is a title if the next names several columns. An exact copy of the header is refused. So is a labelled line that has the sum of the rows above it, also across a load's appends. Refusing by the label alone was rejected, since `Total` and `sum` are real values.
 The sum may be off by what the rounding of its terms explains.
-A label also counts among other words, and in more languages. In `load`, a last line needs none if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros.
+In `load`, a last line needs only a word such as `All` that no other row has. A tester broke a first form, which took such a word in any line: rows named `rx_packets_total` were refused. It needs no label at all if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros, in a series that does not double.
 A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NULLs. So `load` stops at one, and takes `--empty-rows`. Skipping it by default was rejected, since that would lose the data frame's rows.
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
 

@@ -31,7 +31,7 @@ def test_each_listener_tells_what_a_crash_took_from_it(cluster, tcp_port, loser)
 
     for protocol in ports:
         send(protocol, 1)
-        eventually(lambda: figures(cluster, "stored_total")[protocol] == 1, "the first message")
+        eventually(lambda protocol=protocol: figures(cluster, "stored_total")[protocol] == 1, "the first message")
     with cluster.while_frozen(0):  # 13 peers take no append
         send(loser, 30)
         eventually(lambda: figures(cluster, "received_total")[loser] == 31, "all messages")

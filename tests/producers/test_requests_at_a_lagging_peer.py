@@ -25,7 +25,7 @@ def test_expired_rows_are_counted_by_the_new_retention(start_cluster):
     cluster = start_cluster(peers=16)
     for table in (f"counted_{n}" for n in range(10)):
         cluster.ask(f"CREATE TABLE {table} (ts TIMESTAMP, v INT)", peer=PEER)
-        cluster.append(table, aged(100), peer=PEER)
+        cluster.append(table, aged(100), peer=0)
 
         def change(table=table):
             cluster.ask(f"ALTER TABLE {table} SET (retention = '90 days')", peer=0)

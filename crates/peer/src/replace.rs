@@ -86,7 +86,7 @@ impl Peer {
                 Err(Error::BadRequest(format!(
                     "{id} is the id that {name} got when it was replaced at snapshot {}; to replace it again, \
                      give the id of its new draft",
-                    earlier.0
+                    self.number_of(earlier).await?
                 )))
             };
         }

@@ -1,5 +1,5 @@
 //! Finds a line of totals that fits the table. Its label alone proves nothing, since `Total` may be a name. So it must also
-//! hold the sum of the rows above it. A file's last line needs no known label if chance cannot explain its sum.
+//! hold the sum of the rows above it. A file's last line needs no known label if chance cannot explain its sum, or if it alone has a hint of one.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -18,7 +18,7 @@ const MOST_ROUNDING: f64 = 0.02;
 /// A sum without a label counts from so many terms, and so many digits between its zeros.
 const LEAST_TERMS: u64 = 3;
 const LEAST_DIGITS: usize = 3;
-/// These and [`is_label_of_totals`] count as a label also among other words.
+/// These and [`is_label_of_totals`] are hints.
 const MORE_LABELS: &str = "all alle overall totaux somme somma soma summa gesamtsumme zwischensumme ergebnis insgesamt \
     eindtotaal razem celkem toplam yhteensä összesen итог итого всего 合计 总计 合計 総計 합계";
 static WORDS: LazyLock<BTreeSet<&str>> = LazyLock::new(|| MORE_LABELS.split(' ').collect());
@@ -27,6 +27,7 @@ static WORDS: LazyLock<BTreeSet<&str>> = LazyLock::new(|| MORE_LABELS.split(' ')
 struct Sum {
     value: f64,
     terms: u64,
+    largest: f64,
     has_negative_term: bool,
     /// How far off it may be, if a spreadsheet has saved its terms with fewer decimal places than they had.
     rounding: f64,
@@ -52,16 +53,20 @@ pub struct Sums {
     totals: [(usize, f64); LINES],
     /// The numbers of the last row if it has the form of totals, and the sums above it.
     last: Option<[Columns; 2]>,
+    last_has_hint: bool,
+    /// How many rows of that form have a hint.
+    hints: usize,
 }
 
 /// Whether the line has a word such as `Total` in a column of text, and otherwise only numbers.
 pub fn is_labelled(record: &Record, kinds: &[Kind]) -> bool {
-    let is_known = |word: &str| is_label_of_totals(word) || WORDS.contains(word);
-    has_form_of_totals(record, kinds)
-        && filled(&record.fields).next().is_some_and(|(at, label)| {
-            kinds[at] == Kind::Text
-                && label.to_lowercase().split(|it: char| !it.is_alphabetic()).any(is_known)
-        })
+    matches!(record.shape, Shape::Totals(at) if kinds[at] == Kind::Text) && has_form_of_totals(record, kinds)
+}
+
+/// Whether its first value has a word that may stand for totals, as `All sites` does. Many names have one too.
+fn has_hint(record: &Record) -> bool {
+    let is_known = |word: &str| is_label_of_totals(word) || WORDS.contains(word.trim_end_matches(':'));
+    filled(&record.fields).next().is_some_and(|(_, label)| label.to_lowercase().split(' ').any(is_known))
 }
 
 /// Whether all its values but the first are numbers.
@@ -74,6 +79,7 @@ fn both(one: Columns, other: Columns) -> Columns {
     std::array::from_fn(|at| Sum {
         value: one[at].value + other[at].value,
         has_negative_term: one[at].has_negative_term || other[at].has_negative_term,
+        largest: one[at].largest.max(other[at].largest),
         terms: one[at].terms + other[at].terms,
         rounding: one[at].rounding + other[at].rounding,
     })
@@ -89,8 +95,13 @@ fn numbers(record: &Record, kinds: &[Kind]) -> Columns {
             if let Ok(value) = text::double(plain) {
                 let rounding =
                     plain.split_once('.').map_or(0.0, |(_, places)| 0.5 / 10f64.powi(places.len() as i32));
-                *sum =
-                    Sum { value, terms: u64::from(value != 0.0), has_negative_term: value < 0.0, rounding };
+                *sum = Sum {
+                    value,
+                    terms: u64::from(value != 0.0),
+                    largest: value,
+                    has_negative_term: value < 0.0,
+                    rounding,
+                };
             }
         }
     }
@@ -99,19 +110,15 @@ fn numbers(record: &Record, kinds: &[Kind]) -> Columns {
 
 impl Sums {
     pub fn add(&mut self, record: &Record, kinds: &[Kind]) {
-        if !matches!(record.shape, Shape::Row | Shape::Totals(_)) {
-            return;
-        }
-        let (line, found) = (numbers(record, kinds), self.found);
-        let is_row = record.shape == Shape::Row;
-        let is_undated = || filled(&record.fields).all(|(at, _)| kinds[at] != Kind::Time);
-        self.last =
-            (is_row && has_form_of_totals(record, kinds) && is_undated()).then_some([line, self.of_rows]);
-        if is_labelled(record, kinds) {
-            self.note_labelled([line, self.of_rows]);
-        }
-        if is_row && self.found == found {
+        if record.shape == Shape::Row {
+            let (line, has_form) = (numbers(record, kinds), has_form_of_totals(record, kinds));
+            let is_undated = || filled(&record.fields).all(|(at, _)| kinds[at] != Kind::Time);
+            self.last = (has_form && is_undated()).then_some([line, self.of_rows]);
+            self.last_has_hint = has_form && has_hint(record);
+            self.hints += usize::from(self.last_has_hint);
             self.of_rows = both(self.of_rows, line);
+        } else if is_labelled(record, kinds) {
+            self.note_labelled([numbers(record, kinds), self.of_rows]);
         }
     }
 
@@ -121,7 +128,13 @@ impl Sums {
         }
         (0..later.found).for_each(|at| self.note_total(later.totals[at % LINES]));
         let last = later.last.map(|[line, above]| [line, both(self.of_rows, above)]);
-        Self { of_rows: both(self.of_rows, later.of_rows), last, ..self }
+        Self {
+            of_rows: both(self.of_rows, later.of_rows),
+            last,
+            last_has_hint: later.last_has_hint,
+            hints: self.hints + later.hints,
+            ..self
+        }
     }
 
     pub fn has_totals(&self) -> bool {
@@ -144,10 +157,15 @@ impl Sums {
             format!("{value:e}").bytes().take_while(|&it| it != b'e').filter(u8::is_ascii_digit).count()
         };
         let is_its_sum = |(own, sum): (&Sum, &Sum)| {
-            sum.terms >= LEAST_TERMS
-                && !sum.has_negative_term
+            // In a series that doubles, each term is the sum of those before.
+            let is_no_chance = || {
+                sum.terms >= LEAST_TERMS
+                    && digits(own.value) >= LEAST_DIGITS
+                    && own.value != 2.0 * sum.largest
+            };
+            !sum.has_negative_term
                 && sum.is_in(own)
-                && digits(own.value) >= LEAST_DIGITS
+                && (self.last_has_hint && self.hints == 1 || is_no_chance())
         };
         line.iter().zip(above).position(is_its_sum).map(|at| (at, line[at].value))
     }
