@@ -260,15 +260,15 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [930](930-unit-on-a-disk-of-its-own.md) | The systemd unit did not start on a disk of its own | Fixed |
 | [1001](1001-resumed-load-counts-rows-set-aside.md) | A resumed load counted rows that it had set aside | Fixed |
 | [1002](1002-ignored-new-column.md) | `ignore=*` dropped the values of a column that was just added | Fixed |
-| [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Partly fixed |
-| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Partly fixed |
+| [1003](1003-backup-over-later-files.md) | A backup that is unpacked over later files loses the next append | Fixed |
+| [1004](1004-acknowledged-and-deleted.md) | A row from a purged time was acknowledged and deleted at once | Fixed |
 | [1005](1005-full-disks-purge-a-table.md) | A dropped table was purged within its day when disks filled | Fixed |
 | [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Fixed |
 | [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
 | [1008](1008-scrub-after-an-absence.md) | The scrub never makes up for the hours in which a peer was off | Fixed |
 | [1009](1009-late-purges.md) | A late purge or shorter retention destroyed later rows | Partly fixed |
 | [1010](1010-drop-purges-versions.md) | A drop purged the former versions of a look-up table | Fixed |
-| [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Partly fixed |
+| [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Fixed |
 | [1012](1012-deleted-before-the-search.md) | Given-up rows were deleted before the search had found them | Fixed |
 | [1013](1013-purge-destroys-a-restored-table.md) | A purge of the trash destroyed a table that was already restored | Fixed |
 | [1014](1014-cell-founded-in-the-lost-end.md) | The given-up rows of a cell that was founded in the lost end never reached the trash | Fixed |
@@ -277,19 +277,19 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
-| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Open |
+| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Partly fixed |
 | [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Partly fixed |
 | [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Fixed |
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
-| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Partly fixed |
+| [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
 | [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
-| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
 | [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Fixed |
 | [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
@@ -310,8 +310,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
 | [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Partly fixed |
-| [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Partly fixed |
-| [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Partly fixed |
+| [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Fixed |
+| [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Fixed |
 | [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Partly fixed |
 | [1070](1070-clocks-in-1970.md) | A peer whose clock says 1970 could not connect | Fixed |
 | [1071](1071-deleting-floods-the-voters.md) | Deleting a few thousand stripes flooded the voters | Fixed |
@@ -322,23 +322,23 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Fixed |
 | [1077](1077-answers-on-the-io-thread.md) | One statement froze its root, and the shell took it to more peers | Fixed |
 | [1078](1078-means-hoard-buffers.md) | `mode()` of many means takes gigabytes | Fixed |
-| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Open |
+| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Partly fixed |
 | [1080](1080-one-full-disk-fails-queries.md) | One full disk failed large queries | Fixed |
 | [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Fixed |
 | [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Fixed |
 | [1083](1083-recover-whose-client-hangs-up.md) | The cluster stays down if the client of `recover` hangs up | Fixed |
 | [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
 | [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
-| [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Open |
+| [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Fixed |
 | [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Partly fixed |
 | [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Open |
 | [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
-| [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Open |
+| [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Fixed |
 | [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Partly fixed |
-| [1102](1102-token-sent-to-a-revoked-peer.md) | Commands send an administrator's token to a revoked peer | Open |
+| [1102](1102-token-sent-to-a-revoked-peer.md) | Commands sent an administrator's token to a revoked peer | Fixed |
 | [1103](1103-labels-outlast-their-rows.md) | Common strings are on every disk, and outlast their rows | Open |
-| [1104](1104-raw-records-past-the-guard.md) | A cast or `+ 0` gets raw records past the guard | Open |
+| [1104](1104-raw-records-past-the-guard.md) | A cast or `+ 0` gets raw records past the guard | Partly fixed |
 | [1105](1105-smaller-holes.md) | Smaller holes | Open |
 | [1110](1110-functions-of-version-1.md) | Six functions of version 1 are gone, and its views that use them do not open | Fixed |
 | [1111](1111-expired-rows-not-told.md) | Senders were not told that their rows had expired | Fixed |
@@ -363,15 +363,30 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1204](1204-false-stale-sequence.md) | A peer that had missed a change of a table gave a false `stale_sequence` | Fixed |
 | [1205](1205-resume-overwrites-bad-rows.md) | `load --resume --bad-rows FILE` overwrote a file that was not its own | Fixed |
 | [1206](1206-closed-rows-counted-as-stored.md) | A resumed load counted rows as stored that it had set aside for their times | Fixed |
-| [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Partly fixed |
+| [1207](1207-retry-whose-ignored-key-is-a-column.md) | With `ignore=*`, a retry got `stale_sequence` once its ignored key was a column | Fixed |
 | [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
-| [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Open |
-| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Open |
+| [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Fixed |
+| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Partly fixed |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
+| [1215](1215-four-slow-machines.md) | Four slow machines of several peers stop all appends | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
-| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Open |
-| [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Open |
-| [1263](1263-one-stripe-never-expires.md) | One unsealed stripe outlasted its retention in the simulation | Open |
+| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Partly fixed |
+| [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
+| [1263](1263-one-stripe-never-expires.md) | One unsealed stripe outlasted its retention in the simulation | Fixed |
+| [1300](1300-trial-restore-ends-the-cluster.md) | A trial of a backup on other machines ends the real peers | Partly fixed |
+| [1301](1301-spent-invitation-after-recover.md) | A spent invitation works again after `recover` | Fixed |
+| [1320](1320-second-recover-forgets-a-producer.md) | A second `recover` forgot a whole producer | Fixed |
+| [1321](1321-no-hold-in-the-trash.md) | `recover` put no hold on the retention of a table in the trash | Fixed |
+| [1322](1322-search-of-a-short-cell.md) | `PURGE TRASH` ended the search of a cell that lacked one peer | Fixed |
+| [1323](1323-unlisted-holders-removed.md) | `remove` let go of unlisted peers that had the only given-up rows | Fixed |
+| [1324](1324-finds-on-draining-peers.md) | Given-up rows on peers that were being drained never reached the trash | Fixed |
+| [1340](1340-files-of-refused-appends.md) | Each refused append left a file on five members | Fixed |
+| [1341](1341-retry-while-commits-are-slow.md) | The retry of a stored append gets `too_few_peers` while commits are slow | Fixed |
+| [1342](1342-leader-and-feeders-stutter.md) | Appends get `no_quorum` while the leader and a cell's feeders stutter | Open |
+| [1360](1360-insert-stored-despite-57p03.md) | An `INSERT` that gets 57P03 is stored, and the guide says to try again | Fixed |
+| [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
+| [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
+| [1380](1380-wide-decimals-guessed.md) | `load --create` made a decimal column that could not hold its file's values | Fixed |

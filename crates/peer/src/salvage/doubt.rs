@@ -18,20 +18,32 @@ use futures::stream::FuturesUnordered;
 use layout::{AppendId, PARITY, Snapshot, StripeId};
 use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Peer;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
+/// For voters that have just started to compare their logs with the catalog.
+const LONGEST_CHECK: Duration = Duration::from_secs(8);
+
+/// What the voters say.
+#[derive(PartialEq)]
+enum Word {
+    Sure,
+    /// All answer, but not all can tell yet.
+    Soon,
+    Missing,
+}
 
 pub(crate) struct Doubt {
-    pub(super) had_rows: bool,
-    /// The pieces that were on the disk at the start, and not listed as spent, with when each was born.
+    /// With neither rows nor a roster, it need not be sure unless it becomes a voter.
+    pub(super) was_empty: bool,
+    /// The pieces that were on the disk at the start, neither sealed nor disowned, with when each was born.
     pub(super) pieces: BTreeMap<AppendId, Snapshot>,
     /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
-    /// There are none if its disk had no rows.
-    pub(super) voters: BTreeSet<PeerId>,
+    /// If its disk named none, they are the first that it hears of.
+    pub(super) voters: OnceLock<BTreeSet<PeerId>>,
     /// A view of this snapshot has the salvage, if there is to be one.
     pub(super) sure_at: OnceLock<Snapshot>,
 }
@@ -71,11 +83,13 @@ impl Peer {
         let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
         let (mut views, mut pause) = (catalog.watch(), FIRST_PAUSE);
         let ask = async {
+            catalog.placed().await;
+            let voters = self.voters_of_before();
             _ = views
-                .wait_for(|view| view.snapshot().0 > 0 && (doubt.had_rows || catalog.is_seated(self.id())))
+                .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
                 .await;
-            while !self.try_to_be_sure().await {
-                let up = |view: &View| doubt.voters.iter().filter(|&&voter| view.is_up(voter)).count();
+            while self.try_to_be_sure().await != Word::Sure {
+                let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
                 let before = up(&catalog.view());
                 let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
                 pause = if is_back { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
@@ -85,19 +99,26 @@ impl Peer {
         doubt.sure_at.get_or_init(Snapshot::default);
     }
 
-    async fn try_to_be_sure(&self) -> bool {
-        let (view, doubt) = (self.0.catalog.view(), &self.0.doubt);
-        if doubt.sure_at.get().is_none()
-            && (!doubt.lasts_in(&view) || self.voters_vouch(&view).await)
-            && let Ok(latest) = self.0.catalog.latest().await
-        {
-            doubt.sure_at.get_or_init(|| latest);
-        }
-        doubt.sure_at.get().is_some()
+    fn voters_of_before(&self) -> &BTreeSet<PeerId> {
+        self.0.doubt.voters.get_or_init(|| self.0.catalog.voters().into_iter().collect())
     }
 
-    async fn voters_vouch(&self, view: &View) -> bool {
-        let (net, mut awaited, mut sure) = (&self.0.net, self.0.doubt.voters.clone(), 0);
+    async fn try_to_be_sure(&self) -> Word {
+        let (view, doubt) = (self.0.catalog.view(), &self.0.doubt);
+        if doubt.sure_at.get().is_some() {
+            return Word::Sure;
+        }
+        let word = if doubt.lasts_in(&view) { self.ask_voters(&view).await } else { Word::Sure };
+        if word == Word::Sure {
+            let Ok(latest) = self.0.catalog.latest().await else { return Word::Soon };
+            doubt.sure_at.get_or_init(|| latest);
+        }
+        word
+    }
+
+    async fn ask_voters(&self, view: &View) -> Word {
+        let mut otherwise = Word::Soon;
+        let (net, mut awaited, mut sure) = (&self.0.net, self.voters_of_before().clone(), 0);
         awaited.extend(self.0.catalog.voters());
         awaited.retain(|&voter| view.peer(voter).is_some() && !view.access().is_revoked(voter));
         let ask = async |voter| (voter, net.within(timing::ANSWER, net.call(voter, IsSure)).await);
@@ -107,10 +128,12 @@ impl Peer {
         {
             if let Some(Ok(Some(is_sure))) = reply {
                 awaited.remove(&voter);
-                sure += usize::from(is_sure);
+                sure += usize::from(is_sure && self.voters_of_before().contains(&voter));
+            } else if !matches!(reply, Some(Ok(None))) {
+                otherwise = Word::Missing;
             }
         }
-        awaited.is_empty() || sure > PARITY
+        if awaited.is_empty() || sure > PARITY { Word::Sure } else { otherwise }
     }
 
     /// Comes before any upkeep, and before any piece is taken. Returns once no new stripe can take the place of a file in doubt.
@@ -125,13 +148,16 @@ impl Peer {
         {
             return;
         }
+        let began = Instant::now();
         loop {
-            let is_sure = self.try_to_be_sure().await;
-            if let Ok(view) = self.fresh_view().await {
+            let word = self.try_to_be_sure().await;
+            if (word != Word::Soon || began.elapsed() > LONGEST_CHECK)
+                && let Ok(view) = self.fresh_view().await
+            {
                 self.0.store.withhold(unborn(&view));
                 let (cell, stripes) = (view.cell(), self.files_beyond(&view));
                 if stripes.is_empty()
-                    || is_sure && !view.common().salvages_forgotten()
+                    || word == Word::Sure && !view.common().salvages_forgotten()
                     || self.propose_all(vec![Command::Reserve { cell, stripes }]).await
                         && self.fresh_view().await.is_ok()
                 {
