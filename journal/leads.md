@@ -32,8 +32,7 @@ They had 5,812 acknowledgements, 2,050 final refusals, 3,144 answers (556 at old
 
 ### Leads that I had no time for
 
-- A listener takes its table from its own view, and never asks again (`collector/src/deliver.rs:117`). It may leave out a column that was just added, as in 1002.
-- An append's `expired` is counted by the writer's view, so an old view may give too few (`peer/src/append/mod.rs`, `write`).
+- Since tried, and held: a listener fills a column that was just added, and an append's `expired` is right at a lagging peer (`tests/producers/test_requests_at_a_lagging_peer.py`).
 - Status gives the view's snapshot, which may be ahead of the voters' marks (`peer/src/status/mod.rs:308`). The storms checked 1,284 of them, and it did not show.
 - Not run: the PostgreSQL port, fences and revocations under partitions, peers that change cells, and cells of over 64.
 
@@ -45,8 +44,8 @@ Find 1 is bug 1203, and so on.
 
 | lead | outcome |
 | --- | --- |
-| a half-written last line of CSV | confirmed once: `12` is stored for `12345` with no note, and `--resume` is then refused. The documents allow it. No test |
-| `--create` with `DECIMAL(38,18)` | confirmed once: it makes `DECIMAL(18,18)`. The load then fails with `bad_rows`, and stores no wrong value |
+| a half-written last line of CSV | confirmed once: `12` is stored for `12345` with no note, and `--resume` is then refused. It cannot be told from a whole file, since RFC 4180 needs no last line end. docs/loading.md says so |
+| `--create` with `DECIMAL(38,18)` | confirmed once: it makes `DECIMAL(18,18)`. The load then fails with `bad_rows`, and stores no wrong value. It is [bug 1380](bugs/1380-wide-decimals-guessed.md) |
 | JDBC's simple mode; approximate answers across the upgrade; `retained_from` after a purge; a stray line among US dates; the repeated or lost `replace`; a second `CREATE TABLE AS` with a ticket; 57P03; `--create`'s guesses of dates and headers; the flows' fields | not tried |
 
 ### What held
@@ -58,8 +57,7 @@ Find 1 is bug 1203, and so on.
 
 ### Leads, only read
 
-- `forget-producers` takes its table from the peer's own view (`peer/src/producers.rs`). After `UNDROP ... AS`, a lagging peer may forget the renamed table's producers.
-- An append of no rows at such a peer may note its sequence in the renamed table.
+- Since tried, and held: after `UNDROP ... AS`, neither `forget-producers` nor an append of no rows at a lagging peer reaches the renamed table (`tests/producers/test_requests_at_a_lagging_peer.py`).
 - Not tried: the drivers' prepared statements across `UNDROP`, and folded stripes or trimmed rollups of real size.
 
 ## The operator's tools
@@ -73,7 +71,7 @@ Find 1 is bug 1210, and so on.
 | operator: pieces on under ten peers | Find 4 |
 | operator: `RESUME EXPIRY` and the trash | Find 3. It holds if the drop came before the recovery |
 | operator 1: one later disk acknowledges a piece that it cannot use | Held, once. The append was readable without four other peers, ten seconds later. Losses within those seconds were not tried |
-| design: starting afresh drops a listener's queue | **Seen once, with no control or test.** 100 records were received, none stored, and the counters were back at 0. The peer ran on through a restore, against the guide. A sibling of 1022 |
+| design: starting afresh drops a listener's queue | Seen once. 100 records were received, none stored, and the counters were back at 0. The peer ran on through a restore, against the guide. The fix of 1022 counts them (`tests/listeners/test_records_lost_in_a_crash.py`) |
 | design: fragments are deleted before the note | Held 3 of 3 with every disk at its cap (the third test of that file, which passes). A slow disk was not tried |
 | design: a bad renewal stops the next start | Seen once: "cannot use the certificate for clients" |
 | design: a visible name is taken for durable | **Not tried.** It needs a failed sync and a loss of power |

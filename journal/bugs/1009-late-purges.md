@@ -5,7 +5,7 @@
 **Cause.** The age of a request was guessed from its connection. A late request has the bytes of a new one.
 
 **Fix.** Purges and `RESUME EXPIRY` [must name a snapshot](../naming-a-snapshot.md). Over HTTP a query's reply no longer dates a later change, and a connection's first shorter retention counts as of any age. From version 3, a replacement guards its table against a late plain drop.
-No more is possible: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes.
+No more is possible: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes. If a peer obeys the nth attempt of a sender that means it, then n late copies, at the same times and on like connections, are obeyed too. Refusing them all would end the plain `DROP TABLE`, which unlike a purge can be undone.
 
 **What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
 

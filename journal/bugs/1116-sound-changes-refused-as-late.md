@@ -5,7 +5,7 @@
 **Cause.** Their age is guessed.
 
 **Fix.** Purges [name a snapshot](../naming-a-snapshot.md), and are never taken for late. Nor is a drop or a retention that ends in `AS OF`.
-The other refusals are all that guards a change without a date against [bug 1009](1009-late-purges.md).
+The other refusals are all that guards a change without a date against [bug 1009](1009-late-purges.md). They cannot go. A retention of 30 days that is sent after one of 90 reaches a peer just as one does that was sent before it, given up and delayed. A peer must refuse both or obey both, and only the refusal costs no rows.
 
 **What is left.** A sound drop, view or shorter retention without a ticket or `AS OF` may get `overloaded` once. **Meanwhile.** Send it again, or end it in `AS OF`.
 

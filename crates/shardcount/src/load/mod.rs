@@ -32,7 +32,7 @@ use check::Rules;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
 use progress::Run;
-use send::{Sender, Tally, Target, is_unknown_table, voids_tally};
+use send::{Sender, Tally, Target, is_one_table, is_unknown_table, voids_tally};
 
 /// How long an interrupted load asks whether its tally still holds.
 const LAST_LOOK: std::time::Duration = std::time::Duration::from_secs(3);
@@ -191,7 +191,7 @@ async fn open(
     let files = files.collect::<anyhow::Result<_>>()?;
     let (Table { id, columns, closed_times, recovered_at }, unchecked) =
         table(args, &client, to.0, files).await?;
-    ensure!(to.1.is_none_or(|wanted| wanted == id), "another replacement has begun");
+    ensure!(to.1.is_none_or(|wanted| is_one_table(wanted, id)), "another replacement has begun");
     let reading = Reading {
         schema: check::schema(&columns)?,
         epoch,

@@ -233,14 +233,19 @@ impl Sender {
     }
 }
 
+/// A draft gets a second id when an upgrade is finalized.
+pub fn is_one_table(id: u64, other: u64) -> bool {
+    peer::id_from_client(id) == peer::id_from_client(other)
+}
+
 impl Target {
     /// They may change while a load runs. This fails if it is no longer the same table, or may have lost appends.
     async fn closed_times(&self, client: &Client) -> anyhow::Result<Option<ClosedTimes>> {
         match client.anywhere().table(&self.name).await {
-            Ok(table) if table.id == self.id && table.recovered_at != self.recovered_at => {
+            Ok(table) if is_one_table(table.id, self.id) && table.recovered_at != self.recovered_at => {
                 Err(Recovered.into())
             }
-            Ok(table) if table.id == self.id => Ok(table.closed_times),
+            Ok(table) if is_one_table(table.id, self.id) => Ok(table.closed_times),
             Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
             _ => Err(Dropped(self.name.clone()).into()),
         }
