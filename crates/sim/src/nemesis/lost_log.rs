@@ -40,12 +40,16 @@ impl Nemesis<'_> {
         self.voters.borrow()[..4].iter().map(|&peer| (peer, self.files_of(peer, is_of_catalog))).collect()
     }
 
+    /// Every peer has a voter's files, but they may be empty.
+    pub fn has_written(&self, peer: PeerId, name: &str) -> bool {
+        self.world.site(peer).disk.after_power_loss().get(name).is_some_and(|bytes| !bytes.is_empty())
+    }
+
     /// Stops all who have a log, and leaves only these.
     pub fn go_back_to(&self, logs: &BTreeMap<PeerId, Image>, is_blackout: bool) {
         let world = self.world;
         for peer in world.peers() {
-            let has_log = world.site(peer).disk.after_power_loss().contains_key("catalog/checkpoint");
-            if has_log {
+            if self.has_written(peer, "catalog/checkpoint") {
                 let mut image = self.files_of(peer, |name| !is_of_catalog(name));
                 image.extend(logs.get(&peer).cloned().unwrap_or_default());
                 world.swap_disk(peer, image);

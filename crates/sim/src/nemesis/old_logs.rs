@@ -53,9 +53,8 @@ impl Nemesis<'_> {
                 let rejoin = async {
                     self.put_back(vec![(emptied, Image::new())]);
                     world.start(emptied);
-                    let has_log = || world.site(emptied).disk.after_power_loss().contains_key("catalog/log");
                     let limit = world.now() + 20_000;
-                    while !has_log() && world.now() < limit {
+                    while !self.has_written(emptied, "catalog/log") && world.now() < limit {
                         world.sleep(20).await;
                     }
                 };
