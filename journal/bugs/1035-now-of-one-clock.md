@@ -11,6 +11,7 @@ An independent tester of 300 peers broke the first fix twice. It took the median
 And it fell back on the doubted clock if the witnesses were a second late.
 Another tester broke the second: six peers of one machine agreed with each other. So a machine now has one vote, and under nine machines a majority of them decides.
 And a clock that had stood still through a blackout agreed with the tick from before it. So a peer now always asks once after its start.
+The simulation then gave `no_quorum` with four peers destroyed, since four others had come back and were not yet asked. Peers that are marked as down are now asked last.
 
 **Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
 

@@ -122,19 +122,21 @@ impl Peer {
         }
     }
 
-    /// The peers that follow this one, each with the first peer that shares its clock, and how many clocks there are in all.
+    /// The peers that follow this one, each with the first peer that shares its clock, and how many clocks are up.
     /// One or two machines cannot outvote each other, so there each peer counts.
     fn witnesses(&self) -> (Vec<(PeerId, PeerId)>, usize) {
         let (view, net, mut firsts) = (self.0.catalog.view(), &self.0.net, BTreeMap::new());
-        let mut peers = Vec::from_iter(view.peers().filter(|peer| peer.up || peer.id == net.me()));
+        let mut peers = Vec::from_iter(view.peers());
         peers.sort_by_key(|peer| peer.id.0.wrapping_sub(net.me().0));
-        let machines = BTreeSet::from_iter(peers.iter().map(|peer| &peer.domain)).len();
+        let up = || peers.iter().filter(|peer| peer.up);
+        let machines = BTreeSet::from_iter(up().map(|peer| &peer.domain)).len();
         let mut witnesses = Vec::from_iter(peers.iter().map(|peer| {
             (peer.id, if machines > 2 { *firsts.entry(&peer.domain).or_insert(peer.id) } else { peer.id })
         }));
-        let clocks = witnesses.iter().filter(|(peer, clock)| peer == clock).count();
-        witnesses.retain(|&(peer, clock)| clock != net.me() && !net.is_down(peer));
-        witnesses.sort_by_key(|(peer, clock)| peer != clock);
+        let clocks = if machines > 2 { machines } else { up().count() };
+        witnesses.retain(|&(_, clock)| clock != net.me());
+        // One that is marked as down may have just come back.
+        witnesses.sort_by_key(|&(peer, clock)| (net.is_down(peer), peer != clock));
         witnesses.truncate(MOST_ASKED);
         (witnesses, clocks)
     }
