@@ -104,6 +104,15 @@ def test_a_peer_that_knew_later_voters_joins_the_cluster_and_reports_the_loss(st
     assert restore.counts() == {10 * made + 10}
 
 
+def test_a_later_voter_that_starts_together_with_all_others_does_not_stop_them(start_cluster, tmp_path):
+    restore = Restore(start_cluster, tmp_path, votes=True)
+    cluster = restore.cluster
+    cluster.kill(*restore.restored)
+    # They wait for the thirteenth, and so have no leader when the late one is heard.
+    cluster.restart(*restore.voters[:12], restore.late)
+    assert restore.counts() == {10}
+
+
 @open_bug(334)
 def test_it_does_not_stop_the_cluster_in_a_blackout_either(start_cluster, tmp_path):
     restore = Restore(start_cluster, tmp_path, votes=False)

@@ -10,6 +10,7 @@ That refusal keeps former voters from going on with an old log, and has not chan
 
 **Fix.** Before a peer first tells another of the list that it found on its disk, it asks the other's leader to commit an entry (`consensus/src/seat/outlived.rs`). If the leader does, and still lacks the list, both raise the alarm, and the
 leader's log names the peer. That peer starts afresh without the files in its `catalog/`, and joins. In every other case it tells its list, as before.
+A peer whose own log contradicts what nine voters have committed waits up to 40 s more for their leader. So a later voter that starts together with all others no longer stops a cluster that has worked on.
 
 **Why it is safe.** No peer refuses a list, or trades it for an older one while it runs. There are two new things.
 

@@ -16,14 +16,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Owner, Seat};
 use crate::link::{is_later_in_one_catalog, note_outlived};
-use crate::{RETRY, StateMachine};
+use crate::{Heard, RETRY, StateMachine, VOTERS, quorum};
 
 /// Time for an election, and less than voters wait for one that is silent.
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
+/// The same, once a quorum is seen to have another history. They must give up waiting for this peer before they elect.
+const LIMIT_AFTER_A_FORK: Duration = Duration::from_secs(40);
 
 /// Asks a voter whether its catalog has gone on without the roster at this index.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +49,18 @@ impl<S: StateMachine> Seat<S> {
     async fn check_saved_roster(self: Arc<Self>, index: u64) {
         let mut callers = self.link.unchecked.caller.subscribe();
         let caller = callers.wait_for(Option::is_some).await.ok().and_then(|caller| *caller);
-        if tokio::time::timeout(CHECK_LIMIT, self.is_outlived(index, caller)).await != Ok(true) {
+        let is_outlived = async {
+            let first = timeout(CHECK_LIMIT, self.is_outlived(index, caller));
+            let (first, has_forked) =
+                tokio::join!(biased; first, timeout(CHECK_LIMIT, self.has_forked(caller)));
+            let again = async {
+                while !self.is_outlived(index, caller).await {
+                    sleep(4 * RETRY).await;
+                }
+            };
+            first == Ok(true) || has_forked == Ok(true) && timeout(LIMIT_AFTER_A_FORK, again).await.is_ok()
+        };
+        if !is_outlived.await {
             self.link.unchecked.roster.send_replace(None);
             return;
         }
@@ -57,6 +70,24 @@ impl<S: StateMachine> Seat<S> {
             Ok(()) => self.config.start_afresh.cancel(),
             Err(error) => tracing::error!(%error, "this peer stays out until its directory is emptied"),
         }
+    }
+
+    /// If this peer's log contradicts the caller's, it waits until it contradicts a quorum's.
+    async fn has_forked(&self, caller: Option<PeerId>) -> bool {
+        let Ok(Some(own)) = self.own_image().await else { return false };
+        let against = |heard: Heard| {
+            heard.values().flat_map(|it| &it.ledger).filter(|it| own.contradicts(it.reached)).count()
+        };
+        let heard = self.survey(caller).await;
+        let voters =
+            Vec::from_iter(heard.values().flat_map(|it| &it.roster).flat_map(|it| it.voters.clone()));
+        if against(heard) == 0 {
+            return false;
+        }
+        while against(self.survey(voters.clone()).await) < quorum(VOTERS) {
+            sleep(4 * RETRY).await;
+        }
+        true
     }
 
     /// Asks for as long as any voter runs Raft with an older roster.
