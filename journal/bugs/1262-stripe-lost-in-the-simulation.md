@@ -13,4 +13,4 @@ Taking the last resort out, as was done at first, removed the trigger and left t
 
 **Cost.** Such a repair needs a read of the voters. A member has two slots on its disk during an exchange.
 
-**Tests.** `a_view_in_which_a_peer_had_another_slot_replaces_no_fragment`, and `test_members_that_hold_each_others_slots_exchange_them`.
+**Tests.** `a_view_in_which_a_peer_had_another_slot_replaces_no_fragment`, and `test_members_that_hold_each_others_slots_exchange_them`. A tester lost a fragment to that first version without any crash: `tests/recovery/test_exchange_behind_a_dead_member.py`.
