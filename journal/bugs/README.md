@@ -289,7 +289,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
-| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
 | [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Fixed |
 | [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
@@ -336,7 +336,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Fixed |
 | [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Partly fixed |
-| [1102](1102-token-sent-to-a-revoked-peer.md) | Commands sent an administrator's token to a revoked peer | Fixed |
+| [1102](1102-token-sent-to-a-revoked-peer.md) | Commands sent an administrator's token to a revoked peer | Partly fixed |
 | [1103](1103-labels-outlast-their-rows.md) | Common strings are on every disk, and outlast their rows | Open |
 | [1104](1104-raw-records-past-the-guard.md) | A cast or `+ 0` gets raw records past the guard | Partly fixed |
 | [1105](1105-smaller-holes.md) | Smaller holes | Open |
@@ -353,7 +353,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Open |
 | [1121](1121-documents-that-disagree.md) | The documents contradict each other | Partly fixed |
 | [1130](1130-planted-bugs-taken-out.md) | Two planted bugs that lose rows had been taken out | Fixed |
-| [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Open |
+| [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Partly fixed |
 | [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Partly fixed |
 | [1133](1133-unchecked-promises.md) | Many promises have no check on real processes | Open |
 | [1200](1200-append-judged-by-a-renamed-table.md) | An append to a new table was acknowledged by a renamed one | Fixed |
