@@ -45,7 +45,7 @@ def test_what_is_acknowledged_afterwards_is_on_the_disks(start_cluster, harm):
         tally.add()
         harm(catalog, copy)
     tally.add()
-    eventually(lambda: all((it / "log").exists() for it in copies), "a log on every voter")
+    eventually(lambda: all((it / "log").exists() and (it / "log").stat().st_size > 24 for it in copies), "a log that is not empty on every voter")
     lose_power(cluster)
     tally.check()
 

@@ -42,7 +42,9 @@ impl Nemesis<'_> {
 
     /// Every peer has a voter's files, but they may be empty.
     pub fn has_written(&self, peer: PeerId, name: &str) -> bool {
-        self.world.site(peer).disk.after_power_loss().get(name).is_some_and(|bytes| !bytes.is_empty())
+        // Even an empty one begins with the name of its owner.
+        const EMPTY: usize = 24;
+        self.world.site(peer).disk.after_power_loss().get(name).is_some_and(|bytes| bytes.len() > EMPTY)
     }
 
     /// Stops all who have a log, and leaves only these.
