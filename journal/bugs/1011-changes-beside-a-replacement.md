@@ -10,4 +10,4 @@ From version 3 clients know a draft by its id plus 10^15, so the two requests di
 
 **Cost.** A table that takes appends all the time cannot be replaced. A draft from before the upgrade was finalized has no mark, so a repetition of its `replace` afterwards gets `bad_request`, which names the snapshot of the replacement.
 
-**Tests.** `test_changes_beside_a_replacement.py`, `durability/test_acknowledged_and_gone.py`.
+**Tests.** `test_changes_beside_a_replacement.py`, `durability/test_acknowledged_and_gone.py`, `golden/test_replacement_across_finalize.py`.
