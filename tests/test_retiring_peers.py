@@ -188,7 +188,7 @@ def test_a_drained_peer_is_not_made_an_arbiter_in_place_of_one_that_is_away(inst
     file = cluster.directory / "data/p2/catalog/panels"
     stored = file.read_bytes
     cluster.command("drain", "p14")
-    eventually(lambda: file.exists() and address(14) not in stored(), "it to leave the panel")
+    eventually(lambda: file.exists() and address(2) in stored() and address(14) not in stored(), "it to leave the panel")
     cluster.kill(0)
     await_death(cluster, 0)
     # The panel names processes, so a restart has it drawn anew.

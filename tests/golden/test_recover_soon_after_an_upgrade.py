@@ -60,7 +60,7 @@ def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_fin
 @open_bug(1016)
 def test_rows_that_the_first_release_stored_can_be_decoded(binary, tmp_path_factory):
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
-        logs = {peer: log for peer in golden.members if (log := golden.peers[peer]["dir"] / "catalog/log").exists()}
+        logs = {peer: log for peer in golden.members if (log := golden.peers[peer]["dir"] / "catalog/log").exists() and log.stat().st_size > 24}
         for log in logs.values():
             log.write_bytes(log.read_bytes().rstrip(b"\0")[:-2000])
         golden.empty(*list(logs)[4:], part="catalog")

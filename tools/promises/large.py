@@ -148,7 +148,7 @@ def patched_checkpoints(n: Nemesis) -> None:
     def churn_until_patched() -> None:
         def churn() -> bool:
             answer(n, judge.AVAILABLE, f"CREATE OR REPLACE VIEW ballast AS SELECT '{n.rng.randbytes(100_000).hex()}' AS words FROM names")
-            return all(patch(voter).exists() for voter in voters)
+            return all(patch(voter).exists() and patch(voter).stat().st_size > 200 for voter in voters)
 
         quorum, rest = n.quorum_and_rest()
         voters = quorum + rest
