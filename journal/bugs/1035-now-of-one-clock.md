@@ -9,7 +9,8 @@ The tick alone, which listeners use, would not do. After a start it cannot tell 
 
 An independent tester of 300 peers broke the first fix twice. It took the median of five, and every peer asked p0 to p7, so four peers that booted in 1970 misled 109 sound ones.
 And it fell back on the doubted clock if the witnesses were a second late.
-Another tester broke the second: six peers of one machine agreed with each other. So a machine now has one vote, and under nine machines a majority of them decides.
+Another tester broke the second: six peers of one machine agreed with each other. So a machine now has one vote, if there are nine.
+A majority of fewer machines was tried, and a third tester broke it: beside one machine of 14 peers, two small ones could mislead or stop all. There each peer counts.
 And a clock that had stood still through a blackout agreed with the tick from before it. So a peer now always asks once after its start.
 The simulation then gave `no_quorum` with four peers destroyed, since four others had come back and were not yet asked. Peers that are marked as down are now asked last.
 

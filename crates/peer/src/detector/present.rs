@@ -3,7 +3,7 @@
 //! A peer believes its own clock while that agrees with the catalog's last tick, and with what others last said. The tick alone
 //! may be from before a blackout, or have been heard of late. Otherwise the peer asks, and goes by what over four say until the next tick.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -102,8 +102,7 @@ impl Peer {
         let ask = async |(peer, clock)| {
             Some((clock, (self.0.net.call(peer, ReadClock).await.ok()?, Instant::now())))
         };
-        let (witnesses, clocks) = self.witnesses();
-        let mut unasked = witnesses.into_iter().map(ask);
+        let mut unasked = self.witnesses().into_iter().map(ask);
         let mut calls = FuturesUnordered::from_iter(unasked.by_ref().take(AT_ONCE));
         let mut moments = BTreeMap::from([(self.id(), (self.0.host.wall_clock(), Instant::now()))]);
         loop {
@@ -115,41 +114,45 @@ impl Peer {
                 Err(_) => calls.extend(unasked.by_ref().take(AT_ONCE)),
             }
             let times = moments.values().map(|&moment| self.carried_on(moment)).collect();
-            let wrong = MOST_WRONG.min(clocks.saturating_sub(1) / 2).max(1);
-            if let Some(time) = settled(times, wrong, MOST_SKEW * self.0.host.wall_clock_pace()) {
+            if let Some(time) = settled(times, MOST_SKEW * self.0.host.wall_clock_pace()) {
                 return Some((time, Instant::now()));
             }
         }
     }
 
-    /// The peers that follow this one, each with the first peer that shares its clock, and how many clocks are up.
-    /// One or two machines cannot outvote each other, so there each peer counts.
-    fn witnesses(&self) -> (Vec<(PeerId, PeerId)>, usize) {
-        let (view, net, mut firsts) = (self.0.catalog.view(), &self.0.net, BTreeMap::new());
-        let mut peers = Vec::from_iter(view.peers());
-        peers.sort_by_key(|peer| peer.id.0.wrapping_sub(net.me().0));
-        let up = || peers.iter().filter(|peer| peer.up);
-        let machines = BTreeSet::from_iter(up().map(|peer| &peer.domain)).len();
-        let mut witnesses = Vec::from_iter(peers.iter().map(|peer| {
-            (peer.id, if machines > 2 { *firsts.entry(&peer.domain).or_insert(peer.id) } else { peer.id })
-        }));
-        let clocks = if machines > 2 { machines } else { up().count() };
-        witnesses.retain(|&(_, clock)| clock != net.me());
-        // One that is marked as down may have just come back.
-        witnesses.sort_by_key(|&(peer, clock)| (net.is_down(peer), peer != clock));
-        witnesses.truncate(MOST_ASKED);
-        (witnesses, clocks)
+    /// The peers that follow this one, from one machine after another, each with the first peer that shares its clock.
+    /// Under nine machines cannot outvote four, so there each peer counts.
+    fn witnesses(&self) -> Vec<(PeerId, PeerId)> {
+        let (view, net, mut machines) = (self.0.catalog.view(), &self.0.net, BTreeMap::<_, Vec<_>>::new());
+        let distance = |peer: PeerId| peer.0.wrapping_sub(net.me().0);
+        view.peers().for_each(|peer| machines.entry(&peer.domain).or_default().push(peer.id));
+        let (are_enough, mut ranked) = (machines.len() > 2 * MOST_WRONG, Vec::new());
+        for mut peers in machines.into_values() {
+            peers.sort_by_key(|&peer| distance(peer));
+            for (turn, &peer) in peers.iter().enumerate() {
+                // One that is marked as down may have just come back.
+                let rank = (net.is_down(peer), peers[0] == net.me(), turn, distance(peer));
+                ranked.push((rank, (peer, if are_enough { peers[0] } else { peer })));
+            }
+        }
+        ranked.sort_unstable();
+        ranked
+            .into_iter()
+            .map(|(_, it)| it)
+            .filter(|&(_, clock)| clock != net.me())
+            .take(MOST_ASKED)
+            .collect()
     }
 }
 
-/// A time that a right clock vouches for, if at most so many of these are `wrong`.
-fn settled(mut times: Vec<SystemTime>, wrong: usize, skew: Duration) -> Option<SystemTime> {
+/// A time that a right clock vouches for, if at most [`MOST_WRONG`] of these are wrong.
+fn settled(mut times: Vec<SystemTime>, skew: Duration) -> Option<SystemTime> {
     times.sort_unstable();
-    if times.len() > 2 * wrong {
+    if times.len() > 2 * MOST_WRONG {
         return Some(times[times.len() / 2]);
     }
-    let agree = |run: &&[SystemTime]| run[wrong].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
-    times.windows(wrong + 1).find(agree).map(|run| run[wrong / 2])
+    let agree = |run: &&[SystemTime]| run[MOST_WRONG].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
+    times.windows(MOST_WRONG + 1).find(agree).map(|run| run[MOST_WRONG / 2])
 }
 
 #[cfg(test)]
@@ -159,7 +162,7 @@ mod tests {
     #[test]
     fn four_wrong_clocks_settle_nothing() {
         let at = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
-        let of = |seconds: &[u64]| settled(seconds.iter().copied().map(at).collect(), MOST_WRONG, MOST_SKEW);
+        let of = |seconds: &[u64]| settled(seconds.iter().copied().map(at).collect(), MOST_SKEW);
         assert_eq!(of(&[0, 0, 0, 0, 900, 900, 900, 900]), None);
         assert_eq!(of(&[0, 0, 0, 0, 900, 910, 920, 930, 940]), Some(at(900)));
         assert_eq!(of(&[0, 900, 901, 902, 903, 904]), Some(at(902)));
