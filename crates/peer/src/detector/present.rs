@@ -151,7 +151,8 @@ fn settled(mut times: Vec<SystemTime>, skew: Duration) -> Option<SystemTime> {
     if times.len() > 2 * MOST_WRONG {
         return Some(times[times.len() / 2]);
     }
-    let agree = |run: &&[SystemTime]| run[MOST_WRONG].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
+    let agree =
+        |run: &&[SystemTime]| run[MOST_WRONG].duration_since(run[0]).is_ok_and(|spread| spread <= skew);
     times.windows(MOST_WRONG + 1).find(agree).map(|run| run[MOST_WRONG / 2])
 }
 
