@@ -16,4 +16,4 @@ The simulation then gave `no_quorum` with four peers destroyed, since four other
 
 **Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
 
-**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`, `test_now_after_a_boot_in_1970.py`, `test_now_of_one_machine.py` and `test_now_of_a_clock_that_stood_still.py`.
+**Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`, `test_now_after_a_boot_in_1970.py`, and the other `test_now_*.py` beside them.

@@ -1,6 +1,5 @@
 """Promise 23: slow or dead peers can be ignored. Two of 16 peers have machines of their own, and all clocks are right."""
 import json
-import time
 from pathlib import Path
 
 import pytest
@@ -31,7 +30,6 @@ def test_two_small_machines_stop_no_query(start_cluster, fault):
         cluster.drag(peer, round_trip_ms=3000)
     answers = []
     for peer in [peer for peer in range(16) if peer not in small][:8]:
-        began = time.monotonic()
         try:
             answers.append(cluster.rows("SELECT sum(a) FROM t", peer=peer))
         except Refused as error:
