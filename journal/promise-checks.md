@@ -532,3 +532,15 @@ Three more tamperings in the self-test hold the judge to just that much.
 ## Not checked
 
 [The check's README](../tools/promises/README.md#what-is-checked-only-in-part) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 73, 265 and 285.
+
+## While version 3 was made
+
+Neither run is whole: both were stopped to free the machine.
+
+| code | seed | passed | failed |
+| --- | --- | --- | --- |
+| ce086e79 | 637842 | 140 | `machines` was bug 1215. `forced:cuts` was probably 1261. `reset-retention` sent a purge without `AS OF` |
+| addeeaab and a little later | 609385 | 22, with those three | `stolen-peer` could not be set up, since its thief said the hello of version 2 |
+
+The simulation once lost commits in 5% of its seeds, and the product was not at fault. Every peer had got an empty `catalog/log` (bug 1003).
+The nemesis took that for a voter that had rejoined, and spoilt four more disks, which made five. It now waits for a log with content.

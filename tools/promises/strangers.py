@@ -26,6 +26,7 @@ from workload import PATIENCE, Administrator, Client
 
 REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
 MARK = "markedvalue"
+NEWEST = 3  # A cluster takes no call from a peer whose hello lacks its active version.
 REQUEST, REPLIES, REFUSALS = 0, (2, 3), range(5, 9)  # kinds of frame between peers
 # Two calls. The second is the one that a peer takes before its witnesses have spoken.
 SURVEY, WHO_IS_REVOKED = b"catalog.survey", b"net.who_is_revoked"
@@ -50,7 +51,7 @@ def greeter(n, credentials):
     def greets(peer, as_peer, version, call=None):
         with contextlib.suppress(OSError, struct.error), context.wrap_socket(
                 connect(n.cluster.settings(peer)["listen"], 5), server_hostname=f"{peer}.shardcount.internal") as link, link.makefile("rb") as heard:
-            link.sendall(b"SHRD" + bytes([version, 3, number(as_peer), 1, 0]))
+            link.sendall(b"SHRD" + bytes([version, 6, number(as_peer), 1, 0, *[NEWEST] * 3]))
             magic, length = struct.unpack("4sxB", heard.read(6))
             if not call:
                 return magic == b"SHRD"

@@ -282,7 +282,9 @@ async fn lose_a_commit(
 
 #[tokio::test]
 async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
-    let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    // Not yet for the first leader. If that replaced a laggard, the newcomer would know of the commit, and all would wait.
+    cluster.settings.voter_grace_ms = 1000;
     // A leader replies before its disk has the word that the entry is committed. That word is synced with the next entry.
     let (witness, acknowledged) = lose_a_commit(&mut cluster, None, 1).await;
     cluster.kill([witness]);

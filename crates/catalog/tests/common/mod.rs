@@ -104,7 +104,8 @@ pub struct Cluster {
     home: tempfile::TempDir,
     /// Loopback addresses of its own, so that a peer can come back at the same port.
     subnet: u32,
-    settings: Settings,
+    /// For the peers that are launched from now on.
+    pub settings: Settings,
     running: BTreeMap<u32, Process>,
     pub table: TableId,
 }
