@@ -20,3 +20,29 @@ Old to new, by the median of each commit's three runs:
 Three runs each cannot show how much of this the fixes caused: each run drew its own seed and faults, and the host was busy during runs 4 to 6.
 Run 2 had two peer deaths, the others one. Its slowest query took 4.8 s, its append p99 was 5.1 s (others: 0.19 to 0.36 s), and its degraded stripes were not yet repaired at 76 s (none unreadable).
 Run 6 refused 0.235% of append attempts (old commit: at most 0.003%).
+
+
+## What a later group of fixes cost
+
+The same method: `./shardcount bench --rough --rows 20M --queries 400 2>/dev/null`, release builds, on a fresh 32-core AMD EPYC virtual machine on a shared host. The old commit (ce086e79) and the new (00ce328f) ran in turn, three times each, with no warm-up. All 2,400 answers were checked.
+
+| Run | Commit | p99 (ms) | Median (ms) | Slowest (ms) | CPU seconds | Wrong / failed | Wall (s) | Wait for host CPUs (s) | Seed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 99.2 | 20.0 | 154.1 | 875 | 0 / 0 | 95.0 | 2 | 836729310 |
+| 2 | new | 149.4 | 20.2 | 535.1 | 1002 | 0 / 0 | 99.1 | 9 | 3785516758 |
+| 3 | old | 98.3 | 19.1 | 146.6 | 890 | 0 / 0 | 95.4 | 2 | 1484649102 |
+| 4 | new | 97.3 | 19.8 | 685.7 | 1013 | 0 / 0 | 101.6 | 2 | 410445910 |
+| 5 | old | 109.6 | 18.5 | 120.4 | 907 | 0 / 0 | 96.7 | 1 | 188106580 |
+| 6 | new | 96.6 | 19.1 | 304.3 | 966 | 0 / 0 | 94.4 | 1 | 1323976845 |
+
+Old to new, by the median of each commit's three runs:
+- p99: 99.2 to 97.3 ms (-2%), just below the old range (98.3 to 109.6), but too little to count as a gain.
+- Median latency: 19.1 to 19.8 ms (+4%), **within** the old range (18.5 to 20.0).
+- Slowest query: 146.6 to 535.1 ms, **above** the old range (120.4 to 154.1), as is every new run.
+- CPU seconds: 890 to 1002 (+13%), **above** the old range (875 to 907), as is every new run. In the timed part the peers used 7.9 to 8.1 cores (old: 7.1 to 7.4).
+- Wall time: 95.4 to 99.1 s (+4%), **above** the old range (95.0 to 96.7); one new run lies below it.
+- Appends: the median wait went from 41.2 to 43.9 ms and the slowest from 2.0 to 3.3 s, both **above** the old range in every new run. Their p99 went from 158.0 to 180.5 ms, **within** the old range (156.2 to 208.9).
+
+Run 2 had the worst p99. Its slowest append took 6.8 s, and it refused 0.011% of append attempts (the others: 0.000%). Run 4 had the slowest query, and run 6 the worst median append (56.4 ms). No stripe was unreadable in any run.
+
+Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Runs 1, 5 and 6 had two peer deaths, the others one; a fault hit the catalog's leader only in runs 1 and 5. The cause of the added CPU time was not looked for.

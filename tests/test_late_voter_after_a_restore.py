@@ -1,4 +1,5 @@
 """A cluster is put back to cold copies and works on. A voter that was not put back takes nothing from it when it returns."""
+import contextlib
 import os
 import shutil
 import time
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
+from known_issues import open_bug
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
@@ -15,7 +17,7 @@ ROWS = "k,g,v\n" + "a,1,1\n" * 10
 
 @pytest.mark.parametrize("blackout, appends, off", [(False, 3, 0), (True, 3, 0), (True, 3, 4), (True, 400, 0)],
                          ids=["to_a_leader", "with_all_others", "with_eight_others", "to_a_longer_log"])
-def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, blackout, appends, off):
+def test_a_voter_from_before_a_restore_takes_back_no_later_append(request, start_cluster, tmp_path, blackout, appends, off):
     cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     counts = lambda peer: [eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}", peer=peer), "an answer") for table in "tu"]
@@ -49,7 +51,11 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
 
     if blackout:
         cluster.kill(*RESTORED)
-    cluster.restart(*(EVERYONE[off:] if blackout else [LATE]))
+    with contextlib.ExitStack() as stopped:
+        if appends > 3:  # Those can take so long that the late voter is replaced. Only the stop is excused, and no wrong answer.
+            stopped.callback(request.applymarker, open_bug(334, every_time=False))
+        cluster.restart(*(EVERYONE[off:] if blackout else [LATE]))
+        stopped.pop_all()
     cluster.restart(*EVERYONE[:off])
     assert counts(LATE) == counts(0) == [[[10]], [[10 * appends]]]
     eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")

@@ -99,19 +99,23 @@ impl Peer {
     }
 
     async fn hear_witnesses(&self) -> Option<Moment> {
-        let ask = async |(peer, clock)| {
-            Some((clock, (self.0.net.call(peer, ReadClock).await.ok()?, Instant::now())))
-        };
+        let ask =
+            async |(peer, clock)| ((peer, clock), self.0.net.call(peer, ReadClock).await, Instant::now());
+        let mut failed = Vec::new();
         let mut unasked = self.witnesses().into_iter().map(ask);
         let mut calls = FuturesUnordered::from_iter(unasked.by_ref().take(AT_ONCE));
         let mut moments = BTreeMap::from([(self.id(), (self.0.host.wall_clock(), Instant::now()))]);
         loop {
             match timeout(ASK_AGAIN, calls.next()).await {
                 Ok(reply) => match reply? {
-                    Some((clock, moment)) => _ = moments.insert(clock, moment),
-                    None => calls.extend(unasked.next()),
+                    ((_, clock), Ok(time), at) => _ = moments.insert(clock, (time, at)),
+                    (witness, Err(_), _) => {
+                        failed.push(witness);
+                        calls.extend(unasked.next());
+                    }
                 },
-                Err(_) => calls.extend(unasked.by_ref().take(AT_ONCE)),
+                // Silent peers keep this round from ending, and the others may be in reach by now.
+                Err(_) => calls.extend(unasked.by_ref().take(AT_ONCE).chain(failed.drain(..).map(ask))),
             }
             let times = moments.values().map(|&moment| self.carried_on(moment)).collect();
             if let Some(time) = settled(times, MOST_SKEW * self.0.host.wall_clock_pace()) {
