@@ -535,12 +535,13 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## While version 3 was made
 
-Neither run is whole: both were stopped to free the machine.
+None of these runs is whole.
 
 | code | seed | passed | failed |
 | --- | --- | --- | --- |
 | ce086e79 | 637842 | 140 | `machines` was bug 1215. `forced:cuts` was probably 1261. `reset-retention` sent a purge without `AS OF` |
 | addeeaab and a little later | 609385 | 22, with those three | `stolen-peer` could not be set up, since its thief said the hello of version 2 |
+| 58b8d110 | 462421 | 15 | `stolen-peer`, now set up, shows bug 53 |
 
 The simulation once lost commits in 5% of its seeds, and the product was not at fault. Every peer had got an empty `catalog/log` (bug 1003).
 The nemesis took that for a voter that had rejoined, and spoilt four more disks, which made five. It now waits for a log with content.

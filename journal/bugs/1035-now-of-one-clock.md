@@ -13,7 +13,8 @@ Another tester broke the second: six peers of one machine agreed with each other
 A majority of fewer machines was tried, and a third tester broke it: beside one machine of 14 peers, two small ones could mislead or stop all. There each peer counts.
 And a clock that had stood still through a blackout agreed with the tick from before it. So a peer now always asks once after its start.
 The simulation then gave `no_quorum` with four peers destroyed, since four others had come back and were not yet asked. Peers that are marked as down are now asked last.
-In seed 186 a peer whose cut had just healed asked nobody twice while dead peers kept it waiting. Failed calls are now repeated.
+In seed 186 a peer whose cut had just healed gave `no_quorum`, probably since it asked nobody twice while dead peers kept it waiting. Failed calls are now repeated.
+That gave the seed another course, so its passing does not prove the cause. It failed at commit 58b8d110.
 
 **Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
 
