@@ -8,7 +8,7 @@
 
 | test, and its change | was the old test wrong? | what to do |
 | --- | --- | --- |
-| `test_a_query_of_one_day_moves_no_values_of_other_days` forbids hedges (81b3645b) | **No.** It failed since `network_bytes` left out lost hedges, which was a real fault (bug 82) | **Restore.** Short rounds report those now. Run it with hedges too, under the same limit |
+| `test_a_query_of_one_day_moves_no_values_of_other_days` forbids hedges (81b3645b) | **No.** It failed since `network_bytes` left out lost hedges, which was a real fault (bug 82) | Restored: it runs with hedges too, under the same limit |
 | `test_repair_during_a_move.py` removes no voter, and starts the emptied ones after `recover` (14beecc8, c6c41c31) | **Yes, in its set-up.** Its loop could run out of peers, and a sound repair could mend the stripe that it needed unreadable. No assertion was dropped, and it now proves that it reaches that state | Keep |
 | `simulate --give-up` sleeps 5 s before its cut (ae7ed676) | **Probably, but it was not shown.** `recover` must refuse without over half of the arbiters, and four replies gave that reason. Nobody looked at the panel | **Restore in part.** Let the dice choose the wait, from zero. Excuse a refusal only if at most half of the panel can be reached |
 | `test_hops_in_a_row.py` went from the median of 9 under the limit plus 1 to the best of 61 under the limit plus 1.5 (e3d6ef1c, 647f0227, 921d43af) | **In part.** A sudden delay rightly sets off hedges, and a commit during the read rightly costs two hops. That explains two more, and not seven. It now passes if 60 of 61 queries are slow | **Restore.** Keep the best case. Also ask nine times, and hold the median under the limit plus 3. If that fails, it is an open bug |
@@ -36,3 +36,6 @@ A second reader went through every test that version 3 changed. These objections
 | `test_backup_of_an_abandoned_history.py` | Show what is left of 1032 on the golden cluster. It is skipped without version 2's binary |
 | `test_functions_of_the_last_release.py` | Open views that f03f0682 really stored |
 | `test_deletion_floods_the_voters.py` | Be shown to fail on 5a180357 in its present form |
+| `test_later_fragments_that_nothing_betrays_cost_no_row` | Demand both folds again. Since the fix of 1020 a race can keep the first stripe unfolded, and the test now goes on with one |
+| `test_insert_without_a_quorum.py` | Make all ten pauses, and not stop at the first 40003 |
+| `lose_commits`, and the simulation's `deletions/late.rs` | Keep both orders of the kill in the first. Run the planted bugs of the second again |
