@@ -372,6 +372,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
 | [1215](1215-four-slow-machines.md) | Four slow machines of several peers stop all appends | Fixed |
+| [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Open |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Partly fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
