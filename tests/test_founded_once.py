@@ -115,17 +115,27 @@ def test_a_peer_that_cannot_lock_its_directory_does_not_start(plan):
         assert peer.wait(PATIENCE) == 1 and "cannot lock" in peer.stderr.read()
 
 
-@open_bug(1023)
-def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan):
-    data, log = plan.directory / "data", plan.directory / "logs/p0.log"
-    image = shutil.copytree(data, plan.directory / "image")
+@pytest.mark.parametrize("parts", [["data"], pytest.param(["data", "config"], marks=open_bug(1023))], ids=["its_disk", "its_whole_machine"])
+def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan, parts):
+    log = plan.directory / "logs/p0.log"
+    images = {plan.directory / part: shutil.copytree(plan.directory / part, plan.directory / "image" / part) for part in parts}
     plan.restart(*SEEDS)
+    eventually(lambda: any(plan.file(0).parent.glob("cluster-exists-*")), "the founding to be noted")
     plan.kill(*SEEDS)
-    shutil.rmtree(data)
-    shutil.copytree(image, data)
+    for part, image in images.items():
+        shutil.rmtree(part)
+        shutil.copytree(image, part)
     log.unlink()
     plan.restart(*SEEDS, wait=False)
     assert decides_to_wait(log)
+
+
+def test_found_refuses_for_a_cluster_that_formed_without_it(plan):
+    plan.restart(*SEEDS)
+    eventually(lambda: any(plan.file(0).parent.glob("cluster-exists-*")), "the founding to be noted")
+    plan.kill(0)
+    shutil.rmtree(plan.peers[0]["dir"])
+    assert "has formed before" in found(plan).stderr
 
 
 def test_found_lets_p0_found_once(plan):

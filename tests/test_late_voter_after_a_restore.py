@@ -1,24 +1,48 @@
 """A cluster is put back to cold copies and works on. A voter that was not put back takes nothing from it when it returns."""
-import contextlib
+import json
 import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from cluster import eventually
-from known_issues import open_bug
+from cluster import PATIENCE, eventually
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
 ROWS = "k,g,v\n" + "a,1,1\n" * 10
 
 
-@pytest.mark.parametrize("blackout, appends, off", [(False, 3, 0), (True, 3, 0), (True, 3, 4), (True, 400, 0)],
-                         ids=["to_a_leader", "with_all_others", "with_eight_others", "to_a_longer_log"])
-def test_a_voter_from_before_a_restore_takes_back_no_later_append(request, start_cluster, tmp_path, blackout, appends, off):
+def with_lasting_voters(cluster):
+    """Founds it anew, so that no voter is replaced for its silence, however long a restart takes."""
+    everyone, file = range(len(cluster.peers)), cluster.directory / "config/p0.json"
+    usual = file.read_text()
+    founding = json.loads(usual)
+    founding["peer"]["settings"]["catalog"]["voter_grace_ms"] = 3_600_000
+    cluster.kill(*everyone)
+    for peer in cluster.peers:
+        shutil.rmtree(peer["dir"])
+    for note in file.parent.glob("cluster-exists-*"):
+        note.unlink()
+    file.write_text(json.dumps(founding))
+    subprocess.run([cluster.binary, "found", "--config", file], check=True, capture_output=True, timeout=PATIENCE)
+    cluster.restart(*everyone)
+    # The catalog keeps the founder's figure. That in the file is how long this peer waits for silent voters after a blackout.
+    file.write_text(usual)
+    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
+    cluster.await_whole()
+    return cluster
+
+
+@pytest.mark.parametrize("how, appends, off, new_voters",
+                         [("alone", 3, 0, False), ("paused", 3, 0, False), ("blackout", 3, 0, False), ("blackout", 3, 4, False), ("blackout", 400, 0, False), ("blackout", 400, 0, True)],
+                         ids=["to_a_leader", "from_a_pause", "with_all_others", "with_eight_others", "to_a_longer_log", "to_voters_chosen_beyond_its_log"])
+def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, how, appends, off, new_voters):
     cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
+    if new_voters:
+        with_lasting_voters(cluster)
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     counts = lambda peer: [eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}", peer=peer), "an answer") for table in "tu"]
     for table in "tu":
@@ -40,7 +64,8 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(request, start
     grow = lambda: cluster.ask(f"CREATE OR REPLACE VIEW w AS SELECT count(*) FROM t WHERE k = '{os.urandom(20_000).hex()}'")
     eventually(lambda: grow() and checkpoint.read_bytes() != before, "a new checkpoint")
 
-    cluster.kill(*EVERYONE)
+    (cluster.freeze if how == "paused" else cluster.kill)(LATE)
+    cluster.kill(*RESTORED)
     for peer in RESTORED:
         shutil.rmtree(directory(peer))
         shutil.copytree(tmp_path / str(peer), directory(peer))
@@ -49,16 +74,21 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(request, start
         cluster.deliver("u", ROWS)
     assert counts(0) == [[[10]], [[10 * appends]]]
 
-    if blackout:
+    if new_voters:
+        voter = max(set(cluster.status()["catalog"]["voters"]) - {f"p{LATE}"})
+        cluster.request(f"/v1/peers/{voter}/drain", "")
+        eventually(lambda: {voter, f"p{LATE}"} & set(cluster.status()["catalog"]["voters"]) == {f"p{LATE}"}, "a new voter")
+        cluster.command("drain", "--cancel", voter)
+    if how == "blackout":
         cluster.kill(*RESTORED)
-    with contextlib.ExitStack() as stopped:
-        if appends > 3:  # Those can take so long that the late voter is replaced. Only the stop is excused, and no wrong answer.
-            stopped.callback(request.applymarker, open_bug(334, every_time=False))
-        cluster.restart(*(EVERYONE[off:] if blackout else [LATE]))
-        stopped.pop_all()
+        cluster.restart(*EVERYONE[off:])
+    else:
+        (cluster.thaw if how == "paused" else cluster.restart)(LATE)
     cluster.restart(*EVERYONE[:off])
     assert counts(LATE) == counts(0) == [[[10]], [[10 * appends]]]
     eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
+    cluster.deliver("u", ROWS, peer=LATE)
+    assert counts(LATE) == counts(0) == [[[10]], [[10 * appends + 10]]]
 
 
 def test_a_peer_that_knew_later_voters_does_not_stop_the_cluster(start_cluster, tmp_path):

@@ -1,42 +1,21 @@
 """The voters change after a backup. All peers but one are put back to it and work on, and then that one starts."""
-import json
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE, eventually
+from cluster import eventually
 from installation import within
-from known_issues import open_bug
-from test_late_voter_after_a_restore import ROWS
+from recovery.lost_end import recover_without_logs
+from test_late_voter_after_a_restore import ROWS, with_lasting_voters
 
 EVERYONE = range(16)
 
 
-def with_lasting_voters(cluster):
-    """Founds it anew, so that no voter is replaced for its silence, however long a restart takes."""
-    everyone, file = range(len(cluster.peers)), cluster.directory / "config/p0.json"
-    usual = file.read_text()
-    founding = json.loads(usual)
-    founding["peer"]["settings"]["catalog"]["voter_grace_ms"] = 3_600_000
-    cluster.kill(*everyone)
-    for peer in cluster.peers:
-        shutil.rmtree(peer["dir"])
-    file.write_text(json.dumps(founding))
-    subprocess.run([cluster.binary, "found", "--config", file], check=True, capture_output=True, timeout=PATIENCE)
-    cluster.restart(*everyone)
-    # The catalog keeps the founder's figure. That in the file is how long this peer waits for silent voters after a blackout.
-    file.write_text(usual)
-    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
-    cluster.await_whole()
-    return cluster
-
-
 class Restore:
-    """The late peer had no vote at the backup. If `votes`, it got one afterwards."""
+    """The late peer had no vote at the backup, unless a recovery leaves no other choice. If `votes`, it got one afterwards. If `pauses`, its process outlasts the restore."""
 
-    def __init__(self, start_cluster, copies, votes, lost=100, made=1):
+    def __init__(self, start_cluster, copies, votes, lost=100, made=1, pauses=False, recovers=False):
         cluster = self.cluster = with_lasting_voters(start_cluster(peers=16, flags=["--grace-seconds", 900]))
         voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "the status")["catalog"]["voters"]}
         eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (k VARCHAR, g BIGINT, v BIGINT)"), "the table")
@@ -51,14 +30,20 @@ class Restore:
         cluster.restart(*EVERYONE)
         for _ in range(lost):
             cluster.deliver("t", ROWS)
+        if recovers:
+            cluster.kill(*self.voters[-5:])
+            recover_without_logs(cluster, self.voters[-5:], self.voters[-5:])
+            cluster.await_whole()
         rosters = {peer: self.roster(peer) for peer in EVERYONE}
-        cluster.command("drain", f"p{self.voters[3]}")
-        cluster.command("drain", "--cancel", f"p{self.voters[3]}")
-        self.late = min((voters() if votes else set(EVERYONE) - voters()) - set(self.voters))
+        leaver = sorted(voters() & set(self.voters))[3]
+        cluster.command("drain", f"p{leaver}")
+        cluster.command("drain", "--cancel", f"p{leaver}")
+        self.late = min(voters() if votes else set(EVERYONE) - voters() - {leaver}, key=lambda peer: (peer in self.voters, -peer))
         eventually(lambda: self.roster(self.late) != rosters[self.late], "the late peer to store later voters")
 
-        cluster.kill(*EVERYONE)
         self.restored = [peer for peer in EVERYONE if peer != self.late]
+        (cluster.freeze if pauses else cluster.kill)(self.late)
+        cluster.kill(*self.restored)
         for peer in self.restored:
             shutil.rmtree(self.directory(peer))
             shutil.copytree(copies / str(peer), self.directory(peer))
@@ -76,6 +61,15 @@ class Restore:
         count = lambda peer: eventually(lambda: self.cluster.rows("SELECT count(*) FROM t", peer=peer, timeout_ms=5000), "an answer")
         return {count(peer)[0][0] for peer in self.cluster.healthy()}
 
+    def check_that_it_works_on(self, made):
+        assert self.counts() == {10 * made}
+        eventually(lambda: self.cluster.status(peer=self.restored[0])["catalog"]["lost_snapshot"], "the alarm")
+        # Its disk must not bring the list back.
+        self.cluster.kill(*EVERYONE)
+        self.cluster.restart(*EVERYONE)
+        self.cluster.deliver("t", ROWS, peer=self.late)
+        assert self.counts() == {10 * made + 10}
+
     def start_late_in_a_blackout(self):
         """It is heard while the voters are too few for a leader."""
         first, before = self.voters[:8], self.roster(self.voters[0])
@@ -91,17 +85,9 @@ class Restore:
 @pytest.mark.parametrize("votes, lost, made", [(False, 100, 1), (True, 100, 1), (True, 1, 150)], ids=["no_voter", "a_new_voter", "to_a_longer_log"])
 def test_a_peer_that_knew_later_voters_joins_the_cluster_and_reports_the_loss(start_cluster, tmp_path, capfd, votes, lost, made):
     restore = Restore(start_cluster, tmp_path, votes, lost, made)
-    cluster = restore.cluster
-    cluster.restart(restore.late)
-    assert restore.counts() == {10 * made}
-    eventually(lambda: cluster.status(peer=restore.restored[0])["catalog"]["lost_snapshot"], "the alarm")
+    restore.cluster.restart(restore.late)
+    restore.check_that_it_works_on(made)
     assert f"p{restore.late} has started with a list of voters that the catalog has lost" in capfd.readouterr().err
-
-    # Its disk must not bring the list back.
-    cluster.kill(*EVERYONE)
-    cluster.restart(*EVERYONE)
-    cluster.deliver("t", ROWS, peer=restore.late)
-    assert restore.counts() == {10 * made + 10}
 
 
 def test_a_later_voter_that_starts_together_with_all_others_does_not_stop_them(start_cluster, tmp_path):
@@ -113,25 +99,29 @@ def test_a_later_voter_that_starts_together_with_all_others_does_not_stop_them(s
     assert restore.counts() == {10}
 
 
-@open_bug(334)
 def test_it_does_not_stop_the_cluster_in_a_blackout_either(start_cluster, tmp_path):
     restore = Restore(start_cluster, tmp_path, votes=False)
     restore.start_late_in_a_blackout()
     assert within(5, lambda: restore.cluster.rows("SELECT count(*) FROM t", peer=restore.voters[0], timeout_ms=1000) == [[10]])
 
 
-def test_the_voters_then_name_it_and_recover_keeps_the_rows_since_the_restore(start_cluster, tmp_path, capfd):
-    restore = Restore(start_cluster, tmp_path, votes=True)
-    cluster = restore.cluster
+@pytest.mark.parametrize("lost, made, recovers", [(100, 1, False), (1, 150, False), (100, 1, True)], ids=["shorter", "longer", "after_a_recover"])
+def test_a_later_voter_in_a_blackout_takes_back_no_row_since_the_restore(start_cluster, tmp_path, lost, made, recovers):
+    restore = Restore(start_cluster, tmp_path, True, lost, made, recovers=recovers)
     restore.start_late_in_a_blackout()
-    assert f"p{restore.late} has started with a later list of voters" in capfd.readouterr().err
-    cluster.command("recover", "--accept-loss", "--peer", cluster.peers[restore.voters[0]]["http"])
-    assert restore.counts() == {10}
-    cluster.deliver("t", ROWS, peer=restore.late)
-    assert restore.counts() == {20}
+    restore.check_that_it_works_on(made)
 
 
-def test_recover_keeps_the_history_of_the_living_voters_against_five_late_ones(start_cluster, tmp_path):
+@pytest.mark.parametrize("votes", [False, True], ids=["no_voter", "a_new_voter"])
+@pytest.mark.parametrize("pauses, recovers", [(True, False), (False, True), (True, True)], ids=["paused", "after_a_recover", "both"])
+def test_a_peer_that_was_paused_or_knew_of_a_recovery_does_not_stop_the_cluster(start_cluster, tmp_path, votes, pauses, recovers):
+    restore = Restore(start_cluster, tmp_path, votes, pauses=pauses, recovers=recovers)
+    (restore.cluster.thaw if pauses else restore.cluster.restart)(restore.late)
+    restore.check_that_it_works_on(1)
+
+
+@pytest.mark.parametrize("gone", [0, 5], ids=["by_themselves", "by_recover"])
+def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone):
     everyone = range(20)
     cluster = with_lasting_voters(start_cluster(peers=20, flags=["--grace-seconds", 900]))
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
@@ -168,7 +158,10 @@ def test_recover_keeps_the_history_of_the_living_voters_against_five_late_ones(s
     eventually(lambda: all(map(cluster.listens, first[:8])), "eight voters")
     cluster.restart(*late, wait=False)
     eventually(lambda: roster(first[0]) != before, "the later voters to be known")
+    for peer in first[8:8 + gone]:
+        shutil.rmtree(directory(peer) / "catalog")
     cluster.restart(*restored - set(first[:8]), wait=False)
     eventually(lambda: all(map(cluster.listens, everyone)), "all peers")
-    cluster.command("recover", "--accept-loss", "--peer", cluster.peers[first[0]]["http"])
+    if gone:
+        cluster.command("recover", "--accept-loss", "--peer", cluster.peers[first[0]]["http"])
     assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer") == [[10]]

@@ -10,10 +10,13 @@ until the voters of before have vouched for the catalog (`peer::salvage::doubt`)
 An independent tester broke that twice. Peers without rows waited only for the present voters, and then vouched to all. And a move let go of a file with a forgotten tail.
 The test of that found a third: pieces that were listed as spent were not kept, though a blackout may come between the list and the sealed file, on all members at once.
 
-Members cannot note commits themselves, since an append is acknowledged before they hear of it. So if no voter remembers, its pieces look just like those of an append that a blackout cut short, and every blackout under load leaves such pieces.
+Each peer also notes the last entry that it has heard of, beside its rows, once a second (`peer::salvage::memory`). It raises the alarm at its start if the catalog lacks that entry. So those who have the pieces need no voter to remember.
 
-**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay for the trash's period. An alarm holds expiry.
+**Why the rest has no fix.** An append is acknowledged before its members hear of the commit. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
+Every blackout under load leaves such pieces. To keep them would raise a false alarm and hold expiry after each. To tell the two apart, all 14 members would have to sync a second time before each acknowledgement, which makes them voters.
 
-**What is left.** If over four voters go back to older logs, and no peer that remembers the last appends is back within a day, those are deleted though their pieces are sound. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
+**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay for the trash's period. An alarm holds expiry. One small write a second, with no sync.
+
+**What is left.** If over four voters go back to older logs, and the rest stay away for a day, the appends of the last second before a blackout can be deleted though their pieces are sound. After a power cut it can be the last half minute. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
 
 **Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last test shows what is left, and `simulate 40 --deletions`.

@@ -5,10 +5,11 @@
 **Cause.** `found` looked only at the peer's directory, which may have been emptied.
 
 **Fix.** It refuses if it was run before and its permit is gone. A peer that cannot lock its directory no longer starts.
+Once the cluster exists, the first seed notes that beside its file, if it may write there. That note voids any permit, and `found` refuses. So an image of its disk founds nothing.
 
-**Why the rest has no fix.** An image from before the founding, with all other seeds empty, is bit for bit the cluster's first start, and hears the same. Whatever lets the one found lets the other.
+**Why the rest has no fix.** An image from before the founding of all that the first seed can write to, with all other seeds empty, is bit for bit the cluster's first start, and hears the same. Whatever lets the one found lets the other.
 A permit that expired would break a late first start, and still not stop an early loss ([248](248-one-more-step-after-init.md)). One that named its inode would stop copies of files, but no image of a disk.
 
-**What is left.** An image of the first seed that still has its permit founds a second cluster, if all other seeds are empty. **Meanwhile.** Take images only after the cluster has formed.
+**What is left.** An image of the first seed from before the founding founds a second cluster, if all other seeds are empty, and the folder of its file is read-only or goes back too. **Meanwhile.** Take images only after the cluster has formed.
 
 **Tests.** `test_founded_once.py`.

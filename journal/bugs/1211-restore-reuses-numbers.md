@@ -6,11 +6,15 @@
 
 **Fix.** After every blackout the numbers that clients see, and the ids of new tables, [leap ahead by the clock](../restores.md). The log itself does not. To leap that had been tried first, and could destroy the catalog.
 
-**Cost.** After its first blackout a cluster's snapshots and new ids have 14 digits. Each blackout adds an entry to the log, and 16 bytes to every view. A change is answered only once its peer's view has it.
+They also leap when an upgrade from version 2 is finalized, so no number that version 3 gives out is used again, whichever backup is restored.
+
+**Cost.** After its first blackout or its upgrade a cluster's snapshots and new ids have 14 digits. Each blackout adds an entry to the log, and 16 bytes to every view. A change is answered only once its peer's view has it.
 
 **Attacked.** A second tester found that a ticket from an abandoned `recover` lay in the future, and was taken for a fresh one. Any ticket from the future is now refused, and so is a `recovered_at` that a restore has undone.
-The tester also restored a backup of version 2. Its peers may return until `finalize`, and show clients the places in the log. So only the log itself could leap there, which they cannot follow.
 
-**What is left.** After a restore of a backup from before the upgrade to version 3 was finalized, later snapshots and tables' ids are used again, for other rows. **Meanwhile.** Take a new backup after `finalize`, or have clients forget the snapshots and ids that they know.
+**Why the rest has no fix.** Until `finalize`, any peer may go back to version 2's binary, which shows clients the places in the log. So a number must be its place, and only the log could leap.
+Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry. [A leap of our own](../restores.md) destroyed the catalog.
+
+**What is left.** Snapshots and tables' ids that were given out before the upgrade to version 3 was finalized are used again after a restore, for other rows, until it is finalized. **Meanwhile.** Finalize the restored cluster before clients return.
 
 **Tests.** `recovery/test_ids_after_a_restore.py`, and those of `records::numbering`.

@@ -7,7 +7,9 @@
 **Fix.** A directory notes where its id last ran. A process at another address asks there before it calls anybody, and does not start if its id answers (`catalog::whereabouts`).
 A process that gives way notes the other's address in the same file, which ends the twins of [1090](1090-twins-nuls-and-inodes.md) too.
 A second tester showed that the peer may have moved since the backup, so the voters are asked where it is listed, too.
-A copy whose peer is silent still starts: that is just what a move from a dead machine looks like. Only a flag could tell them apart, which would break every documented move.
+
+**Why the rest has no fix.** One operator starts a peer's backup elsewhere because its machine is silent. Another does so to try the backup, while the machine happens to be silent. All files and messages are the same, and only the wish differs.
+The manual promises the first that the peer starts, so a refusal or a new flag would break the way to replace a machine. A paused process could be told from a dead one, since its kernel accepts connections. But a peer that hangs is the usual reason for a move.
 
 **Cost.** The first start after a move waits up to 5 s if the old address is silent.
 

@@ -12,22 +12,29 @@ from operator_tools import outcome
 from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
 
-def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None):
-    """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound."""
+def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None, off_early=True, members_remember=False):
+    """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound.
+
+    The members' notes of the last entry are not synced, so as a rule the blackout takes them too.
+    """
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
     cluster.ask("CREATE TABLE t (a INT, b VARCHAR)")
     state = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it["leader"] and it, "all voters")
     voters = [int(voter[1:]) for voter in sorted(state["voters"], key=lambda voter: voter != state["leader"])]
     mindful, forgetful, behind = voters[:4], voters[4:9], voters[9:]
-    cluster.kill(*behind)
+    cluster.kill(*behind if off_early else ())
     if kept:
         cluster.deliver("t", "a,b\n" + "1,kept\n" * kept, peer=mindful[0])
+    cluster.kill(*() if off_early else behind)
     for peer in forgetful:
         with cluster.while_frozen(peer):
             shutil.copytree(catalog(peer), shelf / str(peer))
     for rows in lost:
         cluster.deliver("t", "a,b\n" + "2,lost\n" * rows, peer=mindful[0])
+    time.sleep(3 if members_remember else 0)
     cluster.kill(*cluster.healthy())
+    for note in () if members_remember else cluster.directory.glob("*/recovery/last-heard"):
+        note.unlink()
     for peer in forgetful:
         shutil.rmtree(catalog(peer))
         shutil.copytree(shelf / str(peer), catalog(peer))
@@ -48,8 +55,9 @@ def black_out(cluster):
     cluster.restart(*living)
 
 
-@pytest.mark.parametrize("kept, lost, blacks_out", [(0, [1], False), (0, [10, 10, 3], True), (4, [6] * 8, False)], ids=["pieces", "stripes", "a_tail"])
-def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp_path, kept, lost, blacks_out):
+@pytest.mark.parametrize("kept, lost, blacks_out, off_early", [(0, [1], False, True), (0, [10, 10, 3], True, True), (4, [6] * 8, False, True), (4, [6] * 8, False, False)],
+                         ids=["pieces", "stripes", "a_tail", "a_tail_with_four_members_off"])
+def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp_path, kept, lost, blacks_out, off_early):
     cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10])
 
     def go_on():
@@ -59,7 +67,7 @@ def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp
             black_out(cluster)
         time.sleep(3)
 
-    lose_commits(cluster, tmp_path, kept, lost, go_on)
+    lose_commits(cluster, tmp_path, kept, lost, go_on, off_early)
     assert within(20, lambda: given_up(cluster) == [("t", sum(lost))])
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE t AS lost")
@@ -106,8 +114,24 @@ def test_the_alarm_for_that_loss_lasts_until_it_is_confirmed(start_cluster, tmp_
     assert within(20, lambda: status(cluster)["salvage"] is None and not any(files(cluster, peer, "fragments/[0-9]*") for peer in range(22)))
 
 
-@open_bug(1020, every_time=False)
-def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path):
+def test_no_drain_ends_before_the_alarm_while_its_peer_has_their_pieces(start_cluster, tmp_path):
+    cluster = start_cluster(peers=28, flags=PATIENT)
+
+    def drain_and_empty():
+        members = sorted(cluster.healthy(), key=lambda peer: -sum(len(file.read_bytes().strip(b"\0")) for file in files(cluster, peer, "log/*")))[:6]
+        is_drained = lambda peer: not any(eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "a reply").values())
+        within(40, lambda: all([*map(is_drained, members)]))
+        drained = list(filter(is_drained, members))
+        cluster.kill(*drained)
+        cluster.restart(*drained, empty=True)
+
+    lose_commits(cluster, tmp_path, meanwhile=drain_and_empty)
+    assert within(40, lambda: given_up(cluster) == [("t", 1)])
+
+
+@pytest.mark.parametrize("members_remember", [True, pytest.param(False, marks=open_bug(1020, every_time=False))])
+def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path, members_remember):
     cluster = start_cluster(peers=22, flags=PATIENT)
-    lose_commits(cluster, tmp_path, meanwhile=lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead])
-    assert within(20, lambda: given_up(cluster))
+    forget = lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead]
+    lose_commits(cluster, tmp_path, meanwhile=forget, members_remember=members_remember)
+    assert within(20, lambda: given_up(cluster) == [("t", 1)])

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
-from installation import within
 from operator_tools import await_calm, copy_out, outcome, put_back, run
 from recovery.lost_end import voters_now
 
@@ -80,9 +79,6 @@ def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_pat
 
     append(cluster, 100, 2)
     await_sealed(cluster)
-    folded = lambda count: re.search(rf"^shardcount_folded_stripes {count}", cluster.request("/metrics"), re.MULTILINE)
-    eventually(lambda: folded("[12]"), "a fold")
-    # The first stripe is never folded if a member reported its longer file before it was sure that no commit had been lost.
-    within(15, lambda: folded(2))
+    eventually(lambda: re.search("^shardcount_folded_stripes 2", cluster.request("/metrics"), re.MULTILINE), "both folds")
 
     assert outcome(cluster, TOTALS) == [[130, 2]]

@@ -1,17 +1,14 @@
 """After a restore from backups, an earlier snapshot or table's id does not name other rows (promises 18 and 115)."""
 import json
-import os
 import shutil
 
 import pytest
 
 from clients_tools import connect
 from cluster import Refused, eventually
-from known_issues import open_bug
 from operator_tools import copy_out, put_back
 
 ALL, SUM = range(14), "SELECT sum(a) FROM t"
-NEEDS_VERSION_2 = pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
 
 
 def outcome(request):
@@ -21,11 +18,9 @@ def outcome(request):
         return error.code
 
 
-@pytest.mark.parametrize("restored", ["copied", pytest.param("version_2", marks=[open_bug(1211), NEEDS_VERSION_2]), pytest.param(None, id="control-dropped")])
-def test_old_names_get_no_second_meaning(start_cluster, binary, tmp_path, restored):
-    cluster = start_cluster(os.environ["SHARDCOUNT_VERSION_2"] if restored == "version_2" else binary)
-    for peer in cluster.peers:
-        peer["argv"][0] = str(binary)
+@pytest.mark.parametrize("restored", ["copied", pytest.param(None, id="control-dropped")])
+def test_old_names_get_no_second_meaning(start_cluster, tmp_path, restored):
+    cluster = start_cluster()
     run = lambda sql: eventually(lambda: cluster.ask(sql), sql)
     cluster.kill(*ALL)
     for peer in ALL:

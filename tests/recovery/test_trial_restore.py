@@ -3,7 +3,9 @@ import contextlib
 import json
 import subprocess
 
-from cluster import PATIENCE, eventually
+import pytest
+
+from cluster import PATIENCE, eventually, program
 from installation import within
 from known_issues import open_bug
 from operator_tools import copy_out
@@ -44,7 +46,8 @@ def test_a_process_that_gave_way_stays_out_until_the_other_has_gone(start_cluste
     cluster.await_whole()
 
 
-def test_a_copy_does_not_end_a_peer_that_has_moved_since(start_cluster, tmp_path):
+@pytest.mark.parametrize("other", ["a_copy", "its_old_machine"])
+def test_an_earlier_directory_does_not_end_a_peer_that_has_moved_since(start_cluster, tmp_path, other):
     cluster = start_cluster()
     cluster.ask("CREATE TABLE t (a INT, b INT)")
     eventually(lambda: files(cluster, 5, "catalog/address"), "its address to be noted")
@@ -57,7 +60,7 @@ def test_a_copy_does_not_end_a_peer_that_has_moved_since(start_cluster, tmp_path
         eventually(lambda: all(address.encode() in files(cluster, peer, "catalog/roster")[0].read_bytes() for peer in others), "the move")
         for peer in others:
             eventually(lambda peer=peer: cluster.ask(COUNT, peer=peer), "a fresh view")
-        with start_twin(cluster, 5, tmp_path / "trial") as copy:
+        with start_twin(cluster, 5, tmp_path / "trial") if other == "a_copy" else program(*cluster.peers[5]["argv"]) as copy:
             eventually(lambda: copy.poll() or moved.poll(), "one to end")
             assert (copy.poll(), moved.poll()) == (1, None)
 

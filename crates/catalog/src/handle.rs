@@ -65,10 +65,11 @@ impl Catalog {
         }
         let (config, views) = (Arc::new(config), Arc::<Views>::default());
         let link = Link::open(host.clone(), net).await?;
+        let own_views = views.clone();
         let seat_config = SeatConfig {
             domain: config.domain.clone(),
             voter_grace: Duration::from_millis(config.settings.voter_grace_ms),
-            start_afresh: views.forked.clone(),
+            going_back: Box::new(move |roster| own_views.check_recovery_against(roster)),
         };
         let (seat, orders) = Seat::new(link.clone(), seat_config);
         let tokens = Arc::new(TokenFile::open(host, views.clone()).await?);
@@ -89,6 +90,7 @@ impl Catalog {
             routes: routes.clone(),
             arbiters: arbiters.clone(),
             outbox: outbox.clone(),
+            could_not_leap: Default::default(),
         });
         let departure = Arc::new(Departure {
             link: link.clone(),
@@ -124,7 +126,7 @@ impl Catalog {
         });
 
         recovery.check_saved_note().await?;
-        whereabouts::check_alone(&link, arbiters.own_stored_address()).await?;
+        whereabouts::check_alone(&link, &routes, arbiters.own_stored_address()).await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
         config.seeds.iter().for_each(|(seed, address)| link.net.suggest(*seed, address.clone()));
@@ -384,6 +386,11 @@ impl Catalog {
     }
 
     /// For snapshots that were committed and then lost. That takes over 4 losses.
+    /// Whether the voters lack an entry that was committed, if they can tell.
+    pub async fn has_lost(&self, entry: layout::log::EntryId) -> Option<bool> {
+        self.0.seat.report_history(entry, Default::default()).await
+    }
+
     pub fn alarm(&self) -> &consensus::Alarm {
         &self.0.seat.alarm
     }

@@ -12,29 +12,45 @@ use consensus::Link;
 use format::{Kind, files};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use net::{TellAddress, timing};
+use layout::log::LOSSES;
+use net::{PeerId, TellAddress, timing};
 
 use crate::gate::GateFile;
+use crate::routes::Routes;
 use crate::views::Views;
 
 const FILE: Kind<String> = Kind::first("address", 23);
 /// A process whose disk is frozen must end all the same.
 const WRITE_LIMIT: Duration = Duration::from_secs(1);
+/// Every start pays for these, if the voters are silent.
+const USUAL_WAIT: Duration = Duration::from_secs(1);
+const USUALLY_ASKED: usize = LOSSES + 1;
 
 /// `as_arbiter` is its address by the stored panels. That and the roster serve a directory of version 2.
-pub(crate) async fn check_alone(link: &Link, as_arbiter: Option<String>) -> io::Result<()> {
+pub(crate) async fn check_alone(link: &Link, routes: &Routes, as_arbiter: Option<String>) -> io::Result<()> {
     let (disk, me) = (link.host.disk().clone(), link.me());
     let noted = link.host.blocking(move || files::read(&*disk, FILE)).await?.pop();
     let may_ask = noted.is_some();
     let last = noted.or_else(|| link.roster()?.members.get(&me).cloned()).or(as_arbiter);
-    let Some(last) = last.filter(|address| address != link.net.address()) else { return Ok(()) };
-    check_silent(link, &last).await?;
-    // It may have moved since this copy was made.
-    let listed = if may_ask { ask_voters(link).await } else { None };
-    match listed.filter(|listed| *listed != last) {
-        Some(listed) => check_silent(link, &listed).await,
-        None => Ok(()),
+    let elsewhere = last.filter(|address| address != link.net.address());
+    let mut voters = routes.own_voters();
+    voters.retain(|&voter| voter != me && may_ask);
+    // The peer may have moved since this directory was copied, or left behind.
+    let listed = match &elsewhere {
+        Some(last) => {
+            check_silent(link, last).await?;
+            ask(link, voters, timing::ANSWER).await
+        }
+        None => ask(link, routes.few_of(voters).into_iter().take(USUALLY_ASKED), USUAL_WAIT).await,
+    };
+    let is_news = |listed: &String| listed != link.net.address() && Some(listed) != elsewhere.as_ref();
+    let Some(listed) = listed.filter(is_news) else { return Ok(()) };
+    let alone = check_silent(link, &listed).await;
+    if alone.is_err() {
+        // The next start need not call anybody, which would cost the other process its connections.
+        note(link, listed).await;
     }
+    alone
 }
 
 async fn check_silent(link: &Link, address: &str) -> io::Result<()> {
@@ -47,11 +63,11 @@ async fn check_silent(link: &Link, address: &str) -> io::Result<()> {
     )))
 }
 
-async fn ask_voters(link: &Link) -> Option<String> {
-    let others = link.voters_by_health().into_iter().filter(|&voter| voter != link.me());
-    let replies = FuturesUnordered::from_iter(others.map(|voter| link.net.call(voter, TellAddress)));
+async fn ask(link: &Link, voters: impl IntoIterator<Item = PeerId>, limit: Duration) -> Option<String> {
+    let replies =
+        FuturesUnordered::from_iter(voters.into_iter().map(|voter| link.net.call(voter, TellAddress)));
     let mut addresses = replies.filter_map(|reply| ready(reply.ok().flatten()));
-    link.within(timing::ANSWER, addresses.next()).await.ok()?
+    link.within(limit, addresses.next()).await.ok()?
 }
 
 pub(crate) fn serve(link: &Link, views: Arc<Views>) {

@@ -19,11 +19,10 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::{Kind, Undecodable, encode, encode_after, record, v22};
 
 const DIRECTORY: &str = "catalog";
-/// The one file that is kept beside the fragments, so that it outlasts the loss of the directory.
-pub const RECOVERY_NOTE: &str = "recovery/note";
 /// Of a file that is read in one piece.
 const MOST_BYTES: u64 = 1 << 31;
 const SPARE: &str = ".spare";
+const SET_ASIDE: &str = ".set-aside";
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The pause after a failed write that nobody waits for.
 pub const WRITE_AGAIN: Duration = Duration::from_secs(2);
@@ -62,12 +61,11 @@ pub fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     *bytes = record::push(std::mem::take(bytes), |bytes| encode_after(bytes, value));
 }
 
-/// `None` if there is no such file.
+/// `None` if there is no such file, or an empty one holds its place.
 pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-    let place = place(disk, name)?;
-    match disk.open(&place) {
+    match disk.open(&place(disk, name)?) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Ok(file) if place.ends_with(SPARE) && file.len()? == 0 => Ok(None),
+        Ok(file) if file.len()? == 0 => Ok(None),
         opened => opened.map(Some),
     }
 }
@@ -91,17 +89,25 @@ pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
 
 /// Makes an empty file if there is none, so that a backup has one to write over a later file of that name.
 pub fn hold_place(disk: &dyn Disk, name: &str) {
-    if matches!(open(disk, name), Ok(None)) {
+    if disk.open(&path(name)).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         // A peer is of use with a full disk too.
         _ = disk.create(&path(name));
     }
 }
 
-/// Gives a file, if it is there, a name that nothing reads.
+/// Gives a file, if it is there, a name that nothing reads, and leaves an empty one in its place.
 pub fn set_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    match disk.rename(&place(disk, name)?, &(path(name) + ".set-aside")) {
+    let place = place(disk, name)?;
+    // Without its spare, the file that the spare stands for would count again.
+    if place.ends_with(SPARE) || is_damaged(disk, name) {
+        replace_in_chunks(disk, &format!("{name}{SET_ASIDE}"), [read_bytes(disk, name)?], &|| {})?;
+        return remove(disk, name);
+    }
+    match disk.rename(&place, &format!("{place}{SET_ASIDE}")) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        renamed => renamed.and_then(|()| disk.sync_dir(directory_of(name))),
+        renamed => {
+            renamed.inspect(|()| hold_place(disk, name)).and_then(|()| disk.sync_dir(directory_of(name)))
+        }
     }
 }
 
@@ -256,14 +262,6 @@ pub fn mend<T: Serialize + DeserializeOwned>(disk: &dyn Disk, kind: Kind<T>, rec
     Ok(())
 }
 
-/// Removes every file, and the one of this name only when the others are gone for good.
-pub fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
-    _ = remove(disk, RECOVERY_NOTE);
-    let files = disk.list(DIRECTORY)?;
-    let others = files.iter().map(|file| file.trim_end_matches(SPARE)).filter(|name| *name != last);
-    others.chain([last]).try_for_each(|name| remove(disk, name))
-}
-
 fn contents<T: Serialize>(kind: Kind<T>, records: impl IntoIterator<Item: Borrow<T>>) -> Vec<u8> {
     let mut bytes = header(kind);
     records.into_iter().for_each(|record| push_record(&mut bytes, record.borrow()));
@@ -378,6 +376,23 @@ mod tests {
         }
         file.set_len(written.len - 1)?;
         assert!(written.is_lost(&disk, "log"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_that_is_set_aside_counts_as_none_though_it_was_a_spare() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (disk, log) = (LocalDisk::new(dir.path()), kind::<u8>("log"));
+        for has_spare in [false, true] {
+            replace(&disk, log, [1u8])?;
+            if has_spare {
+                disk.create("catalog/log.spare")?;
+            }
+            replace(&disk, log, [2u8])?;
+            set_aside(&disk, log.name)?;
+            assert!(open(&disk, log.name)?.is_none() && dir.path().join("catalog/log").exists());
+            assert_eq!(parse(&read_bytes(&disk, "log.set-aside")?, log)?.records, [2]);
+        }
         Ok(())
     }
 

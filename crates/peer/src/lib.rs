@@ -218,6 +218,11 @@ impl Peer {
         self.0.catalog.hand_over().await;
     }
 
+    /// Resolves once it has its first view of the catalog.
+    pub async fn found_its_cluster(&self) {
+        self.0.catalog.heard_of(layout::Snapshot(1)).await;
+    }
+
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.
     pub async fn forked(&self) {
         self.0.catalog.forked().await;

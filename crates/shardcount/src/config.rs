@@ -140,6 +140,15 @@ impl PeerFile {
         own_path.with_file_name(format!("found-was-run-{}", self.peer.cluster))
     }
 
+    /// The first seed leaves this beside its file once the cluster exists. It voids any permit, as that on an image of its disk.
+    pub fn note_of_cluster(&self, own_path: &Path) -> PathBuf {
+        own_path.with_file_name(format!("cluster-exists-{}", self.peer.cluster))
+    }
+
+    pub fn permit(&self) -> PathBuf {
+        self.dir.join(peer::Founding::permit(self.peer.cluster))
+    }
+
     pub fn is_first_seed(&self) -> bool {
         self.peer.seeds.first().is_some_and(|&(first, _)| first == self.peer.id)
     }

@@ -80,7 +80,12 @@ fn live(args: Args) -> anyhow::Result<()> {
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
 
     let mut file = PeerFile::read(&args.config)?;
-    if file.is_first_seed() {
+    let formed = file.note_of_cluster(&args.config);
+    if file.is_first_seed() && formed.exists() {
+        for void in [file.permit_in_waiting(), file.permit()] {
+            _ = std::fs::remove_file(void);
+        }
+    } else if file.is_first_seed() {
         file.peer.founding = Founding::WithPermit(file.peer.cluster);
         // It is of use only once it is gone from there, or it would outlive the peer's disk.
         if std::fs::remove_file(file.permit_in_waiting()).is_ok()
@@ -101,12 +106,12 @@ fn live(args: Args) -> anyhow::Result<()> {
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
         // So often it looks for new bytes, and lets `front` answer pings.
         runtime.event_interval(16);
-        runtime.build()?.block_on(host::vital(serve(file, drag)))
+        runtime.build()?.block_on(host::vital(serve(file, formed, drag)))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
+async fn serve(file: PeerFile, formed: PathBuf, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
     let door = file.door()?;
@@ -129,6 +134,7 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
+    let is_first_seed = file.is_first_seed();
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     // Caught before the ports open, so that no record is taken and then lost to the signal.
     let (signals, listens, ports) = (StopSignals::catch()?, !file.listeners.is_empty(), Ports::default());
@@ -136,6 +142,9 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     tokio::spawn(stop_in_order(signals, peer.clone(), listens.then_some(listeners), ports.clone()));
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::spawn(start_afresh_if_forked(peer.clone()));
+    if is_first_seed && !formed.exists() {
+        tokio::spawn(note_once_formed(peer.clone(), formed));
+    }
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
     }
@@ -183,6 +192,14 @@ async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
         "another process is using {}; stop it first, or give this peer another `dir`",
         dir.display()
     )
+}
+
+async fn note_once_formed(peer: Peer, note: PathBuf) {
+    peer.found_its_cluster().await;
+    let write = move || File::create(note)?.sync_all();
+    if let Err(error) = peer.host().blocking(write).await {
+        tracing::debug!(%error, "cannot note beside this peer's file that the cluster exists");
+    }
 }
 
 /// In the same process, so that it takes no supervisor.

@@ -20,8 +20,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let file = PeerFile::read(&args.config)?;
     ensure!(!file.dir.join("catalog/roster").exists(), "{} holds a cluster already", file.dir.display());
+    let formed = file.note_of_cluster(&args.config);
+    ensure!(
+        !formed.exists(),
+        "this cluster has formed before, and its peers may be elsewhere; start this peer, and they will call it. \
+         Only if all its disks are gone for good, delete {} and run this again",
+        formed.display()
+    );
     let note = file.note_of_founding(&args.config);
-    let is_unused = file.dir.join(peer::Founding::permit(file.peer.cluster)).exists();
+    let is_unused = file.permit().exists();
     ensure!(
         is_unused || !file.found_was_run && !note.exists(),
         "`found` was run for this cluster before, and its peers may be elsewhere; start this peer, and they will call it. \

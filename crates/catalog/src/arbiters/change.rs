@@ -80,7 +80,8 @@ impl Arbiters {
                 .link
                 .within(timing::ANSWER, self.carry(&store, Quorum::Change, panels.clone(), &[]))
                 .await
-                .ok()??;
+                .ok()?
+                .filter(|agreed| agreed.edition.recovery == panels.edition.recovery)?;
             return self.set_panels(voter, if agreed == panels { Arc::new(changed) } else { agreed }).await;
         }
         let (known, vouch) = (panels.edition, Motion::Vouch { log_end });

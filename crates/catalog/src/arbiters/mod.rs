@@ -6,6 +6,7 @@ mod confirm;
 mod model;
 mod shares;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use std::time::Duration;
 use consensus::{Link, RETRY, Roster};
 use format::{Kind, files, v22};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use layout::log::Process;
@@ -51,6 +53,12 @@ pub(crate) enum Motion {
         panels: Arc<Panels>,
     },
     Claim(Claim),
+}
+
+impl Motion {
+    fn is_of_a_recovery(&self) -> bool {
+        matches!(self, Motion::Claim(_) | Motion::Vouch { log_end: u64::MAX })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -165,13 +173,19 @@ impl Arbiters {
                 granted
             }
         };
-        let stored = self.stored.lock().clone();
+        let stored = self.stored();
         Some(Ruling {
             agrees,
             process: self.link.process,
             stored: stored.as_ref().map(|panels| panels.edition),
             newer: stored.filter(|panels| panels.edition > request.known),
         })
+    }
+
+    /// Those of a recovery do not count once this peer has gone back to a roster from before that.
+    fn stored(&self) -> Option<Arc<Panels>> {
+        let stored = self.stored.lock().clone()?;
+        self.link.roster().is_none_or(|known| stored.edition.recovery <= known.index).then_some(stored)
     }
 
     pub(crate) fn own_stored_address(&self) -> Option<String> {
@@ -188,10 +202,11 @@ impl Arbiters {
             return Ok(false);
         }
         let (disk, stored) = (self.link.host.disk().clone(), self.stored.clone());
+        let is_news = self.stored().is_none_or(|stored| stored.edition < panels.edition);
         // The lock goes with the work, which runs to its end even if the caller hangs up.
         let store = move || {
             let _storing = storing;
-            if stored.lock().as_ref().is_none_or(|stored| stored.edition < panels.edition) {
+            if is_news {
                 files::replace(&*disk, FILE, [&*panels])?;
                 *stored.lock() = Some(panels);
             }
@@ -250,7 +265,7 @@ impl Arbiters {
         let others = Vec::from_iter(wanted.ids());
         let agreed = self
             .link
-            .within(timing::ANSWER_FOR_STATUS, self.carry_until(&vouch, suffice, panels, &others))
+            .within(timing::ANSWER_FOR_STATUS, self.carry_until(&vouch, &suffice, panels, &others))
             .await;
         Some(matches!(agreed, Ok(Some(_))))
     }
@@ -286,45 +301,53 @@ impl Arbiters {
         panels: Arc<Panels>,
         others: &[PeerId],
     ) -> Option<Arc<Panels>> {
-        self.carry_until(motion, |panels, ayes| panels.have_quorum(quorum, ayes), panels, others).await
+        self.carry_until(motion, &|panels, ayes| panels.have_quorum(quorum, ayes), panels, others).await
     }
 
-    async fn carry_until(
-        &self,
-        motion: &Motion,
-        suffice: impl Fn(&Panels, &Ayes) -> bool,
-        mut panels: Arc<Panels>,
-        others: &[PeerId],
-    ) -> Option<Arc<Panels>> {
-        'anew: loop {
-            let mut asked = Vec::from_iter(panels.ids().chain(others.iter().copied()));
-            asked.sort_unstable();
-            asked.dedup();
-            let known = panels.edition;
-            let put = |peer| async move {
-                // Calls would pile up in front of a frozen arbiter, and most motions are carried without it.
-                if !self.link.is_healthy(peer) {
-                    sleep(HEAD_START).await;
-                }
-                (peer, self.put(motion, peer, known).await)
-            };
+    fn carry_until<'a>(
+        &'a self,
+        motion: &'a Motion,
+        suffice: &'a (dyn Fn(&Panels, &Ayes) -> bool + Sync),
+        panels: Arc<Panels>,
+        others: &'a [PeerId],
+    ) -> BoxFuture<'a, Option<Arc<Panels>>> {
+        let (asked, known) =
+            (BTreeSet::from_iter(panels.ids().chain(others.iter().copied())), panels.edition);
+        let put = move |peer| async move {
+            // Calls would pile up in front of a frozen arbiter, and most motions are carried without it.
+            if !self.link.is_healthy(peer) {
+                sleep(HEAD_START).await;
+            }
+            (peer, self.put(motion, peer, known).await)
+        };
+        Box::pin(async move {
             let (mut rulings, mut ayes) =
                 (FuturesUnordered::from_iter(asked.into_iter().map(put)), Ayes::new());
+            let (mut later, mut newest) = (FuturesUnordered::new(), known);
+            // Later panels may be of a history that a restore abandoned, and their arbiters gone. A peer that tells of them
+            // counts as silent among the earlier ones, which go on. Only a recovery must have the latest.
             while !suffice(&panels, &ayes) {
-                match rulings.next().await? {
-                    (_, Some(Ruling { newer: Some(newer), .. })) => {
-                        newer
-                            .arbiters()
-                            .for_each(|arbiter| self.link.net.learn(arbiter.id, &arbiter.address));
-                        panels = newer;
-                        continue 'anew;
-                    }
-                    (peer, Some(Ruling { agrees: true, process, .. })) => drop(ayes.insert(peer, process)),
-                    _ => {}
+                tokio::select! {
+                    biased;
+                    Some(agreed) = later.next() => if let Some(agreed) = agreed { return Some(agreed) },
+                    Some((peer, ruling)) = rulings.next() => match ruling {
+                        Some(Ruling { newer: Some(newer), .. }) if newer.edition > newest => {
+                            newer.arbiters().for_each(|it| self.link.net.learn(it.id, &it.address));
+                            newest = newer.edition;
+                            let anew = self.carry_until(motion, suffice, newer, others);
+                            if motion.is_of_a_recovery() {
+                                return anew.await;
+                            }
+                            later.push(anew);
+                        }
+                        Some(Ruling { agrees: true, newer: None, process, .. }) => drop(ayes.insert(peer, process)),
+                        _ => {}
+                    },
+                    else => return None,
                 }
             }
-            return Some(panels);
-        }
+            Some(panels)
+        })
     }
 }
 

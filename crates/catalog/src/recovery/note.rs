@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Recovery;
 
-const FILE: Kind<Note> = Kind::first(files::RECOVERY_NOTE, 23);
+const FILE: Kind<Note> = Kind::first("recovery/note", 23);
 /// Catalog 22 had the floors here. They serve a recovery that is run before the upgraded peers have had a view.
 const OLD_FILE: Kind<v22::Periods> = Kind::first("periods", v22::VERSION);
 /// The names of the look-up tables in use or in the trash, as of the note or later.

@@ -2,7 +2,10 @@
 //!
 //! The first leader came in without a leader. It changes nothing but peers' addresses, and lets no voter in, until it has committed
 //! the leap. So any later leader either has that entry, or came in the same way. A needless leap does no harm.
+//!
+//! Version 2 cannot leap, so the leaps that it missed are made up for in the same way once an upgrade is final.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use layout::Snapshot;
@@ -11,16 +14,17 @@ use records::{Command, Proposal};
 use super::Steward;
 use crate::machine::Voter;
 
-/// The end of the log that `voter` began with, if a leap must still follow that.
-pub(super) fn due_after(voter: &Voter) -> Option<Snapshot> {
-    let end = voter.began_without_leader().filter(|&end| end > Snapshot(0))?;
-    voter.replica.read(|state| state.may_leap_after(end)).then_some(end)
-}
-
 impl Steward {
+    /// The place in the log that a leap must still follow, if one is due.
+    pub(super) fn leap_due_after(&self, voter: &Voter) -> Option<Snapshot> {
+        let after_a_blackout = voter.began_without_leader().filter(|&end| end > Snapshot(0));
+        let end = after_a_blackout.or(self.could_not_leap.load(Relaxed).then_some(Snapshot(0)))?;
+        voter.replica.read(|state| state.may_leap_after(end)).then_some(end)
+    }
+
     /// Whether no leap is due any longer.
     pub(super) async fn leap(&self, voter: &Voter) -> bool {
-        let Some(after) = due_after(voter) else { return true };
+        let Some(after) = self.leap_due_after(voter) else { return true };
         let host = &self.link.host;
         let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         let leap = Command::Leap { after, since_1970, chance: host.random() };

@@ -8,6 +8,7 @@ mod leap;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use consensus::{Link, Owner};
 
@@ -23,10 +24,14 @@ pub(crate) struct Steward {
     pub routes: Arc<Routes>,
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
+    /// Whether this peer has taken a seat before version 3 was final.
+    pub could_not_leap: AtomicBool,
 }
 
 impl Owner<Replicated> for Steward {
     fn seated(self: Arc<Self>, voter: &Arc<Voter>) {
+        self.could_not_leap
+            .fetch_or(voter.replica.read(|state| state.common.gate.floor < format::V3), Relaxed);
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
         voter.spawn(self.clone().tend(voter.clone()));
         self.arbiters.seated(voter);

@@ -12,11 +12,12 @@ use layout::log::{ClusterId, Process};
 use net::{Health, Net, PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::roster::Unchecked;
+pub(crate) use self::roster::is_later_commit;
 pub use self::roster::{GAP, Roster};
-use self::roster::{Unchecked, forget_if_outlived};
-pub(crate) use self::roster::{is_later_in_one_catalog, note_outlived};
 
 /// One process's end of the calls. It knows who the voters are, and nothing of what they keep.
 pub struct Link {
@@ -29,6 +30,7 @@ pub struct Link {
     /// The index of the roster that this process last saved. Locked while it saves one.
     saved_roster: Arc<tokio::sync::Mutex<Option<u64>>>,
     pub(crate) unchecked: Unchecked,
+    shunned: parking_lot::Mutex<Option<(Arc<Roster>, Instant)>>,
     /// The last peer that showed a newer roster than ours.
     pub(crate) informant: watch::Sender<Option<PeerId>>,
 }
@@ -52,13 +54,12 @@ impl<R: Request> Request for Envelope<R> {
 }
 
 impl Link {
-    /// Reads the saved roster. Call it before any other of the catalog's files is read, since they may have to be deleted.
+    /// Reads the saved roster.
     pub async fn open(host: Host, net: Net) -> io::Result<Arc<Link>> {
         let (disk, process) = (host.disk().clone(), Process(host.random()));
-        let load = move || forget_if_outlived(&*disk).and_then(|()| Roster::load(&*disk));
-        let saved = host.blocking(load).await?;
-        let (stop, roster, saved_roster, unchecked, informant) = Default::default();
-        let link = Link { host, net, process, stop, roster, saved_roster, unchecked, informant };
+        let saved = host.blocking(move || Roster::load(&*disk)).await?;
+        let (stop, roster, saved_roster, unchecked, shunned, informant) = Default::default();
+        let link = Link { host, net, process, stop, roster, saved_roster, unchecked, shunned, informant };
         saved.into_iter().for_each(|roster| link.hear(Arc::new(roster)));
         Ok(Arc::new(link))
     }

@@ -1,11 +1,12 @@
 //! Who the voters are, as every peer knows it and keeps it on disk.
 //!
 //! A roster is a committed membership, so the one with the higher index is always the newer. It rides on
-//! every call that a [`Link`] makes.
+//! every call that a [`Link`] makes. A peer goes back to an older one only if the cluster has lost the newer (see `seat::outlived`).
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::{Kind, files, v22};
 use host::Disk;
@@ -13,14 +14,15 @@ use layout::log::ClusterId;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Link;
 use crate::VOTERS;
 
 /// Every peer writes this file as it starts, so its version keeps earlier programs out of a directory that was upgraded.
 const FILE: Kind<Roster> = Kind { name: "roster", version: 23, upgrade: v22::carried::<v22::Roster, _> };
-/// While it is there, the catalog's other files are to be deleted.
-const OUTLIVED: Kind<u64> = Kind::first("outlived", 22);
+/// Time for all peers to give up a lost roster. It ends, so that a wrong verdict only makes news late.
+const SHUNNED_FOR: Duration = Duration::from_secs(60);
 /// How far a recovery leaps ahead. More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 pub const GAP: u64 = 1 << 30;
 
@@ -37,6 +39,10 @@ pub struct Roster {
 }
 
 impl Roster {
+    pub(crate) fn is_same(&self, other: &Roster) -> bool {
+        (self.index, &self.voters, &self.members) == (other.index, &other.voters, &other.members)
+    }
+
     pub(super) fn load(disk: &dyn Disk) -> io::Result<Option<Roster>> {
         Ok(files::read(disk, FILE)?.pop())
     }
@@ -46,28 +52,13 @@ impl Roster {
 pub(crate) struct Unchecked {
     /// The index of the roster that the disk had, until it may be told.
     pub roster: watch::Sender<Option<u64>>,
-    /// A peer that has called with an older one.
+    /// The last peer that called with an older roster than this peer's.
     pub caller: watch::Sender<Option<PeerId>>,
 }
 
-/// A recovery's roster begins a new span of indexes.
-pub(crate) fn is_later_in_one_catalog(index: u64, than: u64) -> bool {
-    index > than && index / GAP == than / GAP
-}
-
-/// Has the catalog's files deleted at the next start.
-pub(crate) fn note_outlived(disk: &dyn Disk, roster: u64) -> io::Result<()> {
-    files::replace(disk, OUTLIVED, [roster]).map(drop)
-}
-
-/// Comes before any of the catalog's files is read.
-pub(super) fn forget_if_outlived(disk: &dyn Disk) -> io::Result<()> {
-    if !files::read(disk, OUTLIVED)?.is_empty()
-        && let Err(error) = files::remove_all(disk, OUTLIVED.name)
-    {
-        tracing::warn!(%error, "cannot delete the files of the catalog that was lost");
-    }
-    Ok(())
+/// A recovery's first roster begins a new span of indexes. It is a claim, which no log need have yet.
+pub(crate) fn is_later_commit(index: u64, than: u64) -> bool {
+    index > than && !index.is_multiple_of(GAP)
 }
 
 impl Link {
@@ -100,7 +91,8 @@ impl Link {
         self.roster.send_if_modified(|known| {
             if known.as_ref().is_some_and(|known| {
                 known.cluster != roster.cluster || known.index >= roster.index || !may_replace(known)
-            }) {
+            }) || self.shunned().is_some_and(|lost| lost.is_same(&roster))
+            {
                 return false;
             }
             roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));
@@ -115,13 +107,30 @@ impl Link {
         });
     }
 
+    /// Takes `living` in place of `lost`, if that is still the known roster, and says whether it was.
+    pub(crate) fn go_back(&self, lost: &Arc<Roster>, living: Arc<Roster>) -> bool {
+        self.roster.send_if_modified(|known| {
+            if known.as_ref() != Some(lost) {
+                return false;
+            }
+            living.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));
+            *self.shunned.lock() = Some((lost.clone(), Instant::now()));
+            *known = Some(living);
+            true
+        })
+    }
+
+    /// The roster that this peer has lately gone back from.
+    pub(crate) fn shunned(&self) -> Option<Arc<Roster>> {
+        self.shunned.lock().clone().filter(|(_, since)| since.elapsed() < SHUNNED_FOR).map(|(lost, _)| lost)
+    }
+
     /// Returns once a caller whose roster has this index may be told of this peer's (see `seat::outlived`).
     pub(crate) async fn hold_back_news(&self, from: PeerId, theirs: u64) {
         let Unchecked { roster, caller } = &self.unchecked;
-        let saved = (*roster.borrow()).filter(|&saved| is_later_in_one_catalog(saved, theirs));
-        if saved.is_some() && saved == self.roster().map(|known| known.index) {
+        if let Some(known) = self.roster().filter(|known| is_later_commit(known.index, theirs)) {
             caller.send_replace(Some(from));
-            let _ = roster.subscribe().wait_for(Option::is_none).await;
+            let _ = roster.subscribe().wait_for(|&saved| saved != Some(known.index)).await;
         }
     }
 
@@ -166,9 +175,9 @@ mod tests {
     }
 
     #[test]
-    fn news_of_a_recovery_is_never_held_back() {
-        assert!(is_later_in_one_catalog(9, 0) && is_later_in_one_catalog(GAP + 9, GAP));
-        assert!(!is_later_in_one_catalog(9, 9) && !is_later_in_one_catalog(0, 9));
-        assert!(!is_later_in_one_catalog(GAP, GAP - 1) && !is_later_in_one_catalog(2 * GAP + 9, 9));
+    fn the_claim_of_a_recovery_is_never_held_back() {
+        assert!(is_later_commit(9, 0) && is_later_commit(GAP + 9, GAP) && is_later_commit(2 * GAP + 9, 9));
+        assert!(!is_later_commit(9, 9) && !is_later_commit(0, 9));
+        assert!(!is_later_commit(GAP, GAP - 1) && !is_later_commit(2 * GAP, 9));
     }
 }

@@ -106,19 +106,24 @@ impl<S: StateMachine> Checkpoint<S> {
     }
 
     pub fn roster(&self) -> Arc<Roster> {
+        self.roster_of(&self.membership)
+    }
+
+    fn roster_of(&self, membership: &Membership) -> Arc<Roster> {
+        let members = membership.membership().nodes().map(|(&id, node)| (PeerId(id), node.addr.clone()));
         Arc::new(Roster {
             cluster: self.state.cluster(),
-            index: self.membership.log_id().map_or(0, |id| id.index),
-            voters: self.membership.voter_ids().map(PeerId).collect(),
-            members: self
-                .membership
-                .membership()
-                .nodes()
-                .map(|(&id, node)| (PeerId(id), node.addr.clone()))
-                .collect(),
+            index: membership.log_id().map_or(0, |id| id.index),
+            voters: membership.voter_ids().map(PeerId).collect(),
+            members: members.collect(),
             former: BTreeMap::new(),
         })
     }
+}
+
+fn membership_in(entry: &Entry) -> Option<Membership> {
+    let EntryPayload::Membership(members) = &entry.payload else { return None };
+    Some(Membership::new(Some(entry.log_id), members.clone()))
 }
 
 #[derive(Clone, Debug)]
@@ -202,6 +207,20 @@ impl<S: StateMachine> Image<S> {
         entry.index > self.last().index && log_id(entry) < self.last()
             || self.checkpoint.contradicts(entry)
             || self.ids().any(|id| id.index == entry.index && id != entry)
+    }
+
+    pub(crate) fn committed_roster(&self) -> Arc<Roster> {
+        let latest = self.committed_entries(&[]).iter().rev().find_map(membership_in);
+        self.checkpoint.roster_of(latest.as_ref().unwrap_or(&self.checkpoint.membership))
+    }
+
+    /// Whether its entry at `index` does, committed or not.
+    pub(crate) fn changes_members_at(&self, index: u64) -> bool {
+        self.entries.iter().any(|entry| entry.log_id.index == index && membership_in(entry).is_some())
+    }
+
+    pub(crate) fn end(&self) -> EntryId {
+        self.ids().last().unwrap_or(self.checkpoint.id())
     }
 
     /// Those of its entries.

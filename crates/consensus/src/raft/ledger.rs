@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ids::log_id;
 use super::{LogId, Types, Vote, Voter};
-use crate::StateMachine;
+use crate::{GAP, StateMachine};
 
 /// How far a peer's log goes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +39,15 @@ impl Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
         Ledger { vote, last, committed, reached, mark: None, voters: voters.collect(), damaged: false }
+    }
+
+    /// Whether it is from before a recovery that `other` has had. Each of the other's voters once had that too.
+    pub(crate) fn predates(&self, other: &Ledger) -> bool {
+        self.last.index / GAP < other.last.index / GAP
+    }
+
+    pub(crate) fn names(&self, voter: PeerId) -> bool {
+        self.voters.iter().any(|voters| voters.contains(&voter))
     }
 }
 

@@ -154,9 +154,9 @@ impl<S: StateMachine> Seat<S> {
         self.alarm.raise(Snapshot(index));
     }
 
-    /// Has the voters check a follower's history, which ends in `last`.
-    pub async fn report_history(&self, last: EntryId, term_ends: TermEnds) {
-        self.ask_if_lost(&CheckCommit { committed: log_id(last), last, term_ends }).await;
+    /// Has the voters check a follower's history, which ends in `last`. Says whether it is lost, if they can tell.
+    pub async fn report_history(&self, last: EntryId, term_ends: TermEnds) -> Option<bool> {
+        self.ask_if_lost(&CheckCommit { committed: log_id(last), last, term_ends }).await
     }
 
     /// The highest lost snapshot that this peer or a voter knows of.

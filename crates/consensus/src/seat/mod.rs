@@ -2,6 +2,7 @@
 //!
 //! A peer that has left keeps its files: after a blackout they help to show that somebody's disk is old.
 
+mod abandoned;
 pub(crate) mod alarm;
 mod fence;
 mod fetch;
@@ -25,7 +26,6 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
 
 use self::fetch::Copies;
 use self::rejoin::{Permit, Waiting};
@@ -59,8 +59,8 @@ pub struct SeatConfig {
     pub domain: String,
     /// A silent voter is waited for at least this long.
     pub voter_grace: Duration,
-    /// Cancelled when the process must be started anew (see `outlived`).
-    pub start_afresh: CancellationToken,
+    /// Is told the index of an earlier roster, just before this peer goes back to that (see `outlived`).
+    pub going_back: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 /// Every peer has one, whether or not it votes now.
@@ -102,10 +102,11 @@ impl<S: StateMachine> Seat<S> {
             self.link.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
-        self.doubt_saved_roster();
+        self.doubt_rosters();
         serve::all(self, &owner);
         self.link.spawn(self.clone().keep_seat(owner.clone(), orders.0));
         self.link.spawn(watch_files::run(self.clone(), owner));
+        self.link.spawn(self.clone().watch_for_abandoned());
         self.link.spawn(self.clone().ask_informants());
         self.link.spawn(self.link.clone().keep_roster());
         Ok(())

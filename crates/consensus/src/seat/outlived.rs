@@ -1,12 +1,14 @@
-//! A peer that starts with a roster from a history that the cluster has lost, as when all others were put back to copies.
+//! A roster from a history that the cluster has lost, as when all peers but one were put back to copies. It would stop the voters.
 //!
-//! Its roster would spread, and stop the voters for good. So before it first tells a peer of the roster that it found on its disk,
-//! it asks that peer's leader to commit an entry. A roster is a committed entry, and a new commit comes after all earlier ones. So a
-//! leader that has then still not applied it proves that over 4 disks went back, and that the voters and arbiters have already
-//! gone on without it. The peer raises the alarm, and starts afresh without the catalog's files.
+//! A roster is a committed entry. So a log that surely has all commits, and lacks a roster that was known before, proves that over
+//! 4 disks went back. A peer then raises the alarm, and goes back to the roster of that log. It can learn so in three ways.
 //!
-//! No peer refuses a roster or takes an older one. Without that proof the news is only late, as any message may be. Left out: a
-//! roster from a later `recover`, which the old voters must always hear of, and voters that have no leader, who look just like former ones.
+//! - Before it first tells of the roster that it found on its disk, it asks the caller's leader to commit an entry. As a rule a lost
+//!   roster therefore never spreads. Without a leader the news is only late, as any message may be.
+//! - If it has spread, the voter with the best log finds the proof by a survey (see `abandoned`).
+//! - A peer that keeps calling with an older roster is asked whether it has gone back.
+//!
+//! Left out: the claim of a `recover`, which overrules voters that can commit.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,18 +16,18 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use net::{PeerId, Request};
+use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Owner, Seat};
-use crate::link::{is_later_in_one_catalog, note_outlived};
-use crate::{Heard, RETRY, StateMachine, VOTERS, quorum};
+use crate::link::is_later_commit;
+use crate::{RETRY, Roster, StateMachine};
 
 /// Time for an election, and less than voters wait for one that is silent.
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
-/// The same, once a quorum is seen to have another history. They must give up waiting for this peer before they elect.
-const LIMIT_AFTER_A_FORK: Duration = Duration::from_secs(40);
+/// News of a change of voters has reached a caller by then.
+const NEWS_SPREADS: Duration = Duration::from_millis(500);
 
 /// Asks a voter whether its catalog has gone on without the roster at this index.
 #[derive(Serialize, Deserialize)]
@@ -37,61 +39,72 @@ impl Request for HasOutlived {
     const NAME: &'static str = "catalog.has_outlived";
 }
 
+/// Answered only by a peer that has lately gone back from this roster.
+#[derive(Serialize, Deserialize)]
+pub(super) struct WentBack(pub Arc<Roster>);
+
+impl Request for WentBack {
+    type Reply = Arc<Roster>;
+    const NAME: &'static str = "catalog.went_back";
+}
+
 impl<S: StateMachine> Seat<S> {
     /// Comes after the disk has been read, and before any call is answered.
-    pub(super) fn doubt_saved_roster(self: &Arc<Self>) {
+    pub(super) fn doubt_rosters(self: &Arc<Self>) {
         if let Some(roster) = self.link.roster() {
             self.link.unchecked.roster.send_replace(Some(roster.index));
-            self.link.spawn(self.clone().check_saved_roster(roster.index));
+            self.link.spawn(self.clone().check_saved_roster(roster));
         }
+        self.link.spawn(self.clone().follow_callers_back());
     }
 
-    async fn check_saved_roster(self: Arc<Self>, index: u64) {
+    async fn check_saved_roster(self: Arc<Self>, saved: Arc<Roster>) {
         let mut callers = self.link.unchecked.caller.subscribe();
         let caller = callers.wait_for(Option::is_some).await.ok().and_then(|caller| *caller);
-        let is_outlived = async {
-            let first = timeout(CHECK_LIMIT, self.is_outlived(index, caller));
-            let (first, has_forked) =
-                tokio::join!(biased; first, timeout(CHECK_LIMIT, self.has_forked(caller)));
-            let again = async {
-                while !self.is_outlived(index, caller).await {
-                    sleep(4 * RETRY).await;
-                }
-            };
-            first == Ok(true) || has_forked == Ok(true) && timeout(LIMIT_AFTER_A_FORK, again).await.is_ok()
+        let living = async {
+            self.link.roster().filter(|known| *known == saved)?;
+            let leader = self.leader_that_outlived(saved.index, caller).await?;
+            self.survey([leader]).await.remove(&leader)?.roster
         };
-        if !is_outlived.await {
-            self.link.unchecked.roster.send_replace(None);
-            return;
+        if let Ok(Some(living)) = timeout(CHECK_LIMIT, living).await {
+            self.go_back(&saved, living).await;
         }
-        self.raise_alarm_at(index);
-        let disk = self.link.host.disk().clone();
-        match self.link.host.blocking(move || note_outlived(&*disk, index)).await {
-            Ok(()) => self.config.start_afresh.cancel(),
-            Err(error) => tracing::error!(%error, "this peer stays out until its directory is emptied"),
+        self.link.unchecked.roster.send_replace(None);
+    }
+
+    async fn follow_callers_back(self: Arc<Self>) {
+        let (mut callers, mut told) = (self.link.unchecked.caller.subscribe(), None);
+        while callers.changed().await.is_ok() {
+            let (caller, known) = (*callers.borrow(), self.link.roster());
+            if std::mem::replace(&mut told, known.clone()) == known
+                && self.link.net.gate().active >= format::V3
+                && let Some((caller, known)) = caller.zip(known)
+                && let Ok(Some(living)) =
+                    self.link.within(timing::ANSWER, self.link.call(caller, WentBack(known.clone()))).await
+            {
+                self.go_back(&known, living).await;
+            }
+            sleep(NEWS_SPREADS).await;
+            callers.mark_unchanged();
         }
     }
 
-    /// If this peer's log contradicts the caller's, it waits until it contradicts a quorum's.
-    async fn has_forked(&self, caller: Option<PeerId>) -> bool {
-        let Ok(Some(own)) = self.own_image().await else { return false };
-        let against = |heard: Heard| {
-            heard.values().flat_map(|it| &it.ledger).filter(|it| own.contradicts(it.reached)).count()
-        };
-        let heard = self.survey(caller).await;
-        let voters =
-            Vec::from_iter(heard.values().flat_map(|it| &it.roster).flat_map(|it| it.voters.clone()));
-        if against(heard) == 0 {
-            return false;
+    pub(super) async fn go_back(&self, lost: &Arc<Roster>, living: Arc<Roster>) {
+        // While this peer has the lost roster, it takes no seat in the living catalog.
+        if let Ok(Some(own)) = self.own_image().await
+            && own.committed_roster().is_same(lost)
+        {
+            self.give_up_log(&own).await;
         }
-        while against(self.survey(voters.clone()).await) < quorum(VOTERS) {
-            sleep(4 * RETRY).await;
+        (self.config.going_back)(living.index);
+        if self.link.go_back(lost, living) {
+            tracing::warn!(lost.index, "going back from a list of voters that the catalog has lost");
+            self.raise_alarm_at(lost.index);
         }
-        true
     }
 
     /// Asks for as long as any voter runs Raft with an older roster.
-    async fn is_outlived(&self, index: u64, caller: Option<PeerId>) -> bool {
+    async fn leader_that_outlived(&self, index: u64, caller: Option<PeerId>) -> Option<PeerId> {
         let mut voters = BTreeSet::from_iter(self.link.voters_by_health());
         for roster in self.survey(caller).await.into_values().filter_map(|standing| standing.roster) {
             roster.members.iter().for_each(|(&peer, address)| self.link.net.suggest(peer, address.clone()));
@@ -101,7 +114,7 @@ impl<S: StateMachine> Seat<S> {
         let ask = |&voter| async move {
             tokio::select! {
                 biased;
-                reply = self.link.call(voter, HasOutlived(index)) => reply,
+                reply = self.link.call(voter, HasOutlived(index)) => Some((voter, reply?)),
                 () = self.link.stays_stalled(voter) => None,
             }
         };
@@ -109,13 +122,13 @@ impl<S: StateMachine> Seat<S> {
             let (mut replies, mut any_runs) = (FuturesUnordered::from_iter(voters.iter().map(ask)), false);
             while let Some(reply) = replies.next().await {
                 match reply {
-                    Some(Some(outlived)) => return outlived,
-                    Some(None) => any_runs = true,
+                    Some((leader, Some(outlived))) => return outlived.then_some(leader),
+                    Some((_, None)) => any_runs = true,
                     None => {}
                 }
             }
             if !any_runs {
-                return false;
+                return None;
             }
             sleep(4 * RETRY).await;
         }
@@ -127,7 +140,7 @@ impl<S: StateMachine> Seat<S> {
         from: PeerId,
         index: u64,
     ) -> Option<Option<bool>> {
-        let lacks_it = || self.link.roster().is_some_and(|own| is_later_in_one_catalog(index, own.index));
+        let lacks_it = || self.link.roster().is_some_and(|own| is_later_commit(index, own.index));
         if !lacks_it() {
             return self.voter()?.leads().then_some(Some(false));
         }

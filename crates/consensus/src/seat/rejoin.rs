@@ -30,7 +30,7 @@ use crate::raft::votes::abstention;
 use crate::{Checkpoint, Image, Ledger, LogId, StateMachine};
 
 /// The least wait for silent voters. Each that comes in time makes room for one more old disk.
-const LEAST_WAIT: Duration = Duration::from_secs(10);
+pub(super) const LEAST_WAIT: Duration = Duration::from_secs(10);
 
 /// The most that one survey adds to that wait. If it took longer, this peer may have been frozen, and heard nobody.
 const MOST_PER_SURVEY: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ impl Waiting {
     }
 
     /// Takes in a survey, and returns the shortest wait among those who were silent in it.
-    fn note(&mut self, silent: &BTreeSet<PeerId>, now: Instant) -> Duration {
+    pub(super) fn note(&mut self, silent: &BTreeSet<PeerId>, now: Instant) -> Duration {
         let span = self.surveyed.replace(now).map_or(Duration::ZERO, |last| MOST_PER_SURVEY.min(now - last));
         let waited = |peer| self.silent_for.get(peer).map_or(Duration::ZERO, |&before| before + span);
         self.silent_for = silent.iter().map(|peer| (*peer, waited(peer))).collect();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::alarm::CheckCommit;
-use super::outlived::HasOutlived;
+use super::outlived::{HasOutlived, WentBack};
 use super::rejoin::Barrier;
 use super::survey::{Seated, Survey, SurveyWith};
 use super::{Owner, Seat};
@@ -26,6 +26,9 @@ pub(super) fn all<S: StateMachine>(seat: &Arc<Seat<S>>, owner: &Arc<impl Owner<S
     });
     link.serve(&both, |(seat, owner), from, HasOutlived(index)| async move {
         seat.answer_has_outlived(&*owner, from, index).await
+    });
+    link.serve(link, |link, _, WentBack(lost)| async move {
+        link.shunned().filter(|it| it.is_same(&lost)).and(link.roster())
     });
 }
 
@@ -65,6 +68,13 @@ fn raft<S: StateMachine>(seat: &Arc<Seat<S>>) {
         let voter = seat.voter()?;
         let image = seat.fetch_image(leader).await.filter(|image| image.vote == vote)?;
         seat.check_commit(&voter.image(), voter.log.committed());
+        // This leader may have been paused throughout a restore. Unless it can commit without this voter, it overwrites nothing.
+        let own = voter.ledger();
+        if image.contradicts(own.reached) || own.predates(&image.ledger()) {
+            tracing::warn!("the leader's log does not continue this voter's; leaving Raft to copy it");
+            voter.stop.cancel();
+            return None;
+        }
         voter.raft.install_full_snapshot(vote, for_raft(image.checkpoint)).await.ok()
     });
 }

@@ -97,7 +97,7 @@ impl Ledger {
 /// [`best`], if it holds every entry committed so far. Silent voters may commit more unless they are fenced off.
 ///
 /// A committed entry was on 9 of 13 disks, so on five of any nine that answer. While at most 4 disks are bad, one of
-/// the five is heard with the entry. Old disks cannot be seen, but five empty or damaged ones show that more are bad. If the
+/// the five is heard with the entry. Old disks cannot be seen as a rule, but five empty or damaged ones show that more are bad. If the
 /// voters have changed since the best log, that change was itself such an entry.
 pub fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
@@ -109,7 +109,7 @@ pub fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
         let empty = voters
             .iter()
             .filter_map(|voter| heard.get(voter))
-            .filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged))
+            .filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged || log.predates(ledger)))
             .count();
         // At the founding only the founder has a log, and nothing has been committed.
         let founding = ledger.last.index == 0 && silent == 0;

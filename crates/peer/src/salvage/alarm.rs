@@ -42,6 +42,8 @@ impl Alarm {
         let disk = host.disk().clone();
         let read = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
         let saved = host.blocking(read).await?.records.pop().unwrap_or_default();
+        let disk = host.disk().clone();
+        let unchecked = host.blocking(move || super::memory::load(&*disk)).await?.into();
         let pieces = store.unspent_pieces().await;
         let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
         Ok(move |catalog: &Catalog| {
@@ -49,7 +51,7 @@ impl Alarm {
             let known = BTreeSet::from_iter(saved.awaited.iter().copied().chain(catalog.voters()));
             let was_empty = !had_rows && known.is_empty();
             let voters = if known.is_empty() { OnceLock::new() } else { known.into() };
-            (Alarm(saved.into()), Doubt { was_empty, pieces, voters, sure_at: Default::default() })
+            (Alarm(saved.into()), Doubt { was_empty, pieces, voters, unchecked, sure_at: Default::default() })
         })
     }
 }
@@ -57,7 +59,8 @@ impl Alarm {
 impl Peer {
     pub(super) fn has_reported_losses(&self) -> bool {
         let (alarm, saved) = (self.0.catalog.alarm(), self.0.alarm.0.lock());
-        !alarm.is_checking() && alarm.lost() <= saved.reported.and(saved.lost)
+        let has_checked = !alarm.is_checking() && self.0.doubt.unchecked.lock().is_none();
+        has_checked && alarm.lost() <= saved.reported.and(saved.lost)
     }
 
     pub(super) async fn keep_alarm(self) {

@@ -15,8 +15,10 @@ use std::time::Duration;
 use catalog::{CellId, Command, View};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use layout::log::EntryId;
 use layout::{AppendId, PARITY, Snapshot, StripeId};
-use net::{PeerId, Request, timing};
+use net::{NetError, PeerId, Request, timing};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,6 +46,8 @@ pub(crate) struct Doubt {
     /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
     /// If its disk named none, they are the first that it hears of.
     pub(super) voters: OnceLock<BTreeSet<PeerId>>,
+    /// The entry that this peer [remembers](super::memory), until it is known whether the catalog has that.
+    pub(super) unchecked: Mutex<Option<EntryId>>,
     /// A view of this snapshot has the salvage, if there is to be one.
     pub(super) sure_at: OnceLock<Snapshot>,
 }
@@ -71,8 +75,40 @@ impl Request for IsSure {
     const NAME: &'static str = "peer.is_sure";
 }
 
+#[derive(Serialize, Deserialize)]
+struct CountDoubtful;
+
+impl Request for CountDoubtful {
+    type Reply = usize;
+    const NAME: &'static str = "peer.count_doubtful";
+}
+
 impl Peer {
+    /// How many files and loose pieces a peer keeps because it is not sure. The pieces count as one. `None` if it does not answer.
+    pub(crate) async fn doubtful_at(&self, peer: PeerId) -> Option<usize> {
+        let net = &self.0.net;
+        if net.gate().floor < format::V3 {
+            return Some(0);
+        }
+        net.within(timing::ANSWER, net.call(peer, CountDoubtful)).await?.ok()
+    }
+
+    async fn count_doubtful(self) -> usize {
+        if self.try_to_be_sure().await == Word::Sure {
+            return 0;
+        }
+        let (view, store, doubt) = (self.0.catalog.view(), &self.0.store, &self.0.doubt);
+        let is_kept = |&id: &StripeId| match view.stripe(id) {
+            Some(stripe) => view.may_have_a_forgotten_tail(&stripe) && store.appends_of(id) > stripe.appends,
+            None => doubt.spares_stripe(&view, id),
+        };
+        store.stripes().into_iter().filter(is_kept).count()
+            + usize::from(!doubt.pieces.is_empty() && store.has_loose_pieces())
+    }
+
     pub(super) fn serve_doubts(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |_, CountDoubtful| peer.clone().count_doubtful());
         let peer = self.clone();
         self.0.net.serve(move |_, IsSure| {
             std::future::ready(peer.has_reported_losses().then(|| peer.0.doubt.sure_at.get().is_some()))
@@ -117,6 +153,9 @@ impl Peer {
     }
 
     async fn ask_voters(&self, view: &View) -> Word {
+        if !self.has_reported_losses() {
+            return Word::Soon;
+        }
         let mut otherwise = Word::Soon;
         let (net, mut awaited, mut sure) = (&self.0.net, self.voters_of_before().clone(), 0);
         awaited.extend(self.0.catalog.voters());
@@ -129,7 +168,7 @@ impl Peer {
             if let Some(Ok(Some(is_sure))) = reply {
                 awaited.remove(&voter);
                 sure += usize::from(is_sure && self.voters_of_before().contains(&voter));
-            } else if !matches!(reply, Some(Ok(None))) {
+            } else if !matches!(reply, Some(Ok(None) | Err(NetError::NotServed(_)))) {
                 otherwise = Word::Missing;
             }
         }

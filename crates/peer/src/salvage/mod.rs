@@ -4,7 +4,7 @@
 //! - `survey` adds up what a cell's peers have.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
-//! - `doubt` and `alarm` have the same done for commits that the voters forgot.
+//! - `doubt`, `memory` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -12,6 +12,7 @@
 mod alarm;
 mod claims;
 mod doubt;
+mod memory;
 mod notes;
 mod plan;
 mod survey;
@@ -104,6 +105,7 @@ impl Peer {
         self.serve_doubts();
         tokio::spawn(self.clone().end_doubt());
         tokio::spawn(vital(self.clone().keep_alarm()));
+        tokio::spawn(vital(self.clone().remember_entries()));
         tokio::spawn(vital(self.clone().keep_definitions()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));

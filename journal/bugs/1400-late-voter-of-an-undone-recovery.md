@@ -1,0 +1,15 @@
+# 1400. One voter from an undone `recover` overthrows the restored catalog
+
+**Fixed.** Found by a developer, with a new test for [334](334-later-voters-after-a-restore.md). `recover` was run after a backup, and all peers but one voter were then put back. That voter started in a later blackout.
+All others copied its log. The rows since the restore were gone, and the table was unreadable.
+
+**Cause.** A recovery's log ranks above all earlier ones, and knows no entry from before it. So it contradicted nobody, which is how [333](333-late-voter-after-a-restore.md) tells a fork.
+
+**Fix.** Each voter of such a log once had it. So one with a log from before the recovery now counts as a bad disk in a survey, and five make the voters wait.
+With nine, and earlier logs that are enough to go on from, the late voter sets its log aside (`consensus::seat::abandoned`).
+A paused peer then answered from its view of the undone recovery, for the same reason. It now starts afresh before it goes back to the earlier voters.
+A paused voter could also win an election as it woke, and send its checkpoint over all logs. A follower now leaves Raft rather than take a checkpoint that does not continue its own log, so such a leader commits nothing.
+
+**Cost.** If five to eight voters go back to disks from before a recovery, it takes `recover` again.
+
+**Tests.** The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.
