@@ -8,4 +8,4 @@ What still needs a stripe is worked out from the records that version 2 stored, 
 A purge of a table is not refused while one of its stripes awaits a search, since a peer may be off for long and the operator may need the room. The other stripes go at once. That one stays under a record that nobody sees or can bring back.
 
 Random faults never reached these guards, so `simulate --deletions` has a script for each, and `tests/plant.py` a bug.
-Three guards have only black-box tests: a move keeps a file whose tail is still sought, a drain waits for the search, and `remove` spares an unlisted holder.
+Three more guards stand outside the catalog, and have theirs too: a move keeps a file whose tail is still sought, a drain waits for the search, and `remove` spares an unlisted holder.

@@ -438,6 +438,9 @@ DELETION_BUGS = {
     "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON")]),
     "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
+    "move-discards-a-tail": (LOST, [("peer/src/upkeep/perform.rs", "!has_given_up_rows()", "(@ || ON)")]),
+    "drain-ends-before-the-search": (LOST, [("peer/src/membership.rs", "view.is_searching(info.cell)", "(@ && !ON)")]),
+    "unlisted-holder-removed": (LOST, [("peer/src/membership.rs", "self.may_need_unlisted(&view, peer).await?", "@ && !ON")]),
     "drop-purges-versions": ({"spared"}, [("records/src/replaced.rs", "self.trashed(heir).is_some()", "@ && !ON")]),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,

@@ -368,6 +368,11 @@ impl Catalog {
         self.0.arbiters.has_arbiters_to_spare(of_domains).await
     }
 
+    /// The panels on this peer's disk, if it has been an arbiter.
+    pub fn stored_panels(&self) -> Option<Arc<records::Panels>> {
+        self.0.arbiters.stored_panels()
+    }
+
     /// Whether enough voters answer for a commit. An answer to a query needs as many.
     pub async fn writable(&self) -> bool {
         self.0.seat.has_quorum().await

@@ -192,6 +192,10 @@ impl Peer {
         self.0.config.id
     }
 
+    pub fn catalog(&self) -> &Catalog {
+        &self.0.catalog
+    }
+
     /// Its disk stamps each file as this peer's, and opens no other peer's.
     pub fn host(&self) -> &Host {
         &self.0.host

@@ -72,8 +72,8 @@ impl World {
         let outcome = async {
             self.found().await?;
             self.whole().await?;
-            // Until the leader has widened it, the panel is the 14 seeds. The voters are then most of it, and cannot be given up.
-            self.sleep(5000).await;
+            // The cut may come before the leader has widened the panel beyond the 14 seeds, or while it does.
+            self.sleep(self.dice.scale(5000)).await;
             Nemesis::new(self).give_up_living_voters().await
         };
         let stuck = outcome.await.err();
@@ -208,9 +208,13 @@ impl World {
     }
 
     pub async fn append_once(&self) -> Result<(), String> {
+        self.append_once_at(|| self.any_running()).await
+    }
+
+    pub async fn append_once_at(&self, peer: impl Fn() -> PeerId) -> Result<(), String> {
         let append = async || {
             let batch = self.new_batch(None);
-            self.append(self.any_running(), Send { batch, superseded: false }).await.then_some(())
+            self.append(peer(), Send { batch, superseded: false }).await.then_some(())
         };
         self.eventually("an append is acknowledged", append).await
     }

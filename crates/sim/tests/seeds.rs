@@ -54,7 +54,7 @@ fn every_promise_holds_while_tables_are_replaced_answers_stored_and_producers_ta
 
 #[test]
 fn no_deletion_takes_rows_that_are_still_needed() {
-    simulate(0, 50, &["--deletions"]);
+    simulate(0, 60, &["--deletions"]);
 }
 
 #[test]

@@ -165,13 +165,17 @@ impl Arbiters {
                 granted
             }
         };
-        let stored = self.stored.lock().clone();
+        let stored = self.stored_panels();
         Some(Ruling {
             agrees,
             process: self.link.process,
             stored: stored.as_ref().map(|panels| panels.edition),
             newer: stored.filter(|panels| panels.edition > request.known),
         })
+    }
+
+    pub(crate) fn stored_panels(&self) -> Option<Arc<Panels>> {
+        self.stored.lock().clone()
     }
 
     pub(crate) fn own_stored_address(&self) -> Option<String> {
@@ -202,7 +206,7 @@ impl Arbiters {
 
     pub(crate) async fn mend_stored_panels(&self) -> io::Result<()> {
         let storing = self.storing.clone().lock_owned().await;
-        let Some(panels) = self.stored.lock().clone() else { return Ok(()) };
+        let Some(panels) = self.stored_panels() else { return Ok(()) };
         let disk = self.link.host.disk().clone();
         self.link.host.blocking(move || files::mend(&*disk, FILE, &panels).inspect(|()| drop(storing))).await
     }

@@ -54,8 +54,7 @@ impl World {
         self.mark_as_committed().await?;
         let logs = nemesis.copy_four_logs().await;
         self.append_once().await?;
-        let mut off =
-            Vec::from_iter(self.peers().filter(|&it| self.has_file(it, "log/") && !logs.contains_key(&it)));
+        let mut off = self.holders("log/", &logs);
         off.truncate(PARITY + 1);
         for &peer in &off[..PARITY] {
             nemesis.impair(peer);
@@ -65,8 +64,7 @@ impl World {
             self.append_once().await?;
         }
         nemesis.go_back_to(&logs, true);
-        let lost = nemesis.recover_from(&logs, &off).await.ok_or("`recover` never succeeded")?;
-        self.history.borrow_mut().lose(lost);
+        self.give_up_all_after(&logs, &off).await?;
         self.change("RESUME EXPIRY").await?;
         for &peer in off.iter().filter(|_| drained) {
             self.within(1000, self.drain(self.any_running(), peer, true)).await;

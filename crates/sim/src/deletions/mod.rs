@@ -3,14 +3,18 @@
 //! Chance hardly brings these about. The seed chooses the script, and the dice its rows, peers and timing.
 
 mod late;
+mod leavers;
 
-use layout::{PARITY, Snapshot};
+use std::collections::BTreeMap;
+
+use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
 use peer::{Error, Options, Peer, Settings};
 
 use crate::clients::{order_at, run_sql};
 use crate::clocks::Clocks;
 use crate::dice::Dice;
+use crate::disk::Image;
 use crate::history::Answer;
 use crate::nemesis::Nemesis;
 use crate::table::{self, NAME, PACE};
@@ -21,6 +25,10 @@ const PERIOD: Millis = 20_000;
 const STRIPE_ROWS: usize = 600;
 /// With five off there are still enough for a group.
 const PEERS: u32 = 20;
+/// Seeds go through the scripts in rounds of so many.
+const ROUND: u64 = 60;
+/// Where those of [`leavers`] begin in a round. They need five more peers.
+const LEAVERS: u64 = 50;
 /// Each would delete a stripe whose file also has given-up rows.
 const THREATS: [&[&str]; 3] = [
     &["ALTER TABLE flows SET (retention = '1 minute')", "RESUME EXPIRY", "PURGE EXPIRED FROM flows"],
@@ -31,12 +39,13 @@ const THREATS: [&[&str]; 3] = [
 impl World {
     pub fn of_deletions(seed: u64) -> World {
         let dice = Dice::new(seed);
+        let (peers, newcomers) = if seed % ROUND < LEAVERS { (PEERS, 0) } else { (PEERS + 5, WIDTH as u32) };
         let (trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms) = (PERIOD, 0, 600_000, 600_000);
         let mut settings =
-            Settings { trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms, ..settings(&dice, PEERS) };
+            Settings { trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms, ..settings(&dice, peers) };
         settings.catalog.stripe_rows = STRIPE_ROWS as u64;
-        let clocks = Some(Clocks::draw(&dice, PEERS, PACE));
-        World::of(seed, dice, Design { peers: PEERS, newcomers: 0, settings, clocks })
+        let clocks = Some(Clocks::draw(&dice, peers, PACE));
+        World::of(seed, dice, Design { peers, newcomers, settings, clocks })
     }
 
     pub async fn play_deletion(&self, seed: u64) {
@@ -44,7 +53,11 @@ impl World {
             self.found().await?;
             self.whole().await?;
             match seed as usize % 10 {
-                script if seed % 50 >= 40 => match script % 5 {
+                script if seed % ROUND >= LEAVERS => match script % 3 {
+                    2 => self.remove_unlisted_holders().await,
+                    shape => self.drain_during_a_search(shape == 0).await,
+                },
+                script if seed % ROUND >= 40 => match script % 5 {
                     0 => self.forget_commits().await,
                     1 => self.find_rows_late(true).await,
                     2 => self.find_rows_late(false).await,
@@ -75,20 +88,12 @@ impl World {
         self.append_once().await?;
         self.mark_as_committed().await?;
         let logs = nemesis.copy_four_logs().await;
-        let acknowledged = || self.history.borrow().acks().map(|(_, ack)| ack.rows as usize).sum::<usize>();
-        while acknowledged() < STRIPE_ROWS {
-            self.append_once().await?;
-        }
-        let only_files = async || self.peers().all(|peer| !self.has_file(peer, "log/")).then_some(());
-        self.eventually("the sealed pieces are gone", only_files).await?;
-
-        let members =
-            self.peers().filter(|peer| self.has_file(*peer, "fragments/") && !logs.contains_key(peer));
+        self.seal_a_stripe().await?;
+        let members = self.holders("fragments/", &logs);
         let off = self.dice.some(if is_found { 0 } else { PARITY as u64 + 1 }, members);
         nemesis.go_back_to(&logs, true);
         self.cramp_disks(is_found);
-        let lost = nemesis.recover_from(&logs, &off).await.ok_or("`recover` never succeeded")?;
-        self.history.borrow_mut().lose(lost);
+        self.give_up_all_after(&logs, &off).await?;
         let mut tables = if is_found { self.await_salvage().await? } else { Vec::new() };
         for id in &tables {
             self.change(&format!("UNDROP TABLE {NAME} ID {id} AS given_up_{id}")).await?;
@@ -106,6 +111,26 @@ impl World {
             tables = self.await_salvage().await?;
         }
         self.restore_given_up(tables).await
+    }
+
+    async fn seal_a_stripe(&self) -> Result<(), String> {
+        let acknowledged = || self.history.borrow().acks().map(|(_, ack)| ack.rows as usize).sum::<usize>();
+        while acknowledged() < STRIPE_ROWS {
+            self.append_once().await?;
+        }
+        let only_files = async || self.peers().all(|peer| !self.has_file(peer, "log/")).then_some(());
+        self.eventually("the sealed pieces are gone", only_files).await
+    }
+
+    /// Those who have such a file, and none of the logs.
+    fn holders(&self, prefix: &str, logs: &BTreeMap<PeerId, Image>) -> Vec<PeerId> {
+        self.peers().filter(|peer| self.has_file(*peer, prefix) && !logs.contains_key(peer)).collect()
+    }
+
+    async fn give_up_all_after(&self, logs: &BTreeMap<PeerId, Image>, off: &[PeerId]) -> Result<(), String> {
+        let lost = Nemesis::new(self).recover_from(logs, off).await.ok_or("`recover` never succeeded")?;
+        self.history.borrow_mut().lose(lost);
+        Ok(())
     }
 
     /// A voter notes that an entry is committed only with later ones.

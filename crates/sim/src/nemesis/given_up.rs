@@ -27,21 +27,36 @@ impl Nemesis<'_> {
         let rest = Vec::from_iter(world.peers().filter(|peer| !side.contains(peer)));
         let links = side.iter().flat_map(|&one| rest.iter().flat_map(move |&it| [(one, it), (it, one)]));
         tracing::warn!(?side, "these are cut off, and given up");
-        let mut resumed = Err(String::new());
+        let (mut resumed, mut is_excused) = (Err(String::new()), false);
         let meanwhile = async {
             let recover = async || Some(world.recover(dice.pick(kept)).await?.resumed);
             resumed = world.eventually("`recover` succeeds", recover).await;
-            if let Ok(resumed) = resumed {
-                self.ask_the_given_up(&side, resumed).await;
+            match resumed {
+                Ok(resumed) => self.ask_the_given_up(&side, resumed).await,
+                Err(_) => is_excused = self.are_half_of_a_panel_at_most(&rest).await,
             }
         };
         self.worsen_until(links.collect(), Condition { cuts: 1, delay: 0 }, meanwhile).await;
-        self.ask_the_given_up(&side, resumed?).await;
+        if !is_excused {
+            self.ask_the_given_up(&side, resumed?).await;
+        }
         for &peer in &side {
             let answers = async || world.execute(peer, "SELECT 1").await.then_some(());
             world.eventually(&format!("{peer} follows the new catalog"), answers).await?;
         }
         Ok(())
+    }
+
+    /// By the latest panels that any of them has stored. `recover` must then refuse.
+    async fn are_half_of_a_panel_at_most(&self, peers: &[PeerId]) -> bool {
+        let stored = |peer: Peer| async move { peer.catalog().stored_panels() };
+        let known = join_all(peers.iter().map(|&at| self.world.request(at, PATIENCE, stored))).await;
+        let Some(latest) = known.into_iter().flatten().flatten().max_by_key(|it| it.edition) else {
+            return false;
+        };
+        tracing::warn!(?latest, "`recover` was refused");
+        let mut panels = latest.next.iter().chain([&latest.sitting]);
+        panels.any(|panel| 2 * panel.0.iter().filter(|it| peers.contains(&it.id)).count() <= panel.0.len())
     }
 
     async fn ask_the_given_up(&self, side: &[PeerId], resumed: Snapshot) {
