@@ -1,5 +1,7 @@
 """`NAME-in-cells` repeats a scenario with two cells in the place of its one, so that queries go by relays and a producer's retries meet in no one cell."""
-import analysts  # noqa: F401  This and three more modules have scenarios that are repeated here.
+import analysts  # noqa: F401  This and five more modules have scenarios that are repeated here.
+import bounds  # noqa: F401
+import going_back  # noqa: F401
 import judge
 import outages  # noqa: F401
 import spread  # noqa: F401
@@ -12,7 +14,7 @@ from scenarios import SCENARIOS
 from audit.history import outcome
 
 REPEATED = """fenced-senders stored-answers replaced-lookups writes-across-recover routing-table tokens-at-once slips full-trash power old-voters rot
-    frayed drags late-appends listener-and-load long-queries large-stripes same-answers postmen""".split()
+    frayed drags late-appends listener-and-load long-queries large-stripes same-answers postmen bounds backup""".split()
 
 for name in REPEATED:
     plain = SCENARIOS[name]

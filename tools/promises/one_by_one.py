@@ -4,8 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from forced import metric
+from keepsakes import Keepsakes
 from nemesis import Nemesis
 from restoring import scenario
+from scenarios import DAY
 
 from audit.cluster import request
 from audit.history import field, outcome
@@ -123,3 +125,16 @@ def one_by_one(n: Nemesis) -> None:
 def one_by_one_in_cells(n: Nemesis) -> None:
     """As `one-by-one`, in two cells."""
     one_by_one(n)
+
+
+@scenario(20, "--trash-seconds", DAY, previous=True)
+def keepsakes_of_version_2(n: Nemesis) -> None:
+    """What the previous release stored, its trash included, is read after the upgrade and the loss of four disks."""
+    keepsakes = Keepsakes(n, version=OLD)
+    n.quorum_and_rest()
+    replace(n, n.some(len(n.everyone())), n.run.options["binary"])
+    take_step(n, "activate", NEW)
+    take_step(n, "finalize", NEW)
+    n.mend(repaired=True)
+    n.wipe(n.some(4))
+    keepsakes.check()

@@ -1,6 +1,7 @@
 """Scenarios in which the earlier release forms the cluster and takes the first load, and the binary under test takes over."""
 import judge
 import tables
+from keepsakes import Keepsakes
 from nemesis import Nemesis
 from restoring import scenario
 from scenarios import UNREPEATED, lose_catalogs
@@ -26,6 +27,7 @@ def replace_binary(n: Nemesis, but: list[str]) -> None:
 @scenario(22, earlier=True)
 def upgrade(n: Nemesis) -> None:
     """An upgrade under load and in the middle of a repair, with peers killed during it. Two run on in the old version, and two miss it."""
+    keepsakes = Keepsakes(n, version=1)
     n.rest(12, 15)
     n.quorum_and_rest()
     n.save_disks(copied := n.voters()[1:3])
@@ -49,6 +51,7 @@ def upgrade(n: Nemesis) -> None:
     n.mend(copied)
     n.must_serve()
     n.mend(repaired=True)
+    keepsakes.check()
 
 
 @scenario(36, "--cell-size", 18, earlier=True)
