@@ -7,6 +7,7 @@ from routing_table import RoutingTable
 
 from cluster import eventually, refused
 from postgres_oracle import postgres  # noqa: F401
+from stress_tools import peaks_mib
 
 LONGEST = ["SELECT asn FROM routes WHERE in_subnet(dst_ip, cidr) ORDER BY bits DESC LIMIT 1",
            "SELECT asn FROM routes WHERE dst_ip::inet <<= cidr::cidr ORDER BY masklen(cidr::cidr) DESC LIMIT 1"]
@@ -30,16 +31,18 @@ def test_a_full_routing_table_is_sent_once_and_answers_through_four_losses(start
         return answer["stats"]["network_bytes"]
 
     root = cluster.most_dispensable(14)[6]
-    for longest in LONGEST:
-        # A stand-in for a slow peer may be the first to need it in any query.
-        assert moved(longest, root) > 10_000_000 > 20 * min(moved(longest, root) for _ in range(5))
-    assert cluster.rows("SELECT count(*), sum(asn) FROM flows JOIN routes ON in_subnet(dst_ip, cidr)", peer=root) == [
-        [sum(len(asns) for _, asns in flows), sum(sum(asns) for _, asns in flows)]]
-    assert cluster.rows("SELECT count(*), sum(asn) FROM routes", peer=root) == [[1_200_000, sum(routes.asn.values())]]
-    assert most_private_mib() < 256
+    with peaks_mib(cluster) as sampled:
+        for longest in LONGEST:
+            # A stand-in for a slow peer may be the first to need it in any query.
+            assert moved(longest, root) > 10_000_000 > 20 * min(moved(longest, root) for _ in range(5))
+        assert cluster.rows("SELECT count(*), sum(asn) FROM flows JOIN routes ON in_subnet(dst_ip, cidr)", peer=root) == [
+            [sum(len(asns) for _, asns in flows), sum(sum(asns) for _, asns in flows)]]
+        assert cluster.rows("SELECT count(*), sum(asn) FROM routes", peer=root) == [[1_200_000, sum(routes.asn.values())]]
+    assert max(most_private_mib(), *sampled.values()) < 256
     cluster.kill(*cluster.most_dispensable(4))
-    moved(LONGEST[0], next(peer for peer in cluster.healthy() if peer != root))
-    assert most_private_mib() < 256
+    with peaks_mib(cluster) as sampled:
+        moved(LONGEST[0], next(peer for peer in cluster.healthy() if peer != root))
+    assert max(most_private_mib(), *sampled.values()) < 256
 
 
 def test_a_large_table_of_names_is_sent_once_too(cluster):

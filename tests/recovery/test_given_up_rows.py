@@ -1,4 +1,5 @@
 """The rows that `recover` gives up go into the trash, and come back exactly, into a new table."""
+import re
 import shutil
 import threading
 import time
@@ -43,10 +44,15 @@ def forget_disowned(cluster):
         note.unlink()
 
 
-def await_another_search(cluster):
-    """One follows when peers go off. Status shows nothing of it, unless it finds rows."""
+def kill_and_await_a_search(cluster, peers):
+    """One follows when peers go off. Status shows nothing of it, unless it finds rows, so its last calls are counted."""
+    metrics = lambda: "".join(cluster.request("/metrics", peer=peer) for peer in cluster.healthy() if peer not in peers)
+    calls = lambda: sum(map(int, re.findall(r'calls_total\{request="peer.tell_definitions"\} (\d+)', metrics())))
+    before = calls()
+    cluster.kill(*peers)
     eventually(lambda: cluster.status()["peers"]["up"] == len(cluster.healthy()), "the dead to be missed")
-    time.sleep(5)
+    eventually(lambda: calls() >= before + len(cluster.healthy()) - 1, "another search")
+    time.sleep(5)  # for whatever it reports
 
 
 def await_definition(cluster, label):
@@ -156,8 +162,7 @@ def test_a_tail_is_not_taken_again_when_the_few_members_that_had_sealed_it_go_of
     end.resume()
     cluster.await_whole()
     eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
-    cluster.kill(*sealers)
-    await_another_search(cluster)
+    kill_and_await_a_search(cluster, sealers)
     ask(cluster, "UNDROP TABLE t AS lost")
     check(cluster, "lost", [1, 2])
 
@@ -187,8 +192,7 @@ def test_rows_whose_labels_no_peer_has_are_refused(start_cluster):
     end.resume()
     # The table has as many labels again, under the same numbers.
     send(cluster, "t", 4, 5, 6, 7, 8)
-    cluster.kill(*end.others)
-    await_another_search(cluster)
+    kill_and_await_a_search(cluster, end.others)
     assert given_up(cluster) == []
     assert f"{4 * ROWS} cannot be decoded" in refused(ask, cluster, "UNDROP TABLE t AS lost").error["message"]
 

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import re
+import statistics
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,7 @@ import pytest
 
 from cluster import eventually
 
-HOP_MS, MOST_ROUNDS = 60, 60
+HOP_MS, LEAST_ROUNDS, MOST_ROUNDS = 60, 9, 60
 FAMILIES = "FAMILY times (ts), FAMILY counts (k, v), FAMILY others (w)"
 ROWS = "ts,w,k,v\n" + "".join(f"2027-01-01 00:{minute:02}:00,1,{minute % 3},1\n" for minute in range(60))
 QUERIES = {
@@ -43,7 +44,7 @@ def appending(cluster, writers):
 
 
 def hops_of(cluster, limits):
-    """For each query, the hops of each time that it was asked. They take turns until each has been under its limit."""
+    """For each query, the hops of each time that it was asked. They take nine turns, and more until each has been under its limit."""
     cluster.ask(f"CREATE TABLE t (ts TIMESTAMP, w INT, k INT, v INT, {FAMILIES})")
     peers = range(len(cluster.peers))
     for peer in peers:
@@ -65,7 +66,7 @@ def hops_of(cluster, limits):
         counted = {name: [hops(sql)] for name, sql in QUERIES.items()}
         for _ in range(MOST_ROUNDS):
             for name, sql in QUERIES.items():
-                if min(counted[name]) >= limits[name]:
+                if len(counted[name]) < LEAST_ROUNDS or min(counted[name]) >= limits[name]:
                     counted[name].append(hops(sql))
         return counted
 
@@ -79,3 +80,4 @@ def test_a_query_waits_for_few_hops(start_cluster, peers, cell_size, most):
     # An entry that commits while the marks are read costs a round trip more. Over such links that is common, so the
     # fewest count. Some member's view is always behind, so a pull or a confirmation on the path would add two to every one.
     assert all(min(counted[name]) < limit for name, limit in limits.items()), counted
+    assert all(statistics.median(counted[name]) < hops + 3 for name, hops in zip(QUERIES, most, strict=True)), counted

@@ -13,7 +13,7 @@ from cluster import eventually
 def test_trying_again_as_the_guide_says_stores_each_row_once(start_cluster):
     cluster, numbers, stop, told = start_cluster(), itertools.count(), threading.Event(), threading.Event()
     cluster.ask("CREATE TABLE t (n INT, a INT, b INT)")
-    (home, *voters), states = cluster.most_dispensable(6), set()
+    home, *voters = cluster.most_dispensable(6)
 
     def insert(_):
         with connect(cluster, home) as link:
@@ -22,7 +22,6 @@ def test_trying_again_as_the_guide_says_stores_each_row_once(start_cluster):
                 try:
                     link.execute(f"INSERT INTO t (n) VALUES ({n})")
                 except psycopg.Error as error:
-                    states.add(error.sqlstate)
                     told.set()
                     if error.sqlstate in ("53000", "57P03"):
                         time.sleep(0.2)
@@ -34,7 +33,7 @@ def test_trying_again_as_the_guide_says_stores_each_row_once(start_cluster):
         writers = pool.map(insert, range(12))
         for _ in range(10):  # a commit must be on its way at the pause
             time.sleep(5)
-            if twice() or "40003" in states:
+            if twice():
                 break
             time.sleep(0.33)
             told.clear()

@@ -2,10 +2,12 @@
 import random
 import re
 import shutil
+from collections import Counter
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cluster import eventually
+from recovery.lost_end import await_search
 
 TABLE = """CREATE TABLE t (ts TIMESTAMP, region VARCHAR, bytes BIGINT, note VARCHAR,
     FAMILY a (ts), FAMILY b (region, bytes), FAMILY c (note))"""
@@ -101,8 +103,7 @@ def test_they_go_to_the_trash_come_back_and_expire(start_cluster):
     log.check(since=TODAY - timedelta(days=20))
 
 
-def test_recover_keeps_those_before_its_cut_and_salvages_the_others(start_cluster):
-    cluster = start_cluster(flags=FLAGS)
+def keep_five_and_give_up_four(cluster):
     log = Log(cluster)
     log.append(range(5))
     await_folded(cluster, 5)
@@ -122,6 +123,27 @@ def test_recover_keeps_those_before_its_cut_and_salvages_the_others(start_cluste
     cluster.restart(*voters, wait=False)
     eventually(lambda: all(cluster.listens(peer) for peer in voters), "the voters to start")
     eventually(lambda: cluster.request("/v1/catalog/recover", "{}", peer=voters[0]), "recovery")
+    return log
+
+
+def test_an_append_straight_after_recover_costs_no_given_up_row(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    log = keep_five_and_give_up_four(cluster)
+    given_up, log.rows = log.rows[5 * ROWS :], log.rows[: 5 * ROWS]
+    log.append(range(9, 11))
+    await_folded(cluster, 7)
+    log.check()
+    await_search(cluster)
+    cluster.ask("UNDROP TABLE t AS lost")
+    restored = Counter(dict(eventually(lambda: cluster.rows("SELECT bytes, count(*) FROM lost GROUP BY 1"), "an answer")))
+    sizes = lambda rows: Counter(size for _, _, size, _ in rows)
+    # An attempt whose outcome was left open may be restored too.
+    assert restored - sizes(log.rows[5 * ROWS :]) == sizes(given_up)
+
+
+def test_recover_keeps_those_before_its_cut_and_salvages_the_others(start_cluster):
+    cluster = start_cluster(flags=FLAGS)
+    log = keep_five_and_give_up_four(cluster)
     # The pieces of an attempt that races with the recovery may be salvaged too.
     eventually(lambda: sum(entry["rows"] for entry in cluster.status()["trash"]) == 4 * ROWS, "the first search")
     for peer in cluster.healthy():
