@@ -10,7 +10,7 @@ import pytest
 
 from cluster import eventually
 
-HOP_MS, LEAST_ROUNDS, MOST_ROUNDS = 60, 9, 60
+HOP_MS, LEAST_ROUNDS, MOST_ROUNDS = 60, 31, 60
 FAMILIES = "FAMILY times (ts), FAMILY counts (k, v), FAMILY others (w)"
 ROWS = "ts,w,k,v\n" + "".join(f"2027-01-01 00:{minute:02}:00,1,{minute % 3},1\n" for minute in range(60))
 QUERIES = {
@@ -44,7 +44,7 @@ def appending(cluster, writers):
 
 
 def hops_of(cluster, limits):
-    """For each query, the hops of each time that it was asked. They take nine turns, and more until each has been under its limit."""
+    """For each query, the hops of each time that it was asked. They take `LEAST_ROUNDS` turns, and more until each has been under its limit."""
     cluster.ask(f"CREATE TABLE t (ts TIMESTAMP, w INT, k INT, v INT, {FAMILIES})")
     peers = range(len(cluster.peers))
     for peer in peers:

@@ -65,6 +65,14 @@ impl World {
         }
     }
 
+    /// From then on, over half of each cell's peers have run without a stop, and so counted the time.
+    fn counted_since(&self) -> Millis {
+        let start = |peer| self.site(peer).process.as_ref().map_or(self.now(), |it| it.started);
+        let mut starts = Vec::from_iter(self.peers().map(start));
+        starts.sort_unstable();
+        starts[starts.len() - layout::WIDTH / 2]
+    }
+
     /// Nothing may be left of the table, in the catalog or on any disk.
     pub async fn let_all_expire(&self, replaced: &[PeerId]) -> Result<(), String> {
         let Some(clocks) = &self.clocks else { return Ok(()) };
@@ -83,13 +91,14 @@ impl World {
                 self.change("PURGE TRASH").await?;
             }
         }
-        // Time that nobody could count, as in a blackout, delays expiry by its length. That is never more than the run's.
-        let faults_lasted = self.now();
+        // Time that nobody could count, as in a blackout, delays expiry by its length.
         let delay = async || {
             let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
-            Ok::<_, String>(
-                (status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE)).min(faults_lasted),
-            )
+            let lead = status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE);
+            match self.counted_since() {
+                since if lead > since => Err(format!("expiry lags by {lead} ms, but most peers have run since {since}")),
+                _ => Ok(lead),
+            }
         };
         let known = delay().await?;
         self.sleep(known).await;

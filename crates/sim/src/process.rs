@@ -18,6 +18,7 @@ use crate::wires::Port;
 use crate::world::Millis;
 
 pub struct Process {
+    pub started: Millis,
     runtime: Runtime,
     peer: Arc<OnceLock<Peer>>,
     machine: Arc<Machine>,
@@ -66,7 +67,7 @@ impl Process {
             let peer = Peer::start(config, host).await.expect("a peer starts on any disk");
             started.get_or_init(|| peer).forked().await;
         });
-        Process { runtime, peer, machine, clock: now, pauses: 0, powered, life }
+        Process { runtime, peer, machine, started: now, clock: now, pauses: 0, powered, life }
     }
 
     pub fn has_forked(&self) -> bool {
