@@ -96,7 +96,9 @@ impl World {
             let status = self.eventually("a status", async || self.status(self.any_running()).await).await?;
             let lead = status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE);
             match self.counted_since() {
-                since if lead > since => Err(format!("expiry lags by {lead} ms, but most peers have run since {since}")),
+                since if lead > since => {
+                    Err(format!("expiry lags by {lead} ms, but most peers have run since {since}"))
+                }
                 _ => Ok(lead),
             }
         };

@@ -12,7 +12,7 @@ use crate::table::{self, NAME};
 use crate::world::World;
 
 impl World {
-    fn disks(&self) -> BTreeMap<PeerId, Image> {
+    pub(super) fn disks(&self) -> BTreeMap<PeerId, Image> {
         self.peers().map(|peer| (peer, self.site(peer).disk.after_power_loss())).collect()
     }
 
@@ -48,7 +48,7 @@ impl World {
     }
 
     /// Five holders of a given-up append start late. Either they were `drained` and the trash's period is over, or another
-    /// append was found in time and is nearly due.
+    /// stripe was found in time and is nearly due.
     pub(super) async fn find_rows_late(&self, drained: bool) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         self.mark_as_committed().await?;
@@ -61,7 +61,9 @@ impl World {
             self.cut_power(peer);
         }
         if !drained {
-            self.append_once().await?;
+            // Loose pieces would wait for the silent peers, which may have an earlier attempt.
+            self.append_up_to(2 * STRIPE_ROWS).await?;
+            self.sleep(3000).await;
         }
         nemesis.go_back_to(&logs, true);
         self.give_up_all_after(&logs, &off).await?;

@@ -1,5 +1,7 @@
 //! The scripts of `--deletions` in which an operator retires peers that have given-up rows.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use layout::{PARITY, WIDTH};
 use net::PeerId;
@@ -34,15 +36,35 @@ impl World {
         self.restore_given_up(self.await_salvage().await?).await
     }
 
+    /// Four disks have gone back to before a stripe's tail, and a fifth member starts late. The kept rows can still be moved,
+    /// off it and off one of the nine others.
+    pub(super) async fn move_during_a_search(&self) -> Result<(), String> {
+        let nemesis = Nemesis::new(self);
+        self.append_once().await?;
+        self.mark_as_committed().await?;
+        let (logs, before) = (nemesis.copy_four_logs().await, self.disks());
+        self.seal_a_stripe().await?;
+        let holders = self.holders("fragments/", &logs);
+        let (late, leaver) = (holders[0], holders[1]);
+        holders[2..][..PARITY].iter().for_each(|peer| self.swap_disk(*peer, before[peer].clone()));
+        nemesis.go_back_to(&logs, true);
+        self.give_up_all_after(&logs, &[late]).await?;
+        self.within(PERIOD, join_all([late, leaver].map(|peer| self.await_drain(peer)))).await;
+        self.start(late);
+        self.sleep(PERIOD / 2).await;
+        self.restore_given_up(self.await_salvage().await?).await
+    }
+
     /// A whole cell joined in the end that is given up. Five of its peers are to be removed while they run on, unlisted.
     pub(super) async fn remove_unlisted_holders(&self) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         let first = self.peers().count() as u32;
         let newcomers = Vec::from_iter((first..).take(WIDTH).map(PeerId));
-        // This tells the catalog that their ids have been given out.
-        let beyond = PeerId(first + WIDTH as u32);
-        let revoke = |peer: Peer| async move { peer.revoke_peer(order_at(&peer).await?, beyond, true).await };
-        self.insist("a revocation", revoke).await?.map_err(|error| error.to_string())?;
+        let invite = |peer: Peer| async move {
+            let (ticket, ids) = (peer::fingerprint("ticket"), first..first + WIDTH as u32);
+            peer.invite(order_at(&peer).await?, ticket, "", Duration::from_hours(1), ids).await
+        };
+        self.insist("an invitation", invite).await?.map_err(|error| error.to_string())?;
         self.mark_as_committed().await?;
         let logs = nemesis.copy_four_logs().await;
         newcomers.iter().for_each(|_| self.enrol());

@@ -44,6 +44,7 @@ impl World {
         let mut settings =
             Settings { trash_ms, expiry_delay_ms, grace_ms, stripe_age_ms, ..settings(&dice, peers) };
         settings.catalog.stripe_rows = STRIPE_ROWS as u64;
+        settings.catalog.cell_size = peers;
         let clocks = Some(Clocks::draw(&dice, peers, PACE));
         World::of(seed, dice, Design { peers, newcomers, settings, clocks })
     }
@@ -53,7 +54,8 @@ impl World {
             self.found().await?;
             self.whole().await?;
             match seed as usize % 10 {
-                script if seed % ROUND >= LEAVERS => match script % 3 {
+                script if seed % ROUND >= LEAVERS => match script % 4 {
+                    3 => self.move_during_a_search().await,
                     2 => self.remove_unlisted_holders().await,
                     shape => self.drain_during_a_search(shape == 0).await,
                 },
@@ -113,11 +115,16 @@ impl World {
         self.restore_given_up(tables).await
     }
 
-    async fn seal_a_stripe(&self) -> Result<(), String> {
+    async fn append_up_to(&self, rows: usize) -> Result<(), String> {
         let acknowledged = || self.history.borrow().acks().map(|(_, ack)| ack.rows as usize).sum::<usize>();
-        while acknowledged() < STRIPE_ROWS {
+        while acknowledged() < rows {
             self.append_once().await?;
         }
+        Ok(())
+    }
+
+    async fn seal_a_stripe(&self) -> Result<(), String> {
+        self.append_up_to(STRIPE_ROWS).await?;
         let only_files = async || self.peers().all(|peer| !self.has_file(peer, "log/")).then_some(());
         self.eventually("the sealed pieces are gone", only_files).await
     }
