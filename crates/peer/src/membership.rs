@@ -173,7 +173,7 @@ impl Peer {
 
     /// The rule of [`Self::kept_and_silent`], for a peer that has no cell.
     async fn may_need_unlisted(&self, view: &View, peer: PeerId) -> Result<bool, Error> {
-        Ok(match self.stripes_kept_by(peer).await {
+        Ok(match self.stripes_kept_by_unlisted(view, peer).await {
             Some(0) => false,
             Some(_) => view.salvage().is_some() || self.status().await?.stripes.degraded > 0,
             None if view.access().is_revoked(peer) || view.recovered_at().is_none() => false,

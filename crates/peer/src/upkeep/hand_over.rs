@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use catalog::{Stripe, View};
+use futures::future::join_all;
 use host::Priority;
 use layout::{Slot, Snapshot, StripeId};
 use net::{PeerId, Request};
@@ -45,12 +46,26 @@ impl Request for CountKept {
     const NAME: &'static str = "count kept stripes";
 }
 
+/// Has another peer make that call. It needs version 3.
+#[derive(Serialize, Deserialize)]
+struct CountKeptBy(PeerId);
+
+impl Request for CountKeptBy {
+    type Reply = Option<usize>;
+    const NAME: &'static str = "peer.count_kept_by";
+}
+
 impl Peer {
     pub(super) fn serve_offers(&self) {
         let peer = self.clone();
         self.0.net.serve(move |from, offer| peer.clone().answer_offer(from, offer));
         let peer = self.clone();
         self.0.net.serve(move |_, CountKept| peer.clone().count_kept());
+        let peer = self.clone();
+        self.0.net.serve(move |_, CountKeptBy(other)| {
+            let peer = peer.clone();
+            async move { peer.stripes_kept_by(other).await }
+        });
     }
 
     async fn count_kept(self) -> usize {
@@ -70,6 +85,18 @@ impl Peer {
             reply = timeout(LONGEST_COUNT, self.0.net.call(peer, CountKept)) => reply.ok()?.ok(),
             () = self.0.net.stays_silent(peer, LONGEST_SILENCE) => None,
         }
+    }
+
+    /// No view has the address of a peer whose joining was given up. But one that runs keeps calling the voters.
+    pub(crate) async fn stripes_kept_by_unlisted(&self, view: &View, peer: PeerId) -> Option<usize> {
+        let kept = self.stripes_kept_by(peer).await;
+        if kept.is_some() || view.recovered_at().is_none() || view.gate().active < format::V3 {
+            return kept;
+        }
+        let ask = async |voter| {
+            timeout(2 * LONGEST_SILENCE, self.0.net.call(voter, CountKeptBy(peer))).await.ok()?.ok()?
+        };
+        join_all(self.0.catalog.voters().into_iter().map(ask)).await.into_iter().max().flatten()
     }
 
     async fn answer_offer(self, from: PeerId, offer: Offer) -> Option<bool> {
