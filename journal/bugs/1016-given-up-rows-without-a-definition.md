@@ -2,13 +2,21 @@
 
 **Partly fixed.** Reviews of the documents and of the journal found it. Status counted the rows as `undecodable_rows`.
 
-**Cause.** A member acknowledged a piece after a second at most, whether or not it had noted the table's new columns and labels. And the pieces of f03f0682 name no definition at all.
+**Cause.** A member acknowledged a piece after a second at most, whether or not it had noted the table's new columns and labels. And f03f0682 stored no definition and no batch with a piece, and no table with a fragment.
 
-**Fix.** The members of five slots acknowledge only once the note is synced. For f03f0682 there is no fix: its fragments do not name their table, and its labels were only in the lost entries. A guess would restore other values.
-Two lost ends that gave the next label to different strings leave the same bytes on every disk, and that release is past changing.
+**Fix.** The members of five slots acknowledge only once the note is synced. The rows of f03f0682 get their editions in the search (`peer::salvage::unmarked`):
 
-**Cost.** The first append with a new label or column waits for those five to have a view and the note.
+- An upgraded peer notes the old tables' definitions at once, and its stripes' tables when version 3 is final. From then on those rows come back like any others.
+- If the log was lost before that, `recover` notes the definitions that it kept. One of them decodes a piece or a tail if the holders of all ten slices see no other column or label.
+- Pieces with the same symbols count as one append, and a piece whose symbols are in a sealed stripe is not taken again.
 
-**What is left.** A `recover` that goes back to before the upgrade from f03f0682 cannot restore the rows which that version stored in the lost end. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
+**Why the rest has no fix.** Let f03f0682 make a table with a column `a INT` in the lost end, or else one with `b DATE`. Or let it give the next label to `up`, or else to `down`.
+The same numbers are appended, so every disk has the same bytes in both histories. Whatever is restored is wrong in one of them, and that release is past changing.
+The same holds for the table of a stripe that began and was sealed in the lost end, and for two appends of the same rows against one and its retry.
 
-**Tests.** `test_an_append_is_acknowledged_only_once_its_labels_are_noted`. The second test of `tests/golden/test_recover_soon_after_an_upgrade.py` shows what is left.
+**Cost.** The first append with a new label or column waits for those five to have a view and the note. One small file on each upgraded peer, and a request that waits for version 3.
+A retry that f03f0682 encoded with other labels than its first attempt has other symbols, and comes back as one more append that got no answer.
+
+**What is left.** If the log's end is lost before an upgrade from f03f0682 is final, `recover` cannot restore those rows of that version whose table, columns or labels only that end had. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
+
+**Tests.** `test_an_append_is_acknowledged_only_once_its_labels_are_noted`, and `tests/golden/test_given_up_rows_of_the_first_release.py`, whose last test shows what is left.

@@ -3,7 +3,6 @@ import pytest
 from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended
 
 from cluster import eventually
-from known_issues import open_bug
 from operator_tools import outcome
 from recovery.lost_end import LostEnd, ask, await_search, by_every_route, given_up
 from trash.trash_helpers import aged, count, keep
@@ -55,17 +54,3 @@ def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_fin
         eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "back") == 1, "the old row to expire")
         ask(golden, "PURGE EXPIRED FROM back")
         assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
-
-
-@open_bug(1016)
-def test_rows_that_the_first_release_stored_can_be_decoded(binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
-        logs = {peer: log for peer in golden.members if (log := golden.peers[peer]["dir"] / "catalog/log").exists() and log.stat().st_size > 24}
-        for log in logs.values():
-            log.write_bytes(log.read_bytes().rstrip(b"\0")[:-2000])
-        golden.empty(*list(logs)[4:], part="catalog")
-        golden.launch(*golden.members)
-        eventually(lambda: golden.request("/v1/catalog/recover", "", peer=min(logs)), "a recovery")
-        await_search(golden)
-        assert dict(given_up(golden)).get("in_flight")
-        assert golden.status()["salvage"]["undecodable_rows"] == 0

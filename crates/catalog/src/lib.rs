@@ -36,7 +36,7 @@ mod whereabouts;
 mod window;
 
 pub use config::{Config, Founding};
-pub use consensus::VOTERS;
+pub use consensus::{GAP, VOTERS};
 pub use error::CatalogError;
 pub use feed::Following;
 pub use gate::check_saved_gate;

@@ -4,9 +4,11 @@
 //! decodes them. But `recover` gives the numbers of a lost end to other columns and labels. An edition therefore has the
 //! length and a digest of each list, and a definition decodes the symbols just if its own lists begin with those.
 
+use pack::Packed;
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, ColumnId, Digest, Table, TableId};
+use crate::texts::FIRST_IPV4;
+use crate::{Column, ColumnId, Digest, Lane, Part, Slot, Table, TableId, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Edition {
@@ -65,12 +67,27 @@ impl Table {
         self.schema.columns().get(..edition.columns.into()).map(digest_of) == Some(edition.of_columns)
             && of_labels == Some(edition.of_labels)
     }
+
+    /// Whether the slot has tags of this column as they are, and not only their parity.
+    pub fn shows_labels(&self, slot: Slot, column: &Column) -> bool {
+        column.ty == Type::Varchar && self.schema.diagonal().position(column.family, slot).slice().is_some()
+    }
+
+    /// Whether it has every column that the slot has lanes of, and every label that those show.
+    pub fn names_all_of(&self, slot: Slot, lanes: &[(Lane, Packed)]) -> bool {
+        lanes.iter().filter(|(_, symbols)| !symbols.is_zero()).all(|(lane, symbols)| {
+            let Some(column) = self.schema.columns().get(usize::from(lane.column.0)) else { return false };
+            let unknown = self.labels.of(lane.column).len() as i64 + 1..FIRST_IPV4;
+            let has_tags = lane.part == Part::Low && self.shows_labels(slot, column);
+            !has_tags || !symbols.to_vec().iter().any(|tag| unknown.contains(tag))
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Family, Labels, Schema, Snapshot, Type};
+    use crate::{Family, Labels, Schema, Snapshot};
 
     fn table(added: Option<Type>, labels: &[&str]) -> Table {
         let columns = ["a", "b", "c"].map(|name| (name.to_owned(), Type::Varchar, true));

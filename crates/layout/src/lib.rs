@@ -38,7 +38,7 @@ pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
 pub use lane::{Lane, Part, join_sums, low_limb};
 pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};
-pub use piece::{Piece, content_digest};
+pub use piece::{Piece, content_digest, piece_digests};
 pub use read::{Symbols, retain_between, with_tags};
 pub use schema::{Column, DAYS, MAX_PRODUCER_BYTES, MAX_STRING_BYTES, Schema, SchemaError, Table, Type};
 pub use scrap::Scrap;

@@ -25,6 +25,16 @@ pub fn content_digest<'a>(
     directory: &Directory,
     lanes: impl IntoIterator<Item = (Lane, &'a Packed)>,
 ) -> Result<Digest, Error> {
+    let pieces = piece_digests(slot, directory, lanes)?;
+    Ok(pieces.iter().fold(Digest::EMPTY, |digest, piece| digest.mix(piece.0)))
+}
+
+/// Recomputes the digest of each of a fragment's pieces.
+pub fn piece_digests<'a>(
+    slot: Slot,
+    directory: &Directory,
+    lanes: impl IntoIterator<Item = (Lane, &'a Packed)>,
+) -> Result<Vec<Digest>, Error> {
     let mut appends: Vec<_> = directory.appends().map(|zones| (zones, ContentHash::default())).collect();
     for (lane, symbols) in lanes.into_iter().filter(|(_, symbols)| !symbols.is_zero()) {
         if symbols.len() != directory.lane_len(lane) {
@@ -35,8 +45,7 @@ pub fn content_digest<'a>(
             hash.add(lane, &symbols[directory.span(lane, zones.clone())]);
         }
     }
-    let pieces = appends.into_iter().map(|(zones, hash)| hash.finish(slot, directory.digest(zones)));
-    Ok(pieces.fold(Digest::EMPTY, |digest, piece| digest.mix(piece.0)))
+    Ok(appends.into_iter().map(|(zones, hash)| hash.finish(slot, directory.digest(zones))).collect())
 }
 
 /// A sum of the lanes' hashes, so that neither their order nor a lane of zeros matters.

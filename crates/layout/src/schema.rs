@@ -343,6 +343,11 @@ impl Schema {
         self.ids().find(|&id| self.column(id).name == name)
     }
 
+    /// Whether f03f0682 made the table.
+    pub fn is_of_first_release(&self) -> bool {
+        !self.cuts_hours
+    }
+
     pub(crate) fn cuts_hours(&self) -> bool {
         self.cuts_hours
     }

@@ -21,7 +21,7 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use crate::{Dictionary, Error};
 
 pub(crate) const IPV6: i64 = -1;
-const FIRST_IPV4: i64 = 1 << 16;
+pub(crate) const FIRST_IPV4: i64 = 1 << 16;
 
 /// A string in its cheapest form. Under one dictionary, strings are equal just when their keys are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

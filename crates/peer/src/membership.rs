@@ -185,8 +185,12 @@ impl Peer {
     pub async fn recover(&self, token: &str) -> Result<Recovered, Error> {
         let operator = self.authorize_recovery(token).await?;
         // Once it has claimed the cluster the old voters serve no more, so it must go on if its client hangs up.
-        let catalog = self.0.catalog.clone();
-        let recovery = tokio::spawn(async move { catalog.recover(operator).await });
+        let peer = self.clone();
+        let recovery = tokio::spawn(async move {
+            let recovered = peer.0.catalog.recover(operator).await?;
+            peer.note_kept_definitions(&recovered).await;
+            Ok(recovered)
+        });
         Ok(recovery.await.unwrap_or(Err(catalog::RecoverError::DidNotStart))?)
     }
 

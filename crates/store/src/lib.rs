@@ -28,6 +28,7 @@ mod segment;
 mod spent;
 mod staging;
 mod strays;
+mod unmarked;
 mod verify;
 mod whole;
 
@@ -52,6 +53,7 @@ pub use owned::{OwnedDisk, Owner};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
+pub use unmarked::{Traces, Unmarked};
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;
@@ -195,6 +197,7 @@ impl Store {
                 displaced::DISPLACED.check(&**host.disk())?;
                 spent::SPENT.check(&**host.disk())?;
                 definitions::DEFINITIONS.check(&**host.disk())?;
+                unmarked::TABLES.check(&**host.disk())?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();

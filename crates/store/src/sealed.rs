@@ -278,6 +278,7 @@ mod tests {
         format::shape::check(HEADER);
         format::shape::check(crate::bookmark::BOOKMARKS.kind);
         format::shape::check(crate::spent::SPENT.kind);
+        format::shape::check(crate::unmarked::TABLES.kind);
         format::shape::check(crate::displaced::DISPLACED.kind);
         format::shape::check(crate::definitions::DEFINITIONS.kind);
         format::shape::check(Kind::<StoredDirectory>::first("fragment-directory", store2::VERSION));

@@ -13,8 +13,8 @@ use consensus::{
     GAP, Heard, Image, LogId, RETRY, Roster, VOTERS, best, surely_best, without_those_left_behind,
 };
 use futures::TryFutureExt;
-use layout::Snapshot;
 use layout::log::EntryId;
+use layout::{Snapshot, Table};
 use net::PeerId;
 use records::panel::Panel;
 use records::{Access, Author, Command, Cuts, State};
@@ -51,6 +51,9 @@ pub struct Recovered {
     pub resumed: Snapshot,
     /// The voters that were given up.
     pub silent: Vec<PeerId>,
+    /// Those in use or in the trash, with the columns and labels that were kept.
+    #[serde(skip)]
+    pub tables: Vec<Arc<Table>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -163,8 +166,10 @@ impl Recovery {
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
         let kept_number = state.common.lost.number_of(kept);
+        let trashed = state.common.trash.values().map(|it| &it.table);
+        let tables = state.common.tables.values().chain(trashed).cloned().collect();
         self.start_from(term, index, alone, state).await?;
-        Ok(Recovered { source, kept, kept_number, resumed: Snapshot(index), silent })
+        Ok(Recovered { source, kept, kept_number, resumed: Snapshot(index), silent, tables })
     }
 
     /// The kept log may list peers as up that are long gone. They would be made arbiters before any detector has missed them.

@@ -2,6 +2,7 @@
 //!
 //! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
 //! - `survey` adds up what a cell's peers have.
+//! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
 //! - `doubt` and `alarm` have the same done for commits that the voters forgot.
@@ -15,6 +16,7 @@ mod doubt;
 mod notes;
 mod plan;
 mod survey;
+mod unmarked;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,15 +96,18 @@ fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
 fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
     let since = view.salvage()?.since;
     let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining)));
-    (searcher(view, view.cell()) == Some(me)).then(|| (since, peers, other_cells_in_the_dark(view)))
+    (searcher(view, view.cell()) == Some(me))
+        .then(|| (since, view.gate(), peers, other_cells_in_the_dark(view)))
 }
 
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
+        self.serve_unmarked();
         self.serve_claims();
         self.serve_doubts();
         tokio::spawn(self.clone().end_doubt());
+        tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().keep_definitions()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));

@@ -33,7 +33,7 @@ pub(crate) struct Definitions {
     /// Those to write, each with a snapshot that has it and a peer that has that snapshot.
     wanted: Mutex<BTreeMap<TableId, (Snapshot, PeerId)>>,
     changed: Notify,
-    writing: tokio::sync::Mutex<()>,
+    pub(super) writing: tokio::sync::Mutex<()>,
 }
 
 impl Definitions {

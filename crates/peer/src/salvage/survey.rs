@@ -50,7 +50,7 @@ impl Survey {
         }
     }
 
-    fn add_definition(&mut self, new: Definition) {
+    pub fn add_definition(&mut self, new: Definition) {
         match self.definitions.iter_mut().find(|known| known.table == new.table) {
             Some(known) => known.snapshot = known.snapshot.min(new.snapshot),
             None => self.definitions.push(new),
@@ -80,6 +80,10 @@ struct TellDefinitions(BTreeSet<TableId>);
 impl Request for TellDefinitions {
     type Reply = Vec<Definition>;
     const NAME: &'static str = "peer.tell_definitions";
+}
+
+fn up_in_cell(view: &View) -> impl Iterator<Item = PeerId> {
+    view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id)
 }
 
 impl Peer {
@@ -119,23 +123,41 @@ impl Peer {
         while let Some((peer, inventory)) = inventories.next().await {
             inventory.flatten().into_iter().for_each(|inventory| survey.add(peer, inventory));
         }
-        let tables = survey.tables();
-        for table in tables.iter().filter_map(|&table| view.stored_table(table).cloned()) {
-            survey.add_definition(Definition { snapshot: view.snapshot(), table });
+        for definition in self.definitions_of(view, survey.tables()).await {
+            survey.add_definition(definition);
         }
-        let mut answers = self.ask_cell(view, TellDefinitions(tables));
-        while let Some((_, definitions)) = answers.next().await {
-            definitions.into_iter().flatten().for_each(|definition| survey.add_definition(definition));
-        }
+        self.mark_unmarked(view, &mut survey).await;
         survey
     }
 
-    fn ask_cell<R: Request + Clone>(
+    /// The view's, and those that peers have noted. The peer that ran `recover` is a voter, and may be of another cell.
+    pub(super) async fn definitions_of(&self, view: &View, tables: BTreeSet<TableId>) -> Vec<Definition> {
+        let stored = tables.iter().filter_map(|&table| view.stored_table(table).cloned());
+        let mut all = Vec::from_iter(stored.map(|table| Definition { snapshot: view.snapshot(), table }));
+        let voters = self.0.catalog.voters().into_iter().filter(|&voter| view.is_up(voter));
+        let mut answers = self.ask_peers(up_in_cell(view).chain(voters).collect(), TellDefinitions(tables));
+        while let Some((_, definitions)) = answers.next().await {
+            for new in definitions.into_iter().flatten() {
+                let same = all.iter().find(|known| known.table == new.table).unwrap_or(&new);
+                all.push(Definition { snapshot: new.snapshot, table: same.table.clone() });
+            }
+        }
+        all
+    }
+
+    pub(super) fn ask_cell<R: Request + Clone>(
         &self,
         view: &View,
         request: R,
     ) -> impl Stream<Item = (PeerId, Option<R::Reply>)> + Unpin {
-        let peers = Vec::from_iter(view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id));
+        self.ask_peers(up_in_cell(view).collect(), request)
+    }
+
+    fn ask_peers<R: Request + Clone>(
+        &self,
+        peers: BTreeSet<PeerId>,
+        request: R,
+    ) -> impl Stream<Item = (PeerId, Option<R::Reply>)> + Unpin {
         let net = self.0.net.clone();
         let ask = move |peer| {
             let (net, request) = (net.clone(), request.clone());

@@ -1,0 +1,185 @@
+//! Giving editions and batches to the [`Unmarked`] rows of a survey, so that `plan` can take them like any others.
+//!
+//! - **No value is wrong.** In one history columns and labels only grow. So a definition from after the rows decodes them. An earlier
+//!   one does if the holders of all ten slices see no column or label that it lacks.
+//! - **No append is taken twice.** Of the pieces with the same symbols one is taken, and none if a stripe has those symbols.
+//!
+//! An upgraded peer notes the definitions and its stripes' tables, and a recovery notes the definitions that it kept.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use catalog::{GAP, Recovered, View};
+use format::V3;
+use futures::StreamExt;
+use layout::{DATA, Digest, Edition, Slot, Snapshot, StripeId, TableId};
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use store::{BatchId, Definition, Provenance, Traces, Unmarked};
+
+use super::survey::{Holders, Survey};
+use crate::Peer;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Examine {
+    wanted: BTreeSet<Unmarked>,
+    tables: BTreeMap<StripeId, TableId>,
+    offered: Vec<Definition>,
+    /// Asks for the digests in the stripes that may have taken appends since then.
+    sealed_since: Option<Snapshot>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Examined {
+    traces: BTreeMap<Unmarked, Traces>,
+    /// Of the wanted fragments, as far as this peer has noted them.
+    tables: BTreeMap<StripeId, TableId>,
+    sealed: BTreeSet<Digest>,
+}
+
+impl Request for Examine {
+    type Reply = Examined;
+    const NAME: &'static str = "peer.examine_unmarked";
+}
+
+type Answers = BTreeMap<PeerId, Examined>;
+
+/// The first of the `offered` definitions that surely decodes the rows.
+fn edition_of(
+    view: &View,
+    offered: &[Definition],
+    answers: &Answers,
+    rows: Unmarked,
+    holders: &Holders,
+) -> Option<Edition> {
+    let told = |(peer, &slot): (&PeerId, &Slot)| Some((slot, answers.get(peer)?.traces.get(&rows)?));
+    let traces = BTreeMap::from_iter(holders.iter().filter_map(told));
+    let written = traces.values().next()?.written;
+    let decodes = |&(place, Definition { snapshot, table }): &(usize, &Definition)| {
+        // Each recovery leaps to another multiple of `GAP`.
+        let is_one_history = snapshot.0 / GAP == written.0 / GAP
+            || *snapshot == view.snapshot() && *snapshot >= written && !view.has_lost(written);
+        let shows_labels = |slot| table.schema.columns().iter().any(|it| table.shows_labels(slot, it));
+        let is_all_seen =
+            traces.len() >= DATA && Slot::all().all(|slot| traces.contains_key(&slot) || !shows_labels(slot));
+        is_one_history
+            && (*snapshot >= written || is_all_seen)
+            && traces.values().all(|it| it.fits.get(place) == Some(&true))
+    };
+    offered.iter().enumerate().find(decodes).map(|(_, definition)| definition.table.edition())
+}
+
+fn mark(view: &View, survey: &mut Survey, offered: &[Definition], answers: &Answers) {
+    for (&name, (fragment, holders)) in &mut survey.fragments {
+        let found = || edition_of(view, offered, answers, Unmarked::Fragment(name), holders);
+        fragment.edition = fragment.edition.take().or_else(found);
+    }
+    let awaited = view.peers_of(view.cell()).filter(|peer| peer.up || !peer.draining);
+    let silent = awaited.filter(|peer| !answers.contains_key(&peer.id)).count();
+    let entries = view.unsealed_stripes().filter_map(|stripe| stripe.entries(0)).flatten();
+    let listed = BTreeSet::from_iter(entries.map(|entry| entry.append));
+    let (mut appends, mut seen) = (Vec::from_iter(survey.pieces.keys().copied()), BTreeSet::new());
+    appends.sort_by_key(|append| Reverse((listed.contains(append), survey.pieces[append].1.len())));
+    for append in appends {
+        let rows = Unmarked::Piece(append);
+        let traces = answers.values().find_map(|it| it.traces.get(&rows));
+        let Some(&Traces { table, digests: Some(digests), .. }) = traces else { continue };
+        // The others may be retries, or appends of the same rows. So they stay counted as undecodable.
+        if !seen.insert((table, digests)) {
+            continue;
+        }
+        let sealers = answers.values().filter(|it| digests.iter().any(|own| it.sealed.contains(own))).count();
+        if sealers >= DATA {
+            survey.pieces.remove(&append);
+        } else if let Some((piece, holders)) =
+            survey.pieces.get_mut(&append).filter(|_| sealers + silent < DATA)
+        {
+            let (batch, edition) =
+                (BatchId(digests[0].mix(table.0).0), edition_of(view, offered, answers, rows, holders));
+            piece.provenance = edition.map(|edition| Provenance { batch, edition: Arc::new(edition) });
+        }
+    }
+}
+
+impl Peer {
+    pub(super) fn serve_unmarked(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |_, request| peer.clone().examine(request));
+    }
+
+    async fn examine(self, Examine { wanted, tables, offered, sealed_since }: Examine) -> Examined {
+        let (store, view) = (&self.0.store, self.0.catalog.view());
+        let noted = store.noted_tables().await;
+        let noted = wanted.iter().filter_map(|rows| match rows {
+            Unmarked::Fragment(name) => Some((name.id, *noted.get(&name.id)?)),
+            Unmarked::Piece(_) => None,
+        });
+        let mut stripes = store.stripes();
+        stripes.retain(|&id| {
+            let is_sought = view.salvages_after(id).is_some();
+            sealed_since.is_some_and(|since| is_sought || view.stripe(id).is_none_or(|it| it.last >= since))
+        });
+        let (noted, sealed) = (noted.collect(), store.sealed_digests(stripes).await);
+        Examined { traces: store.traces(wanted, tables, offered).await, tables: noted, sealed }
+    }
+
+    pub(super) async fn mark_unmarked(&self, view: &View, survey: &mut Survey) {
+        let pieces = survey.pieces.iter().filter(|(_, (piece, _))| piece.provenance.is_none());
+        let names =
+            Vec::from_iter(survey.fragments.values().filter(|it| it.0.edition.is_none()).map(|it| it.0.name));
+        let wanted = pieces.map(|(&append, _)| Unmarked::Piece(append));
+        let mut request = Examine {
+            wanted: wanted.chain(names.iter().copied().map(Unmarked::Fragment)).collect(),
+            ..Examine::default()
+        };
+        // The snapshots of forgotten commits have been used again, and so tell no history.
+        if request.wanted.is_empty() || view.gate().active < V3 || view.common().salvages_forgotten() {
+            return;
+        }
+        let ask = async |request: Examine| {
+            let answers: Vec<_> = self.ask_cell(view, request).collect().await;
+            Answers::from_iter(answers.into_iter().filter_map(|(peer, answer)| Some((peer, answer?))))
+        };
+        let (answers, mut tables) = (ask(request.clone()).await, BTreeSet::new());
+        for Examined { traces, tables: mut noted, .. } in answers.into_values() {
+            request.tables.append(&mut noted);
+            tables.extend(traces.values().map(|it| it.table));
+            request.sealed_since = traces.values().map(|it| it.written).chain(request.sealed_since).min();
+        }
+        request.tables.extend(names.iter().filter_map(|name| Some((name.id, view.stripe(name.id)?.table))));
+        tables.extend(request.tables.values());
+        request.offered = self.definitions_of(view, tables).await;
+        // Of equal ones in one history, the latest tells the most.
+        request.offered.sort_by_key(|it| (it.table.id, Reverse(it.snapshot)));
+        request.offered.dedup_by_key(|it| (it.snapshot.0 / GAP, it.table.clone()));
+        mark(view, survey, &request.offered, &ask(request.clone()).await);
+        request.offered.into_iter().for_each(|definition| survey.add_definition(definition));
+    }
+
+    /// For a recovery that goes back to before the upgrade. What fails is tried again at the next start.
+    pub(super) async fn note_unmarked(self) -> Option<()> {
+        let mut views = self.0.catalog.watch();
+        let view = views.wait_for(|view| view.peer(self.id()).is_some()).await.ok()?.clone();
+        let stored = view.tables().chain(view.trash().map(|it| &it.table));
+        let old = BTreeSet::from_iter(stored.filter(|it| it.schema.is_of_first_release()).map(|it| it.id));
+        old.first()?;
+        old.iter().for_each(|&table| self.0.definitions.want_at(table, (view.snapshot(), self.id())));
+        drop(view);
+        let view = views.wait_for(|view| view.gate().floor >= V3).await.ok()?.clone();
+        let tables = self.0.store.stripes().into_iter().filter_map(|id| Some((id, view.stripe(id)?.table)));
+        let noted = self.0.store.note_tables(tables.filter(|(_, table)| old.contains(table)).collect()).await;
+        noted.inspect_err(|error| tracing::warn!(%error, "cannot note the tables of old stripes")).ok()
+    }
+
+    /// The recovered catalog gives the lost labels' numbers to other strings, and does not say from which on.
+    pub(crate) async fn note_kept_definitions(&self, Recovered { kept, tables, .. }: &Recovered) {
+        let _alone = self.0.definitions.writing.lock().await;
+        for table in tables.iter().filter(|it| it.schema.is_of_first_release()) {
+            let definition = Definition { snapshot: *kept, table: table.clone() };
+            if let Err(error) = self.0.store.keep_definition(definition, *kept).await {
+                tracing::warn!(%error, "cannot note a definition that was kept");
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! *Unmarked* rows are those that f03f0682 stored. They carry no edition and no batch, and their fragments name no table.
+//! If `recover` gives them up, their symbols must tell what they can.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use format::Kind;
+use layout::{AppendId, Digest, Snapshot, StripeId, StripeName, TableId, WIDTH};
+use serde::{Deserialize, Serialize};
+
+use crate::notes::Notes;
+use crate::{Definition, Staged, Store, StoreError, Whole};
+
+pub(crate) const TABLES: Notes<BTreeMap<StripeId, TableId>> =
+    Notes { dir: "unmarked", kind: Kind::first("unmarked-stripes", 1) };
+const NAME: &str = "tables";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unmarked {
+    Piece(AppendId),
+    Fragment(StripeName),
+}
+
+/// What one holder can tell of unmarked rows. It has no value of theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Traces {
+    pub table: TableId,
+    /// The table had all their columns and labels by then.
+    pub written: Snapshot,
+    /// Those of a piece.
+    pub digests: Option<[Digest; WIDTH]>,
+    /// For each definition that was offered, whether it [names](layout::Table::names_all_of) all that this holder sees.
+    pub fits: Vec<bool>,
+}
+
+impl Store {
+    /// Only the first call counts, since a later view may lack what was given up.
+    pub async fn note_tables(&self, tables: BTreeMap<StripeId, TableId>) -> Result<(), StoreError> {
+        let disk = self.0.host.disk().clone();
+        let write =
+            move || TABLES.read(&*disk, NAME).map(drop).or_else(|_| TABLES.write(&*disk, NAME, &tables));
+        self.0.host.blocking(write).await
+    }
+
+    pub async fn noted_tables(&self) -> BTreeMap<StripeId, TableId> {
+        let disk = self.0.host.disk().clone();
+        self.0.host.blocking(move || TABLES.read(&*disk, NAME).unwrap_or_default()).await
+    }
+
+    /// Reads those of `wanted` that are here and sound. A fragment must be in `tables`.
+    pub async fn traces(
+        &self,
+        wanted: BTreeSet<Unmarked>,
+        tables: BTreeMap<StripeId, TableId>,
+        offered: Vec<Definition>,
+    ) -> BTreeMap<Unmarked, Traces> {
+        let store = self.clone();
+        let read = move || {
+            let records = store.0.index.lock().records();
+            let records = BTreeMap::from_iter(records.into_iter().map(|it| (it.append, it)));
+            let traces = |rows: Unmarked| {
+                let (table, written, digests, slot, lanes) = match rows {
+                    Unmarked::Piece(append) => {
+                        let Staged { table, born, piece, .. } = records.get(&append)?.read().ok()?;
+                        (table, born, Some(piece.digests), piece.slot, piece.lanes.unpack().ok()?)
+                    }
+                    Unmarked::Fragment(name) => {
+                        let table = *tables.get(&name.id)?;
+                        let Whole { slot, directory, lanes, .. } =
+                            store.fragment(&name).ok()?.whole().ok()?;
+                        (table, directory.zones().next_back()?.snapshot, None, slot, lanes)
+                    }
+                };
+                let fits = |it: &Definition| it.table.id == table && it.table.names_all_of(slot, &lanes);
+                Some((rows, Traces { table, written, digests, fits: offered.iter().map(fits).collect() }))
+            };
+            wanted.into_iter().filter_map(traces).collect()
+        };
+        self.0.host.blocking(read).await
+    }
+
+    /// The digest that this slot's piece had, for each append in those of `stripes` that are sealed here.
+    pub async fn sealed_digests(&self, stripes: Vec<StripeId>) -> BTreeSet<Digest> {
+        let store = self.clone();
+        let digests = move |id| {
+            let Whole { slot, directory, lanes, .. } =
+                store.fragment(&store.sealed_name(id)?).ok()?.whole().ok()?;
+            layout::piece_digests(slot, &directory, lanes.iter().map(|(lane, symbols)| (*lane, symbols))).ok()
+        };
+        self.0.host.blocking(move || stripes.into_iter().filter_map(digests).flatten().collect()).await
+    }
+}
