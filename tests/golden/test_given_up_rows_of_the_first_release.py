@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+from capture_cluster import events
 from golden_cluster import FIRST_RELEASE, Golden, tended
 
 from cluster import eventually
@@ -89,8 +90,8 @@ def test_the_kept_labels_decode_rows_that_have_no_others(golden):
     decode(golden)
     eventually(lambda: "events_logged" in dict(given_up(golden)), "the rows to be decoded")
     ask(golden, "UNDROP TABLE events_logged AS lost")
-    sent = [[row["site"], int(row["bytes"]), 1] for retry in golden.facts["retries"] for row in csv.DictReader(retry["body"].splitlines()) if row["bytes"]]
-    restored = by_every_route(golden, "SELECT site, bytes, count(*) FROM lost GROUP BY 1, 2")
+    sent = [[row["site"], int(row["bytes"] or 0), 1] for seed in range(100) for row in csv.DictReader(events(seed, 40).splitlines())]
+    restored = by_every_route(golden, "SELECT site, coalesce(bytes, 0), count(*) FROM lost GROUP BY 1, 2, ts")
     assert restored and all(row in sent for row in restored), restored
 
 

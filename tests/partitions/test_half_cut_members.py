@@ -6,10 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from core_tools import attempt, cut, restart_all_apart
 from installation import own_network  # noqa: F401
-from known_issues import open_bug
 
 
-@open_bug(1261, every_time=False)
 def test_appends_go_on(own_network, start_cluster):
     cluster, dice = start_cluster(peers=20, flags=["--grace-seconds", 3600, "--stripe-rows", 3000]), random.Random(1)
     restart_all_apart(cluster)

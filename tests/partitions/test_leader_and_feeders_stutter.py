@@ -4,11 +4,9 @@ import threading
 import time
 
 from cluster import eventually
-from known_issues import open_bug
 from record_tools import feeders_and_followers, outcomes
 
 
-@open_bug(1342, every_time=False)
 def test_appends_go_on(start_cluster):
     cluster, done = start_cluster(peers=60, flags=["--cell-size", 30, "--grace-seconds", 900]), threading.Event()
     cluster.ask("CREATE TABLE t (a INT, b INT)")

@@ -3,7 +3,6 @@ import time
 
 from core_tools import cut, restart_all_apart
 from installation import own_network  # noqa: F401
-from known_issues import open_bug
 
 ROWS = [(n % 7, n % 5, n, n % 3) for n in range(300_000)]
 APPENDS = 8
@@ -13,7 +12,6 @@ ANSWERS = {
 }
 
 
-@open_bug(1087, every_time=False)
 def test_queries_go_round_four_of_them(own_network, start_cluster):
     cluster = start_cluster(flags=["--grace-seconds", 3600])
     restart_all_apart(cluster)

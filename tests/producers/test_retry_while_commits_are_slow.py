@@ -28,3 +28,19 @@ def test_a_retry_gets_the_first_reply(start_cluster, case):
     first = send()
     retries = [attempt(send) for _ in range(5)]
     assert retries == [first] * 5, str(retries)
+
+
+@pytest.mark.parametrize("sync_ms, dead", [(600, 1), (0, 1), (600, 0)], ids=["slow_disks", "control_quick_disks", "control_nobody_dead"])
+def test_so_it_does_with_too_few_peers_and_slow_disks(start_cluster, sync_ms, dead):
+    cluster = start_cluster(flags=["--drag", "--grace-seconds", 900])
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    send = lambda: cluster.append("t", "a,b\n5,2\n", producer="w", sequence=1)
+    first = send()
+    cluster.kill(*cluster.most_dispensable(dead))
+    for peer in cluster.healthy():
+        cluster.drag(peer, sync_ms=sync_ms)
+    time.sleep(3)
+    cluster.ask("CREATE TABLE the_catalog_commits (a INT, b INT)")
+    retries = [attempt(send) for _ in range(5)]
+    assert cluster.rows("SELECT count(*) FROM t") == [[1]]
+    assert retries == [first] * 5, str(retries)

@@ -317,7 +317,12 @@ impl Catalog {
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };
-        self.await_verdict(self.0.outbox.send(Proposal::new(id, born, command))?.map(Result::ok)).await
+        // Any other request is born anew when it is sent again. A ticket that is too old would never get a verdict.
+        let if_forgotten =
+            matches!(command, Command::Redeem { .. }).then_some(Outcome::Refused(records::Refusal::Outdated));
+        let receipt = self.0.outbox.send(Proposal::new(id, born, command))?;
+        self.await_verdict(receipt.map(|it| it.ok().map(|(at, verdict)| (at, verdict.or(if_forgotten)))))
+            .await
     }
 
     /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as

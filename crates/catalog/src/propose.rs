@@ -11,18 +11,18 @@ use std::time::Duration;
 
 use consensus::{Backoff, Link, RETRY};
 use flow::Batching;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use records::{Command, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::CatalogError;
 use crate::machine::{Seat, Voter};
-use crate::routes::Routes;
+use crate::routes::{Routes, SLOW_FEEDERS};
 use crate::views::Views;
 use crate::warrant::{GuardPost, Warrant};
 use crate::window::{Place, Window};
@@ -42,6 +42,8 @@ const HELD_BACK: Duration = Duration::from_millis(18);
 const UNHURRIED: Duration = Duration::from_millis(50);
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
+/// For so long after its feeders have held up a batch, a peer sends its proposals to a voter. An append may need several in a row.
+const PAST_THE_FEEDERS: Duration = Duration::from_secs(10);
 /// Watching a peer takes pings, and most batches have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(100);
 /// While no batch is answered, the next waits longer by this part of the time that that has lasted. Each is watched and sent again
@@ -179,6 +181,8 @@ pub(crate) struct Outbox {
     queues: [Queue; 3],
     /// The voters that have failed as the way round to the leader, the latest last. Their links to it may be broken too.
     dead_ends: Mutex<Vec<PeerId>>,
+    /// When the feeders last held up a batch.
+    held_up: Mutex<Option<Instant>>,
     /// Proposals that wait for the next entry, if this peer leads. Each start of Raft has its own queue.
     inbox: Mutex<Option<Queue>>,
     pub guard: GuardPost,
@@ -194,8 +198,9 @@ impl Outbox {
         routes: Arc<Routes>,
     ) -> (Arc<Outbox>, [Waiting; 3]) {
         let [own, followers, voters] = Source::ALL.map(|_| Queue::outgoing());
-        let (queues, (dead_ends, inbox, guard, named)) = ([own.0, followers.0, voters.0], Default::default());
-        let outbox = Outbox { link, seat, views, routes, queues, dead_ends, inbox, guard, named };
+        let (queues, (dead_ends, held_up, inbox, guard, named)) =
+            ([own.0, followers.0, voters.0], Default::default());
+        let outbox = Outbox { link, seat, views, routes, queues, dead_ends, held_up, inbox, guard, named };
         (Arc::new(outbox), [own.1, followers.1, voters.1])
     }
 
@@ -277,7 +282,7 @@ impl Outbox {
     }
 
     async fn deliver(&self, mut batch: Vec<Pending>, source: Source) {
-        let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
+        let (mut failed, mut pause, began) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2), Instant::now());
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
@@ -288,7 +293,7 @@ impl Outbox {
             let receipts = match relays.iter().find(|relay| !failed.contains(*relay)) {
                 Some(&relay) => {
                     failed.push(relay);
-                    self.submit_through(relay, proposals, source).await
+                    self.submit_through(relay, proposals, source, began).await
                 }
                 None if relays.is_empty() => self.submit_to_leader(proposals, source).await,
                 None => {
@@ -305,9 +310,13 @@ impl Outbox {
         }
     }
 
+    fn keeps_to_feeders(&self, source: Source) -> bool {
+        source == Source::Own && self.held_up.lock().is_none_or(|when| when.elapsed() > PAST_THE_FEEDERS)
+    }
+
     /// Who may pass a batch on, the best first. Nobody, if this peer should go to the leader itself.
     fn relays(&self, source: Source) -> Vec<PeerId> {
-        let mut relays = if source == Source::Own { self.routes.go_betweens() } else { Vec::new() };
+        let mut relays = if self.keeps_to_feeders(source) { self.routes.go_betweens() } else { Vec::new() };
         if relays.is_empty() && !self.seat.is_member() && self.views.view().cells().len() > 1 {
             relays = self.routes.own_voters();
             relays.sort_by_cached_key(|&voter| self.link.net.health(voter));
@@ -320,6 +329,7 @@ impl Outbox {
         relay: PeerId,
         proposals: Vec<Proposal>,
         source: Source,
+        since: Instant,
     ) -> Option<Vec<Receipt>> {
         // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
@@ -340,14 +350,29 @@ impl Outbox {
                 }
             }
         };
+        // Not with what all peers propose at once: their upkeep, and their joins when they start together.
+        let is_awaited =
+            |it: &Proposal| Lane::of(it) == Lane::Prompt && !matches!(it.command, Command::Join { .. });
+        let may_go_round = self.keeps_to_feeders(source)
+            && proposals.iter().any(is_awaited)
+            && self.routes.go_betweens().contains(&relay);
         let (receipts, leader) = tokio::select! {
             biased;
             reply = self.link.call(relay, Submit { proposals, relay: true }) => reply?,
             () = outdone => return None,
+            () = self.held_up_by_feeders(since), if may_go_round => return None,
             never = self.routes.doubt_feeders() => never,
         };
         *self.routes.leader.lock() = leader;
         Some(receipts)
+    }
+
+    /// Resolves if a batch has waited long, and every feeder stalls. Those that keep standing still are never silent for long, and
+    /// each would be left for another that has just woken. Prompt feeders wait for the voters, who are better left alone then.
+    async fn held_up_by_feeders(&self, since: Instant) {
+        sleep_until(since + self.link.net.stretched(SLOW_FEEDERS)).await;
+        join_all(self.routes.feeders().into_iter().map(|feeder| self.link.net.stalled(feeder))).await;
+        *self.held_up.lock() = Some(Instant::now());
     }
 
     async fn submit_to_leader(&self, proposals: Vec<Proposal>, source: Source) -> Option<Vec<Receipt>> {

@@ -20,6 +20,7 @@ mod link;
 mod load;
 mod outbox;
 mod payload;
+mod reach;
 mod read_ahead;
 mod ticks;
 mod twin;

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use catalog::{AppendRequest, Author, Commit, Creation, Generation, Retention};
+use futures::FutureExt;
 use host::Host;
 use layout::{Snapshot, Table};
 use net::Net;
@@ -33,7 +34,7 @@ pub use self::retries::least_width;
 use self::times::Times;
 use crate::{Error, Peer, Permit};
 
-/// How long a refusal may be held back to see whether the sequence was committed earlier.
+/// A refusal is held back to see whether the sequence was committed earlier. That ends after this long, unless enough voters answer.
 const RECALL: Duration = Duration::from_millis(500);
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
@@ -274,7 +275,17 @@ impl Peer {
         if producer.is_none() {
             return Err(refusal);
         }
-        match self.0.net.within(RECALL, recall).await {
+        let in_vain = async {
+            if self.0.net.within(RECALL, self.0.catalog.writable()).await == Some(true) {
+                std::future::pending().await
+            }
+        };
+        let recalled = tokio::select! {
+            biased;
+            earlier = recall => Some(earlier),
+            () = self.0.net.outlast(RECALL).then(|()| in_vain) => None,
+        };
+        match recalled {
             Some(
                 earlier @ (Ok(_)
                 | Err(Error::StaleSequence { .. } | Error::ForeignProducer | Error::Recovered)),

@@ -9,6 +9,7 @@ mod clocks;
 mod expiry;
 mod heartbeat;
 mod liveness;
+mod opinions;
 mod plan;
 mod present;
 mod probes;
@@ -107,6 +108,8 @@ impl Peer {
             std::future::ready(Answer { debts, ..peer.answer_heartbeat(&told) })
         });
         self.serve_clock();
+        let catalog = self.0.catalog.clone();
+        self.0.net.serve_reach(move |peer| catalog.view().peer(peer).is_some());
         tokio::spawn(vital(self.clone().stand_by(called, gauges, waits)));
     }
 
@@ -164,6 +167,7 @@ impl Peer {
         );
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
+        let (mut heard, mut missed) = (Vec::new(), Vec::new());
         let mut drift = clocks::Drift::default();
         let watched = self.0.catalog.view().cell();
         let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
@@ -171,11 +175,22 @@ impl Peer {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
-            let mut answers = heartbeats.call(&self.0.net, &cell, next).await;
+            let (mut answers, reached) = tokio::join!(
+                biased;
+                heartbeats.call(&self.0.net, &cell, next),
+                opinions::reached_by_most(&self.0.net, &missed, &heard),
+            );
+            let others = cell.iter().filter(|&&peer| peer != me && view.is_up(peer));
+            (heard, missed) = others.partition(|peer| answers.contains_key(peer));
             answers.insert(me, self.answer_heartbeat(gauges));
             let view = self.0.catalog.view();
             let borne = self.among_lagging_peers(ROUND * DOWN_AFTER) - ROUND * DOWN_AFTER;
-            let here = heartbeats.present(&self.0.net, &view, &answers, borne);
+            let here = &heartbeats.present(&self.0.net, &view, &answers, borne) | &reached;
+            // Too few clocks have been read. Those whom it does not reach get a detector of their own.
+            if !reached.is_empty() && missed.len() > answers.len() {
+                sleep_until(next).await;
+                continue;
+            }
             let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, here.contains(id))));
             let debts = answers.values().flat_map(|answer| &answer.debts);
             for &(peer, debt) in debts.filter(|(peer, _)| !view.is_up(*peer) && !answers.contains_key(peer)) {

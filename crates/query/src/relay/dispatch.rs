@@ -224,9 +224,13 @@ impl<'a> Dispatch<'a> {
         let mut origin = round.origin;
         origin.claim.age += self.relay.began.elapsed();
         origin.claim.cost = self.watch.most_work();
+        let began = Instant::now();
         let stranded = async {
             loop {
                 sleep(SILENCE / 4).await;
+                if began.elapsed() >= SILENCE / 2 && !origin.options.background && !origin.options.no_hedges {
+                    tasks.iter().for_each(|it| node.links.check(&node.net, &it.task.portion.share.scan));
+                }
                 if tasks.iter().any(|task| self.has_no_meeting_place(task)) {
                     return Failure::NoMeetingPlace;
                 }
@@ -245,7 +249,7 @@ impl<'a> Dispatch<'a> {
         sent.iter_mut().for_each(|task| task.portion.origin = origin);
         let portions = || tasks.iter().map(|pending| &pending.task.portion);
 
-        let (began, open) = (Instant::now(), self.watch.open(needs.clone()));
+        let open = self.watch.open(needs.clone());
         portions().for_each(|it| *self.relay.uncounted.lock().entry(it.share.scan.group).or_default() += 1);
         let batch = Batch {
             job: round.job.clone(),

@@ -51,7 +51,7 @@ impl Relay<'_> {
             groups.push((group, wanted, linear));
         }
         let tasks = Tasks::of(self, &groups);
-        let watch = Watch::begin(&node.net, round, &tasks, self.is_under_way.load(Relaxed))?;
+        let watch = Watch::begin(node, round, &tasks, self.is_under_way.load(Relaxed))?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
         // Set when the tasks have ended, to whether they succeeded.

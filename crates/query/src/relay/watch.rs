@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::doubts;
 use super::tasks::Tasks;
+use super::{Links, doubts};
 use crate::Node;
 use crate::error::Failure;
 use crate::protocol::{Round, Size};
@@ -27,6 +27,7 @@ const WORTH_A_LINE: Duration = Duration::from_millis(100);
 
 pub(super) struct Watch<'a> {
     net: &'a Net,
+    links: &'a Links,
     round: &'a Round,
     began: Instant,
     members: Vec<PeerId>,
@@ -70,16 +71,18 @@ impl Drop for Open<'_> {
 impl<'a> Watch<'a> {
     /// Fails if a new query should not begin.
     pub fn begin(
-        net: &'a Net,
+        node: &'a Node,
         round: &'a Round,
         Tasks { work, pending }: &Tasks,
         is_under_way: bool,
     ) -> Result<Self, Failure> {
+        let (net, links) = (&node.net, &node.links);
         let has_scans = pending.iter().any(|it| it.task.portion.size != Size::Small);
         let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
         let hedge = Mutex::new(Hedge::new(work.clone(), began.into_std()));
         let watch = Watch {
             net,
+            links,
             round,
             began,
             members,
@@ -210,7 +213,8 @@ impl<'a> Watch<'a> {
         let open: Vec<&[PeerId]> = calls.iter().map(|needs| &**needs).collect();
         let progress = Progress { made, open: &open, is_awaited: !options.background };
         let (now, usual) = (Instant::now().into_std(), self.net.usual());
-        let out = self.hedge.lock().judge(now, &usual, &progress, |peer| self.net.estimate(peer));
+        let mut out = self.hedge.lock().judge(now, &usual, &progress, |peer| self.net.estimate(peer));
+        out.extend(self.links.cut_off());
         if self.out.send_if_modified(|known| std::mem::replace(known, out) != *known) {
             let (out_at, now) = (&mut self.course.lock().out_at, self.began.elapsed().as_millis());
             self.out.borrow().iter().for_each(|&peer| _ = out_at.entry(peer).or_insert(now));
