@@ -100,7 +100,7 @@ pub enum Error {
     )]
     MayBeLate,
     #[error(
-        "nothing was stored, since a table of this name that was just dropped may have had this very append; send it again, or add table_id, if it is meant for the new table"
+        "nothing was stored, since a table of this name that was dropped may have had this very append; send it again, or add table_id, if it is meant for the new table"
     )]
     MayBeForDroppedTable,
     #[error(

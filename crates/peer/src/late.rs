@@ -1,8 +1,8 @@
 //! Requests that do not say when they were sent, and so may be late.
 //!
-//! What cannot be undone is refused unless it says so. The interface lets drops, retentions and appends come without a date,
-//! and the trash can undo those. So their age is guessed from their connection, and the catalog refuses once those that may
-//! be late. A connection's first request may have waited in a proxy or a queue, and counts as a minute old.
+//! What cannot be undone is refused unless it says so. The interface lets drops, retentions and appends come without a date.
+//! So their age is guessed from their connection, and the catalog refuses once those that may be late. A connection's first
+//! request may have waited in a proxy or a queue. It counts as a minute old, or as of any age if its harm would go unnoticed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,7 +39,7 @@ impl Heard {
 }
 
 impl Peer {
-    /// The snapshot that the first request on a connection counts as sent after. For later ones see [`Self::heard_of`].
+    /// The snapshot that the first statement on a connection counts as sent after. For later ones see [`Self::heard_of`].
     pub fn heard_of_long_ago(&self) -> Snapshot {
         self.0.heard.long_ago()
     }

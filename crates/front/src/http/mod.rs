@@ -111,7 +111,8 @@ async fn converse(
     private: Router,
     public: Router,
 ) {
-    let sent_after = Mutex::new(SentAfter(peer.heard_of_long_ago()));
+    // Nothing takes an append back, so a connection's first counts as of any age.
+    let sent_after = Mutex::new(SentAfter(Snapshot(0)));
     let last_change = LastChange(Arc::new(Mutex::new(Sent::First(peer.heard_of_long_ago()))));
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
