@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -16,6 +17,10 @@ CSV, NDJSON = "text/csv", "application/x-ndjson"
 ARROW, PARQUET = "application/vnd.apache.arrow.stream", "application/vnd.apache.parquet"
 PATIENCE = 90  # seconds for anything that must happen in the end; no test measures speed
 TRANSIENT = {"overloaded", "no_quorum", "timeout", "too_few_peers"}
+# By docs/http.md, only the first kind must name a snapshot, and only the others may be taken for late.
+FINAL = r"(?is)\b(PURGE|RESUME\s+EXPIRY)\b"
+ADDS = r"(?i)\b(CREATE|ALTER)\b"  # only at a peer that was paused, by a test or by the machine's load, during a drop
+UNDOES = r"(?is)\b(DROP\s+(TABLE|VIEW)|OR\s+REPLACE\s+VIEW|SET\s*\(\s*retention)\b(?!.*\bAS\s+OF\b)"
 
 
 class Refused(Exception):
@@ -77,6 +82,7 @@ class Cluster:
     """Peers are named by their index. A request goes to the next healthy peer, unless `peer=` names one."""
 
     def __init__(self, binary, directory, peers=14, flags=()):
+        self.may_doubt_additions = False
         self.binary, self.directory = str(binary), Path(directory)
         self.argv = [self.binary, "dev", "--peers", str(peers), "--dir", str(directory), *map(str, flags)]
         self.dev, self.token, self.peers = None, None, []
@@ -125,6 +131,7 @@ class Cluster:
         eventually(lambda: all(state(peer) in "TZ" for peer in peers), "the peers to stop", every=0.001)
 
     def thaw(self, *peers):
+        self.may_doubt_additions = True
         for peer in peers:
             self.signal(peer, signal.SIGCONT)
         self.frozen -= set(peers)
@@ -226,12 +233,14 @@ class Cluster:
 
     def ask_with(self, keys, **options):
         """A change that is taken for a late one, or must name a snapshot, is sent once more, as its error says."""
+        may_seem_late = re.search(UNDOES, keys["sql"]) or self.may_doubt_additions and re.search(ADDS, keys["sql"])
+        self.may_doubt_additions |= "DROP" in keys["sql"].upper()
         try:
             return self.request("/v1/sql", json.dumps(keys), **options)
         except Refused as error:
-            if "as_of" in error.error:
+            if "as_of" in error.error and re.search(FINAL, keys["sql"]):
                 keys = keys | {"sql": f"{keys['sql']} AS OF {error.error['as_of']}"}
-            elif "may have been held up on its way" not in error.message:
+            elif "may have been held up on its way" not in error.message or "once" in keys or not may_seem_late:
                 raise
         return self.request("/v1/sql", json.dumps(keys), **options)
 
