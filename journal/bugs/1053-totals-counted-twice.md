@@ -1,6 +1,6 @@
 # 1053. Running totals were counted twice, or merged
 
-**Partly fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
+**Fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
 
 **How it showed.** 1,000,040 bytes became 2,000,040. A total that wrapped was counted in full. An exporter that moved away and back had 19,000 bytes for 10,000.
 
@@ -11,10 +11,9 @@ The TCP flags are folded into the saved report's variant, so its shape stays. Re
 A tester of the fix found that two swapped datagrams passed for such a gap. A gap that is filled is now taken back, also for the reports that are still queued.
 A shorter gap is still bridged, so the other listener must not count in it. One that hears an exporter in mid-stream, or after a long gap, counts only ended flows for 30 seconds, and for longer while it misses datagrams (`totals::elsewhere`). Claiming each exporter in the catalog was rejected: it would take commits for each lost datagram.
 Each stream's latest number is saved among the totals, so a gap also shows across a listener's restart.
-One case cannot be told. Exporters count from 0 or from 1, so a listener that first hears number 1 gets the same bytes from a new exporter as from one that sent number 0 elsewhere. It must count the former in full.
+Exporters count from 0 or from 1, so a listener that first hears number 1 gets the same bytes from a new exporter as from one that sent number 0 elsewhere. It used to count both in full.
+Now only number 0 shows a start, and after number 1 a flow that had already begun has a baseline. A trial of 30 seconds was tried there too. It cost a new exporter all counts of that time, and is not needed.
 
-**Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports.
-
-**What is left.** The running totals in an exporter's very first datagram, number 0, are counted twice if its next one goes to another listener. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
+**Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
 
 **Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`.

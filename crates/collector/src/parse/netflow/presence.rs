@@ -52,7 +52,7 @@ impl Presence {
             }
         }
         self.trial.take_if(|trial| at.second.abs_diff(trial.since.second) > AWAY_SECONDS);
-        // A listener that first hears number 1 takes that for the exporter's start, and is not on trial.
+        // A listener that first hears number 1 has only a baseline of each running flow, but is not on trial.
         if let Some((first, _)) =
             gap.filter(|&(first, _)| silence > AWAY_SECONDS || first == 1 && silence > 1 && !is_shared)
         {

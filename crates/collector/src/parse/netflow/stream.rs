@@ -155,7 +155,7 @@ impl Stream {
     /// It is then another program, or the same one with other settings.
     pub fn is_set_up_unlike(&self, other: &Self) -> bool {
         let carries_on = self.takes_turns_with(other)
-            && !self.is_heard_from_its_start()
+            && !self.may_have_just_started()
             && other.heard < self.began
             && is_before(other.sequence.latest, self.first_sequence);
         self.port != other.port
@@ -176,8 +176,13 @@ impl Stream {
     }
 
     /// Exporters begin to count at 0 or at 1.
-    fn is_heard_from_its_start(&self) -> bool {
+    fn may_have_just_started(&self) -> bool {
         self.first_sequence <= 1
+    }
+
+    /// One that is first heard with number 1 may have sent number 0 to another listener.
+    fn is_heard_from_its_start(&self) -> bool {
+        self.first_sequence == 0
     }
 
     /// For how long its source has been heard, unless that is since the source's first message.
@@ -307,7 +312,7 @@ impl Stream {
         } else {
             self.presence.note_return(at, Some(Resumed { position, follows_on }));
         }
-        if (self.began, self.first_sequence) == (context.now, number) && !self.is_heard_from_its_start() {
+        if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {
             match partner {
                 Some(partner) => self.presence = partner.presence.clone(),
                 None => self.presence.note_return(at, None),
