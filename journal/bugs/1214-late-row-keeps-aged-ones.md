@@ -10,7 +10,9 @@
 - Freeing only the stripes after it leaves a hole in time. A longer retention brings rows back by moving one bound, so it would either stop at the hole, which loses the late row all the same, or show those rows of the hole that share stripes with others.
 - Refusing such rows on arrival would fail senders with a backlog on every day on which the disks are not full.
 
-A hole that queries, rollups and old snapshots all respect would do, and takes a new format of the catalog.
+So no format of the catalog would do. The late row must come back with a longer retention (promise 82), and every answer is exact from its `retained_from` on (promise 37). That time is then before the late row's, so every later row must be there.
+Failing the queries that touch a hole breaks promise 38, for all that have no bound on time. Moving the late row to a table of its own would take a copy, since its append may have live rows too, and the disks are full.
+The brief lets appends be refused, and does not let acknowledged rows be lost.
 
 **Cost.** None.
 

@@ -60,6 +60,9 @@ pub struct Settings {
     /// From so many appends a second in one group, small ones share their messages by way of a postman. With fewer, few
     /// would find company there.
     pub post_from_appends_s: u32,
+    /// When `init` ran, in seconds since 1970 by its own machine's clock. The first reading of the peers' clocks is held against it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub planned_at: Option<u64>,
 }
 
 impl Default for Settings {
@@ -78,6 +81,7 @@ impl Default for Settings {
             repair_mib_s: 8,
             stash_mib: 1024,
             post_from_appends_s: 15,
+            planned_at: None,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::{IpAddr, UdpSocket};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::ensure;
 use itertools::Itertools;
@@ -56,7 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let machines: Vec<_> = addresses.iter().zip(&listed).map(several).try_collect()?;
     let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
     let sites: Vec<_> = sites.collect();
-    let charter = Charter::new(&sites, sites.len(), peer::Settings::default(), &args.tuning, None)?;
+    let planned_at = UNIX_EPOCH.elapsed().ok().map(|time| time.as_secs());
+    let settings = peer::Settings { planned_at, ..peer::Settings::default() };
+    let charter = Charter::new(&sites, sites.len(), settings, &args.tuning, None)?;
     let files = dir.plan(&charter, |_| true, &args.data)?;
     let peers = files.iter().map(|file| file.describe(&dir.argv(file, "shardcount".as_ref()), None));
     files[0].publish(&args.out, &dir.root_token()?, peers)?;

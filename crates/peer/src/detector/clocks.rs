@@ -14,6 +14,8 @@ use net::PeerId;
 pub(super) const MOST_DELAY: Duration = Duration::from_secs(2);
 /// Less than the hour of a wrong time zone, and more than a restart of all peers takes.
 const MOST_LEAD: Duration = Duration::from_mins(30);
+/// A first reading is believed if it is no later than this after `init`. An error that small is made up for by the trash's day.
+const TO_FOUND: Duration = Duration::from_hours(24);
 /// Between ticks. If all peers stop, the time since the last tick is not counted. In a shorter gap, clocks that are being
 /// slewed by a twelfth would gain less than `MOST_DELAY`.
 const USUAL_GAP: Duration = Duration::from_secs(30);
@@ -79,6 +81,8 @@ pub(super) struct Reading {
     pub is_steady: bool,
     /// See [`host::Host::wall_clock_pace`].
     pub pace: u32,
+    /// See [`crate::Settings::planned_at`].
+    pub planned: Option<i64>,
 }
 
 impl Reading {
@@ -103,7 +107,9 @@ impl Reading {
             // While some are silent, a few clocks that are behind can be the least. The rest would then seem to jump.
             let is_clear =
                 least.zip(most).is_some_and(|(least, most)| most - least <= self.micros(MOST_LEAD));
-            return (least.filter(|_| is_clear || self.passed >= USUAL_GAP), 0);
+            let time = least.filter(|_| is_clear || self.passed >= USUAL_GAP);
+            let jump = time.zip(self.planned).map(|(time, planned)| time.saturating_sub(planned));
+            return (time, jump.filter(|&jump| jump > self.micros(TO_FOUND)).unwrap_or(0));
         };
         let time = expected.max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX));
         let jump = time - expected;
@@ -220,6 +226,7 @@ mod tests {
             is_first: false,
             is_steady: false,
             pace: 1,
+            planned: None,
         };
         reading.clock.time = Some(0);
         reading

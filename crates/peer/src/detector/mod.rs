@@ -239,7 +239,9 @@ impl Peer {
             answers.values().filter_map(|answer| answer.lap).filter(says).count() * 2 > answers.len()
         };
         let (is_first, is_steady) = (most(|lap| lap.is_first), most(|lap| lap.is_steady));
-        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, is_steady, pace }
+        let planned =
+            self.0.config.settings.planned_at.and_then(|it| i64::try_from(it).ok()?.checked_mul(1_000_000));
+        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, is_steady, pace, planned }
     }
 
     /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.
