@@ -13,6 +13,8 @@ A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NUL
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
 
 No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so over HTTP `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
+A second author sent 131 variants of two files through `load`, and 59 over HTTP, as people and spreadsheets save them. Only the lines of `,,` over HTTP were stored as rows that they are not.
+Refusing those only at a body's end was weighed. But a data frame's last row may be all NULL too, and the interface gives its sender no way to say so.
 
 **Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
 

@@ -1,16 +1,20 @@
 //! Turns an append's rows into 14 pieces. This is the only place where complete records are read.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, AsArray, RecordBatch};
 use code::{DATA, PARITY, Position, WIDTH};
+use pack::Packed;
 
 use crate::balance::Weights;
+use crate::heap::Heap;
 use crate::lane::{high_limb, low_limb};
 use crate::lanes::LanesWriter;
 use crate::piece::ContentHash;
-use crate::zoning::{Zoning, bounds};
-use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
+use crate::words::Words;
+use crate::zoning::{HAND_LINES, MAX_ROWS, Row, Zoning, bounds};
+use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Schema, Slot, Summary, Table, TextKey};
 
 /// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. A stand-in
 /// holds ten. It is 11 MB, which is a tenth of the longest body and one more of the longest strings.
@@ -24,7 +28,7 @@ pub struct Encoded {
 
 /// `batch` must have the table's columns, in order, with the types of [`crate::Type::arrow`].
 ///
-/// An append may be a quarter of its peer's memory, so each form of a column is freed as soon as the next is made.
+/// An append may be half of its peer's memory, so no column is widened whole, and each is freed once it is coded.
 pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let schema = &table.schema;
     if batch.num_columns() != schema.columns().len() {
@@ -32,64 +36,54 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     }
     match batch.num_rows() {
         0 => return Err(Error::NoRows),
-        rows if rows > pack::MAX_LEN => return Err(Error::TooLarge),
+        rows if rows > MAX_ROWS => return Err(Error::TooLarge),
         _ => {}
     }
-    let read = |column: ColumnId| Values::from_arrow(table, column, batch.column(column.0.into()));
-    let time = schema.time().map(read).transpose()?;
-    let index = schema.index().iter().copied().map(read).collect::<Result<Vec<_>, _>>()?;
-    let mut zoning =
-        Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(&batch), schema.cuts_hours())?;
-    for (&column, values) in schema.index().iter().zip(&index) {
-        let of_zone = |rows: &[u32]| {
-            let words = rows.iter().map(|&row| values.word(row as usize));
-            (bounds(words.clone().flatten()), words.clone().any(|word| word.is_none()))
-        };
-        let zones: Vec<_> = zoning.zones().map(of_zone).collect();
-        zoning.directory.add_index(column, &zones);
-    }
-
-    let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines());
+    let mut zoning = zoning_of(schema, &batch)?;
+    let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines().min(HAND_LINES));
     let (mut coder, mut heap_words) = (Coder::new(schema.diagonal(), usual_bytes), 0);
-    drop((time, index));
-    for (column, array) in schema.ids().zip(batch.into_parts().1) {
-        let values = Values::from_arrow(table, column, &array)?;
-        drop(array);
-        let (family, nulls) = (schema.column(column).family, values.nulls().cloned());
-        let [low, high, null] = Lane::of(column);
-        match values {
-            Values::Texts(texts) => {
-                coder.add(low, family, &zoning.deal(|_, row| texts.tags()[row]));
-                if !texts.is_all_tags() {
-                    let (words, ends) = heap::deal(&texts, &zoning);
-                    drop(texts);
-                    heap_words += words.len() / DATA;
-                    if heap_words > MOST_HEAP_WORDS {
-                        return Err(Error::TooLarge);
-                    }
-                    zoning.directory.add_heap(column, ends);
-                    coder.add(high, family, &words);
+    for (id, array) in schema.ids().zip(batch.into_parts().1) {
+        let (column, [low, high, null]) = (schema.column(id), Lane::of(id));
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        if let Some(words) = Words::of(column, &array)? {
+            let bases = (schema.time() == Some(id))
+                .then(|| Vec::from_iter(zoning.directory.zones().map(|zone| zone.time_base())));
+            let word =
+                |zone: usize, row| words.stored(row).wrapping_sub(bases.as_ref().map_or(0, |it| it[zone]));
+            let mut high_bits = 0;
+            let limb = |zone, _, row| {
+                let word = word(zone, row);
+                high_bits |= high_limb(word);
+                low_limb(word)
+            };
+            coder.add(low, column.family, zoning.deal(limb));
+            if high_bits != 0 {
+                coder.add(high, column.family, zoning.deal(|zone, _, row| high_limb(word(zone, row))));
+            }
+        } else {
+            let (strings, labels, mut heap) =
+                (array.as_string::<i32>(), table.labels.of(id), Heap::default());
+            let tag = |zone, slice, row| {
+                let key = TextKey::of(if strings.is_valid(row) { strings.value(row) } else { "" }, labels);
+                heap.push(zone, slice, key.heap());
+                key.tag()
+            };
+            coder.add(low, column.family, zoning.deal(tag));
+            drop(array);
+            let ends = heap.ends();
+            if let Some(&words @ 1..) = ends.last() {
+                heap_words += words as usize;
+                if heap_words > MOST_HEAP_WORDS {
+                    return Err(Error::TooLarge);
                 }
-            }
-            Values::Words { values, .. } if schema.time() == Some(column) => {
-                let base = |zone| zoning.directory.zone(zone).time_base();
-                coder.add_words(
-                    column,
-                    family,
-                    zoning.deal(|zone, row| values[row].wrapping_sub(base(zone))),
-                );
-            }
-            Values::Words { values, .. } => {
-                let words = zoning.deal(|_, row| values[row]);
-                drop(values);
-                coder.add_words(column, family, words)
+                coder.add(high, column.family, heap.deal(&ends));
+                zoning.directory.add_heap(id, ends);
             }
         }
-        let value_flag = schema.column(column).value_flag();
-        if let Some(nulls) = nulls {
-            coder.add(null, family, &zoning.deal(|_, row| value_flag ^ i64::from(nulls.is_null(row))));
-        } else if value_flag != 0 {
-            coder.add(null, family, &zoning.deal(|_, _| value_flag));
+        let value_flag = column.value_flag();
+        if nulls.is_some() || value_flag != 0 {
+            let is_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+            coder.add(null, column.family, zoning.deal(|_, _, row| value_flag ^ i64::from(is_null(row))));
         }
     }
 
@@ -102,6 +96,24 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
         Piece { slot, directory: directory.clone(), lanes: lanes.finish(), digests }
     });
     Ok(Encoded { pieces, summary: directory.summary() })
+}
+
+fn zoning_of(schema: &Schema, batch: &RecordBatch) -> Result<Zoning, Error> {
+    let read =
+        |id: ColumnId| Words::of(schema.column(id), batch.column(id.0.into()))?.ok_or(Error::WrongColumns);
+    let time = schema.time().map(read).transpose()?;
+    let index = schema.index().iter().copied().map(read).collect::<Result<Vec<_>, _>>()?;
+    let mut zoning =
+        Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(batch), schema.cuts_hours())?;
+    for (&column, values) in schema.index().iter().zip(&index) {
+        let of_zone = |rows: &[Row]| {
+            let words = rows.iter().map(|&row| values.get(row.get()));
+            (bounds(words.clone().flatten()), words.clone().any(|word| word.is_none()))
+        };
+        let zones: Vec<_> = zoning.zones().map(of_zone).collect();
+        zoning.directory.add_index(column, &zones);
+    }
+    Ok(zoning)
 }
 
 /// Gathers each slot's lanes.
@@ -118,27 +130,35 @@ impl Coder {
         Coder { diagonal, lanes, hashes: Default::default(), parity: Default::default() }
     }
 
-    fn add_words(&mut self, column: ColumnId, family: Family, words: Vec<i64>) {
-        let [low, high, _] = Lane::of(column);
-        if words.iter().fold(0, |bits, &word| bits | high_limb(word)) == 0 {
-            return self.add(low, family, &words);
+    /// Takes what [`Zoning::deal`] gives. All hands but the last wait packed, and then one slot at a time is made whole.
+    fn add(&mut self, lane: Lane, family: Family, hands: impl Iterator<Item = Vec<i64>>) {
+        let (mut hands, mut waiting) = (hands.peekable(), <[Vec<Packed>; WIDTH]>::default());
+        while let Some(hand) = hands.next() {
+            let (len, is_last) = (hand.len() / DATA, hands.peek().is_none());
+            let data: [&[i64]; DATA] = std::array::from_fn(|slice| &hand[slice * len..][..len]);
+            self.parity.iter_mut().for_each(Vec::clear);
+            code::encode(&data, &mut self.parity);
+            let coded = data.into_iter().chain(self.parity.iter().map(Vec::as_slice));
+            for (position, symbols) in Position::all().zip(coded) {
+                let slot = usize::from(self.diagonal.slot(family, position).0);
+                if is_last {
+                    let whole = joined(std::mem::take(&mut waiting[slot]), symbols);
+                    self.hashes[slot].add(lane, &whole);
+                    self.lanes[slot].add(lane, &whole);
+                } else {
+                    waiting[slot].push(Packed::encode(symbols));
+                }
+            }
         }
-        self.add(low, family, &words.iter().copied().map(low_limb).collect::<Vec<_>>());
-        self.add(high, family, &words.into_iter().map(high_limb).collect::<Vec<_>>());
     }
+}
 
-    /// `dealt` holds the ten slices, one after another.
-    fn add(&mut self, lane: Lane, family: Family, dealt: &[i64]) {
-        let len = dealt.len() / DATA;
-        let data: [&[i64]; DATA] = std::array::from_fn(|slice| &dealt[slice * len..][..len]);
-        self.parity.iter_mut().for_each(Vec::clear);
-        code::encode(&data, &mut self.parity);
-        for (position, symbols) in
-            Position::all().zip(data.into_iter().chain(self.parity.iter().map(|p| &p[..])))
-        {
-            let slot = usize::from(self.diagonal.slot(family, position).0);
-            self.hashes[slot].add(lane, symbols);
-            self.lanes[slot].add(lane, symbols);
-        }
+fn joined(earlier: Vec<Packed>, last: &[i64]) -> Cow<'_, [i64]> {
+    if earlier.is_empty() {
+        return last.into();
     }
+    let mut whole = Vec::with_capacity(earlier.iter().map(Packed::len).sum::<usize>() + last.len());
+    earlier.into_iter().for_each(|part| part.decode(0..part.len(), &mut whole));
+    whole.extend_from_slice(last);
+    whole.into()
 }

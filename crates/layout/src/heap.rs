@@ -9,8 +9,8 @@ use code::DATA;
 use pack::{Packed, Ranked, Selection};
 
 use crate::texts::{IPV6, heap_len};
-use crate::zoning::Zoning;
-use crate::{Directory, Error, Lane, Symbols, Texts};
+use crate::zoning::HAND_LINES;
+use crate::{Directory, Error, Lane, Symbols};
 
 const WORD_BYTES: usize = 7;
 const ADDRESS_BYTES: usize = 16;
@@ -18,29 +18,59 @@ const ADDRESS_BYTES: usize = 16;
 const STRETCH: usize = 1024;
 const MOST_RESERVED: usize = 8 << 20;
 
-/// The heap lane, slice after slice, and where each zone's words end.
-pub(crate) fn deal<'a>(texts: &'a Texts, zoning: &'a Zoning) -> (Vec<i64>, Vec<u32>) {
-    let strings = |rows: &'a [u32], slice| {
-        rows.iter().skip(slice).step_by(DATA).map(|&row| texts.heap_of(row as usize))
-    };
-    let (mut ends, mut len) = (Vec::new(), 0);
-    for rows in zoning.zones() {
-        let longest = (0..DATA).map(|slice| strings(rows, slice).map(<[u8]>::len).sum()).max();
-        len += longest.unwrap_or(0usize).div_ceil(WORD_BYTES);
-        ends.push(len as u32);
-    }
-    let (mut words, mut bytes) = (vec![0; DATA * len], Vec::new());
-    let word = |&[a, b, c, d, e, f, g]: &[u8; WORD_BYTES]| i64::from_le_bytes([a, b, c, d, e, f, g, 0]);
-    for (rows, &start) in zoning.zones().zip([0].iter().chain(&ends)) {
-        for slice in 0..DATA {
-            bytes.clear();
-            strings(rows, slice).for_each(|string| bytes.extend_from_slice(string));
-            bytes.resize(bytes.len().next_multiple_of(WORD_BYTES), 0);
-            let places = words[slice * len + start as usize..].iter_mut();
-            places.zip(bytes.as_chunks().0).for_each(|(place, bytes)| *place = word(bytes));
+/// A column's heap while its tags are dealt.
+#[derive(Default)]
+pub(crate) struct Heap {
+    /// Not padded yet, since that may multiply them by ten.
+    slices: [Vec<u8>; DATA],
+    /// Where each zone's bytes start in each slice.
+    starts: Vec<[u32; DATA]>,
+}
+
+impl Heap {
+    /// The zones must come in order.
+    #[inline]
+    pub fn push(&mut self, zone: usize, slice: usize, bytes: &[u8]) {
+        if self.starts.len() == zone {
+            self.starts.push(self.slices.each_ref().map(|bytes| bytes.len() as u32));
         }
+        self.slices[slice].extend_from_slice(bytes);
     }
-    (words, ends)
+
+    fn bytes(&self, zone: usize, slice: usize) -> &[u8] {
+        let end = self.starts.get(zone + 1).map_or(self.slices[slice].len(), |next| next[slice] as usize);
+        &self.slices[slice][self.starts[zone][slice] as usize..end]
+    }
+
+    /// Where each zone's words end.
+    pub fn ends(&self) -> Vec<u32> {
+        let add = |end: &mut u32, zone| {
+            *end += (0..DATA).map(|slice| self.bytes(zone, slice).len()).max()?.div_ceil(WORD_BYTES) as u32;
+            Some(*end)
+        };
+        (0..self.starts.len()).scan(0, add).collect()
+    }
+
+    /// The lane with these [`Self::ends`], in hands as [`crate::zoning::Zoning::deal`] makes them.
+    pub fn deal(&self, ends: &[u32]) -> impl Iterator<Item = Vec<i64>> {
+        let start_of = |zone: usize| zone.checked_sub(1).map_or(0, |before| ends[before] as usize);
+        (0..start_of(ends.len())).step_by(HAND_LINES).map(move |first| {
+            let len = HAND_LINES.min(start_of(ends.len()) - first);
+            let mut hand = vec![0; DATA * len];
+            let zones = ends.partition_point(|&end| end as usize <= first)..ends.len();
+            for zone in zones.take_while(|&zone| start_of(zone) < first + len) {
+                for (slice, places) in hand.chunks_mut(len).enumerate() {
+                    let words =
+                        self.bytes(zone, slice).chunks(WORD_BYTES).skip(first.saturating_sub(start_of(zone)));
+                    for (place, bytes) in places[start_of(zone).saturating_sub(first)..].iter_mut().zip(words)
+                    {
+                        *place = bytes.iter().rfold(0, |word, &byte| word << 8 | i64::from(byte));
+                    }
+                }
+            }
+            hand
+        })
+    }
 }
 
 /// The bytes of the selected lines, joined.

@@ -23,6 +23,7 @@ mod sql_view;
 mod summary;
 mod texts;
 mod values;
+mod words;
 mod zoning;
 
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
@@ -46,6 +47,7 @@ pub use sql_view::SqlView;
 pub use summary::{Summary, hull};
 pub use texts::{TextKey, Texts};
 pub use values::Values;
+pub use zoning::MAX_ROWS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {

@@ -7,15 +7,12 @@ use arrow::array::{
     Int32Array, Int64Array, TimestampMicrosecondArray,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::datatypes::{
-    ArrowPrimitiveType, Date32Type, Decimal128Type, Float64Type, Int16Type, Int32Type, Int64Type,
-    TimestampMicrosecondType,
-};
 use bytes::Bytes;
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Column, ColumnId, Error, Table, Texts, Type};
+use crate::words::Words;
+use crate::{ColumnId, Error, Table, Texts, Type};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Wire")]
@@ -92,41 +89,11 @@ impl Values {
 
     /// The rows as an append would code them. It refuses what the column may not hold.
     pub fn from_arrow(table: &Table, column: ColumnId, array: &dyn Array) -> Result<Values, Error> {
-        fn words<T: ArrowPrimitiveType>(array: &dyn Array, word: fn(T::Native) -> i64) -> Vec<i64> {
-            array.as_primitive::<T>().values().iter().map(|&value| word(value)).collect()
-        }
-        let Column { name, ty, nullable, .. } = table.schema.column(column);
-        if *array.data_type() != ty.arrow() {
-            return Err(Error::WrongColumns);
-        }
-        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
-        if nulls.is_some() && !nullable {
-            return Err(Error::NullValue(name.clone()));
-        }
-        let mut values = match *ty {
-            Type::Varchar => {
-                return Texts::from_strings(array.as_string::<i32>(), table.labels.of(column))
-                    .map(Values::Texts);
-            }
-            Type::Boolean => array.as_boolean().values().iter().map(i64::from).collect(),
-            Type::SmallInt => words::<Int16Type>(array, i64::from),
-            Type::Int => words::<Int32Type>(array, i64::from),
-            Type::BigInt => words::<Int64Type>(array, i64::from),
-            Type::Decimal { precision, .. } => {
-                let decimals = array.as_primitive::<Decimal128Type>();
-                decimals
-                    .validate_decimal_precision(precision)
-                    .map_err(|_| Error::OutOfRange(name.clone()))?;
-                words::<Decimal128Type>(array, |unscaled| unscaled as i64)
-            }
-            Type::Double => words::<Float64Type>(array, |double| double.to_bits() as i64),
-            Type::Date => words::<Date32Type>(array, i64::from),
-            Type::Timestamp => words::<TimestampMicrosecondType>(array, i64::from),
+        let Some(words) = Words::of(table.schema.column(column), array)? else {
+            return Texts::from_strings(array.as_string::<i32>(), table.labels.of(column)).map(Values::Texts);
         };
-        for (value, valid) in values.iter_mut().zip(nulls.iter().flatten()) {
-            *value *= i64::from(valid);
-        }
-        Ok(Values::Words { values, nulls })
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        Ok(Values::Words { values: (0..array.len()).map(|row| words.stored(row)).collect(), nulls })
     }
 
     pub fn to_arrow(&self, table: &Table, column: ColumnId) -> Result<ArrayRef, Error> {

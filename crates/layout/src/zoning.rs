@@ -10,7 +10,8 @@ use std::ops::Range;
 use code::DATA;
 
 use crate::balance::Weights;
-use crate::{Directory, Error, HOUR, MAX_ZONE_LINES, MINUTE, Values};
+use crate::words::Words;
+use crate::{Directory, Error, HOUR, MAX_ZONE_LINES, MINUTE};
 
 /// An append may always spend this many lines on keeping its hours apart, or a quarter more if larger.
 const SPARE_LINES: usize = 4;
@@ -20,10 +21,30 @@ const WIDE_ZONE_ROWS: usize = 4 * DATA;
 const SPELL_ROWS: usize = 128 * DATA;
 /// An append is never split among stripes, and its rollups take memory for each hour. This is every hour of 28 years.
 pub(crate) const MOST_HOURS: usize = 250_000;
+/// In one append. The longest body of lines like `1,2` has no more.
+pub const MAX_ROWS: usize = 1 << (8 * size_of::<Row>());
+/// About so many lines are dealt and coded at a time, so that their symbols take a few megabytes at most.
+pub(crate) const HAND_LINES: usize = 1 << 15;
+
+/// A row's number. The narrowest rows have so few bytes that a fourth would count.
+#[derive(Clone, Copy)]
+pub(crate) struct Row([u8; 3]);
+
+impl Row {
+    pub fn new(row: usize) -> Row {
+        let [low, middle, high, ..] = row.to_le_bytes();
+        Row([low, middle, high])
+    }
+
+    pub fn get(self) -> usize {
+        let [low, middle, high] = self.0;
+        u32::from_le_bytes([low, middle, high, 0]) as usize
+    }
+}
 
 pub(crate) struct Zoning {
     /// The rows in sorted order, line by line.
-    order: Vec<u32>,
+    order: Vec<Row>,
     /// Each zone's part of `order`.
     zones: Vec<Range<usize>>,
     pub directory: Directory,
@@ -32,30 +53,28 @@ pub(crate) struct Zoning {
 impl Zoning {
     pub fn new(
         rows: usize,
-        time: Option<&Values>,
-        index: &[Values],
+        time: Option<&Words>,
+        index: &[Words],
         weights: &Weights,
         cuts_hours: bool,
     ) -> Result<Zoning, Error> {
-        let time_of = |row: u32| time.and_then(|time| time.word(row as usize));
-        let minutes: Vec<_> =
-            (0..rows as u32).map(|row| time_of(row).map(|time| time.div_euclid(MINUTE))).collect();
-        let minute_of = |row: u32| minutes[row as usize];
-        let hour_of = |row: u32| minute_of(row).map(|minute| minute.div_euclid(HOUR / MINUTE));
-        let mut order: Vec<u32> = (0..rows as u32).collect();
+        let time_of = |row: Row| time.and_then(|time| time.get(row.get()));
+        let minute_of = |row: Row| time_of(row).map(|time| time.div_euclid(MINUTE));
+        let hour_of = |row: Row| minute_of(row).map(|minute| minute.div_euclid(HOUR / MINUTE));
+        let mut order: Vec<Row> = (0..rows).map(Row::new).collect();
         order.sort_by_key(|&row| minute_of(row));
         if order.chunk_by(|&a, &b| hour_of(a) == hour_of(b)).count() > MOST_HOURS {
             return Err(Error::TooManyHours);
         }
 
-        let (keys, mut runs) = (Vec::from_iter(index.iter().chain(time).map(Values::words)), Vec::new());
+        let (keys, mut runs) = (Vec::from_iter(index.iter().chain(time)), Vec::new());
         for mut hour in order.chunk_by_mut(|&a, &b| hour_of(a) == hour_of(b)) {
             while !hour.is_empty() {
                 let rows = if cuts_hours { first_spell(hour, minute_of) } else { hour.len() };
                 let spell = hour.split_off_mut(..rows).expect("it is a part");
                 spell.sort_by(|&a, &b| {
-                    let by_key = keys.iter().map(|key| key[a as usize].cmp(&key[b as usize]));
-                    by_key.fold(Ordering::Equal, Ordering::then)
+                    let mut by_key = keys.iter().map(|key| key.stored(a.get()).cmp(&key.stored(b.get())));
+                    by_key.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
                 });
                 runs.push((minute_of(spell[0]).is_some(), spell.len()));
             }
@@ -76,27 +95,34 @@ impl Zoning {
     }
 
     /// The rows of each zone.
-    pub fn zones(&self) -> impl Iterator<Item = &[u32]> {
+    pub fn zones(&self) -> impl Iterator<Item = &[Row]> {
         self.zones.iter().map(|zone| &self.order[zone.clone()])
     }
 
-    /// A lane with one symbol a line, slice after slice. `symbol` takes a zone's number and a row.
-    pub fn deal(&self, symbol: impl Fn(usize, usize) -> i64) -> Vec<i64> {
-        let lines = self.directory.lines();
-        let mut lane = vec![0; DATA * lines];
-        for (number, (zone, rows)) in self.directory.zones().zip(self.zones()).enumerate() {
-            for (line, rows) in zone.lines.zip(rows.chunks(DATA)) {
-                for (slice, &row) in rows.iter().enumerate() {
-                    lane[slice * lines + line] = symbol(number, row as usize);
+    /// A lane with one symbol a line, in *hands*: some lines of each slice, slice after slice. `symbol` takes a zone's
+    /// number, a slice and a row, and is called in order of line.
+    pub fn deal(&self, mut symbol: impl FnMut(usize, usize, usize) -> i64) -> impl Iterator<Item = Vec<i64>> {
+        let (directory, mut first) = (&self.directory, 0);
+        std::iter::from_fn(move || {
+            let start = (first < self.zones.len()).then(|| directory.lines_before(first))?;
+            let end = directory.zone_at((start + HAND_LINES).min(directory.lines()) - 1) + 1;
+            let lines = directory.lines_before(end) - start;
+            let (mut hand, mut line) = (vec![0; DATA * lines], 0);
+            for zone in std::mem::replace(&mut first, end)..end {
+                for rows in self.order[self.zones[zone].clone()].chunks(DATA) {
+                    for (slice, &row) in rows.iter().enumerate() {
+                        hand[slice * lines + line] = symbol(zone, slice, row.get());
+                    }
+                    line += 1;
                 }
             }
-        }
-        lane
+            Some(hand)
+        })
     }
 }
 
 /// How many of an hour's rows, which are in order of minute, are sorted together: whole minutes, and all if few would be left.
-fn first_spell(hour: &[u32], minute_of: impl Fn(u32) -> Option<i64>) -> usize {
+fn first_spell(hour: &[Row], minute_of: impl Fn(Row) -> Option<i64>) -> usize {
     let Some(&last) = hour.get(SPELL_ROWS - 1) else { return hour.len() };
     let rows = hour.partition_point(|&row| minute_of(row) <= minute_of(last));
     if hour.len() - rows < SPELL_ROWS / 2 { hour.len() } else { rows }

@@ -34,13 +34,17 @@ const MAX_DELTA_BYTES: usize = 16 * MAX_DECODED_BYTES;
 const MAX_TEXT_BYTES: usize = 4 * MAX_DECODED_BYTES;
 /// A message's parts can share their bytes too. This is for one message, with each part counted as often as it is used.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// A batch that grows by more is decompressed one column at a time.
+const INFLATED_AT_ONCE: usize = 8 << 20;
+/// So many values are converted at a time, since a conversion may widen each to 32 bytes or more.
+const PART_ROWS: usize = 1 << 16;
 
 pub fn unreadable(reason: impl Display) -> BodyError {
     BodyError::Unreadable { format: "an Arrow stream", reason: reason.to_string() }
 }
 
 pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    let Survey { given, rows, held_bytes } = survey(body)?;
+    let Survey { given, rows, dictionary_bytes, held_bytes } = survey(body)?;
     let mut rows = Rows::new(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
     let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
     let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
@@ -50,25 +54,39 @@ pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatc
             read_dictionary(&buffers, dictionary, &given, &mut dictionaries, &version).map_err(unreadable)?;
             dictionaries.get_mut(&dictionary.id()).map_or(Ok(()), |values| sink.compact(values))?;
         } else if let Some(batch) = message.header_as_record_batch() {
-            let batch = read_record_batch(&buffers, batch, given.clone(), &dictionaries, None, &version);
-            let batch = batch.map_err(unreadable)?;
+            let read = |columns: Option<&[usize]>| {
+                read_record_batch(&buffers, batch, given.clone(), &dictionaries, columns, &version)
+                    .map_err(unreadable)
+            };
+            let mut inflated = 0;
+            let count = inspect(batch, &buffers, &mut inflated)?;
+            let whole = (inflated <= buffers.len() + INFLATED_AT_ONCE).then(|| read(None)).transpose()?;
             let header = match &header {
                 Some(header) => header,
                 None => header
                     .insert(sink.rows.header(given.fields().iter().map(|it| Ok(it.name())), Place::Schema)?),
             };
-            sink.rows.admit(batch.num_rows())?;
-            for (&column, array) in header.given.iter().zip(batch.columns()).filter(|it| *it.0 != IGNORED) {
+            sink.rows.admit(count)?;
+            for (place, &column) in header.given.iter().enumerate().filter(|it| *it.1 != IGNORED) {
+                let array = match &whole {
+                    Some(whole) => whole.column(place).clone(),
+                    None => read(Some(&[place]))?.column(0).clone(),
+                };
+                let own_bytes =
+                    if whole.is_some() { 0 } else { array.get_buffer_memory_size().min(inflated) };
+                sink.rows.hold_beside(body.len() + dictionary_bytes + own_bytes)?;
                 sink.column = column;
-                sink.copy(array)?;
+                sink.copy_in_parts(&array)?;
             }
+            sink.rows.hold_beside(body.len() + dictionary_bytes)?;
             for &column in &header.absent {
                 sink.column = column;
-                sink.extend((0..batch.num_rows()).map(|_| None))?;
+                sink.extend((0..count).map(|_| None))?;
             }
-            sink.first_row += batch.num_rows();
+            sink.first_row += count;
         }
     }
+    rows.hold_pieces_of(body.len())?;
     Ok(rows.finish())
 }
 
@@ -114,6 +132,7 @@ pub fn little_endian<R: Read>(mut input: R) -> Result<Chain<Cursor<Vec<u8>>, R>,
 struct Survey {
     given: SchemaRef,
     rows: usize,
+    dictionary_bytes: usize,
     /// The most that is in memory at once beside the body, after decompression: the dictionaries and one batch.
     held_bytes: usize,
 }
@@ -148,7 +167,12 @@ fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
     let unchecked =
         |field: &Arc<Field>| Field::clone(field).with_data_type(without_string_views(field.data_type()));
     let given: Vec<_> = ipc::convert::fb_to_schema(schema).fields().iter().map(unchecked).collect();
-    Ok(Survey { given: Arc::new(Schema::new(given)), rows, held_bytes: dictionaries + largest })
+    Ok(Survey {
+        given: Arc::new(Schema::new(given)),
+        rows,
+        dictionary_bytes: dictionaries,
+        held_bytes: dictionaries + largest,
+    })
 }
 
 /// The library would check each view's UTF-8, though millions may share one long string.
@@ -209,6 +233,17 @@ struct Sink<'a> {
 }
 
 impl Sink<'_> {
+    fn copy_in_parts(&mut self, array: &ArrayRef) -> Result<(), BodyError> {
+        let first_row = self.first_row;
+        // An empty array's type is checked too.
+        for start in (0..array.len().max(1)).step_by(PART_ROWS) {
+            self.first_row = first_row + start;
+            self.copy(&array.slice(start, PART_ROWS.min(array.len() - start)))?;
+        }
+        self.first_row = first_row;
+        Ok(())
+    }
+
     fn copy(&mut self, array: &ArrayRef) -> Result<(), BodyError> {
         let number = |unscaled, scale: i8| Value::Number(Number { unscaled, scale: scale.into() });
         match *array.data_type() {

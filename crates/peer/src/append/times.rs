@@ -20,25 +20,36 @@ use crate::{Error, Peer};
 const SECOND: i64 = layout::MINUTE / 60;
 /// In one commit. The narrowest gaps between them are left out.
 const MOST_RUNS: usize = 32;
+/// So many are gathered before they are joined, which bounds their memory.
+const MOST_GATHERED: usize = 1 << 18;
 
 /// Whole seconds that cover the times.
 fn runs_of(times: impl Iterator<Item = i64>) -> Vec<Range<i64>> {
-    let mut seconds = Vec::new();
+    let mut runs: Vec<Range<i64>> = Vec::new();
     for second in times.map(|time| time.div_euclid(SECOND)) {
-        if seconds.last() != Some(&second) {
-            seconds.push(second);
+        if runs.last().is_none_or(|run| !run.contains(&second)) {
+            runs.push(second..second + 1);
+        }
+        if runs.len() == MOST_GATHERED {
+            runs = joined(runs);
         }
     }
-    seconds.sort_unstable();
-    let Some((&first, &last)) = seconds.first().zip(seconds.last()) else { return Vec::new() };
-    let mut gaps =
-        Vec::from_iter(seconds.windows(2).map(|it| it[0] + 1..it[1]).filter(|gap| !gap.is_empty()));
+    let in_micros = |run: Range<i64>| run.start.saturating_mul(SECOND)..run.end.saturating_mul(SECOND);
+    joined(runs).into_iter().map(in_micros).collect()
+}
+
+/// At most [`MOST_RUNS`], in order.
+fn joined(mut runs: Vec<Range<i64>>) -> Vec<Range<i64>> {
+    runs.sort_unstable_by_key(|run| run.start);
+    runs.dedup_by(|next, run| (next.start <= run.end).then(|| run.end = run.end.max(next.end)).is_some());
+    let Some((first, last)) = runs.first().zip(runs.last()) else { return runs };
+    let mut gaps = Vec::from_iter(runs.windows(2).map(|it| it[0].end..it[1].start));
     gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
     gaps.truncate(MOST_RUNS - 1);
     gaps.sort_by_key(|gap| gap.start);
-    let starts = [first].into_iter().chain(gaps.iter().map(|gap| gap.end));
-    let ends = gaps.iter().map(|gap| gap.start).chain([last + 1]);
-    starts.zip(ends).map(|(start, end)| start.saturating_mul(SECOND)..end.saturating_mul(SECOND)).collect()
+    let starts = [first.start].into_iter().chain(gaps.iter().map(|gap| gap.end));
+    let ends = gaps.iter().map(|gap| gap.start).chain([last.end]);
+    starts.zip(ends).map(|(start, end)| start..end).collect()
 }
 
 impl Peer {
