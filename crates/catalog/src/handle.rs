@@ -24,7 +24,7 @@ use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
 use crate::routes::Routes;
-use crate::steward::{Steward, are_needlessly_crowded};
+use crate::steward::{Rooms, Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
 use crate::warrant::{Courier, Guard, Warrant};
@@ -85,6 +85,7 @@ impl Catalog {
             outbox: outbox.clone(),
         });
         let steward = Arc::new(Steward {
+            rooms: Rooms::serve(link.clone()),
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),

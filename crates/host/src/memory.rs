@@ -124,8 +124,13 @@ impl Memory {
 
     /// Whether so much stands that work may take the peer past its limit.
     pub fn is_outgrown(&self) -> bool {
+        self.standing() > self.most_standing()
+    }
+
+    /// How much may stand without that.
+    pub fn most_standing(&self) -> usize {
         let budget = self.0.budget;
-        self.standing() > budget.saturating_sub(LEAST_FOR_WORK).max(budget / BUDGET_PER_SLACK)
+        budget.saturating_sub(LEAST_FOR_WORK).max(budget / BUDGET_PER_SLACK)
     }
 
     /// How much may be in use besides what stands.

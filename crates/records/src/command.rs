@@ -301,6 +301,10 @@ pub enum Command {
     },
     /// The short names of stripes of one cell that have only a byte of theirs.
     Widen(Vec<layout::StripeName>),
+    /// At the end of an entry, it lowers the producers' room for that entry. It needs version 3.
+    LimitProducers {
+        bytes: u64,
+    },
 }
 
 /// A change whose request does not say when it was sent.

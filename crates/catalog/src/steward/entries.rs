@@ -120,7 +120,8 @@ impl Steward {
             return None;
         }
         let decided = async {
-            let proposals = Vec::from_iter(firsts.iter().map(|it| for_the_log(&it.proposal)));
+            let limit = voter.replica.read(|state| self.rooms.limit(state));
+            let proposals = Vec::from_iter(firsts.iter().map(|it| for_the_log(&it.proposal)).chain(limit));
             let (mark, receipts) = voter.write_within(LONGEST_WRITE, &proposals).await?;
             if proposals.iter().any(is_join) {
                 self.arbiters.note_join();

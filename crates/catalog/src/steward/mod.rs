@@ -5,6 +5,7 @@ mod chores;
 mod copies;
 mod entries;
 mod leap;
+mod room;
 
 use std::io;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use consensus::{Link, Owner};
 
 pub(crate) use self::choice::are_needlessly_crowded;
+pub(crate) use self::room::Rooms;
 use crate::arbiters::Arbiters;
 use crate::machine::{Replicated, Voter};
 use crate::propose::Outbox;
@@ -23,12 +25,14 @@ pub(crate) struct Steward {
     pub routes: Arc<Routes>,
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
+    pub rooms: Arc<Rooms>,
 }
 
 impl Owner<Replicated> for Steward {
     fn seated(self: Arc<Self>, voter: &Arc<Voter>) {
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
         voter.spawn(self.clone().tend(voter.clone()));
+        voter.spawn(self.rooms.clone().survey(voter.clone()));
         self.arbiters.seated(voter);
     }
 

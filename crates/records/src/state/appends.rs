@@ -167,7 +167,7 @@ impl State {
         let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
         let Some(name) = new_producer else { return Ok(()) };
         let rationed = (role != Role::Admin).then_some(author);
-        if !self.producers.has_room(table, name, rationed, self.settings.producer_bytes) {
+        if !self.producers.has_room(table, name, rationed, self.producer_room) {
             return Err(Refusal::TooMany);
         }
         // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.

@@ -96,6 +96,9 @@ pub struct State {
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
+    /// The producers' room in the entry that is being applied.
+    #[serde(skip)]
+    producer_room: u64,
 }
 
 impl State {
@@ -132,6 +135,10 @@ impl State {
     pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
         assert!(snapshot >= self.snapshot, "snapshots never go backward");
         self.snapshot = snapshot;
+        self.producer_room = match proposals.last() {
+            Some(&Proposal { command: Command::LimitProducers { bytes }, .. }) => bytes,
+            _ => self.settings.producer_bytes,
+        };
         let apply = |proposal: Proposal| {
             let (born, (decided, outcome)) = (proposal.born, self.apply_once(proposal));
             (decided, outcome.map(|outcome| self.for_a_view_at(born, outcome)))
@@ -282,6 +289,7 @@ impl State {
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+            Command::LimitProducers { .. } => Ok(Outcome::Done),
             Command::Widen(names) => self.widen(names),
             Command::Fold { table, stripes, in_a_volume } => self.fold(table, stripes, in_a_volume),
         }
