@@ -66,6 +66,5 @@ once a round, there were never more than 8 groups, and 4 at the end.
 ## Limits
 
 - "Most endangered first" counts members that are down. It does not know of others that are also refilling their disks.
-- A new warden starts every grace period again.
 - Stripes are never merged, so the small ones that detours leave stay small. Nor are fragments moved to fill a new peer.
 - Peers that answer the roll but stay slow are in [slow-peers.md](slow-peers.md).

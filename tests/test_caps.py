@@ -7,8 +7,9 @@ import time
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
-from cluster import ARROW, Refused, eventually
+from cluster import ARROW, PARQUET, Refused, eventually
 
 RESERVE_MIB = 64
 ROWS = 200_000
@@ -107,3 +108,22 @@ def test_a_peer_with_much_to_do_keeps_to_its_share_of_a_core(start_cluster):
         assert cluster.rows(TOTALS + " WHERE b <> 0", peer=13) == [[ROWS, SUM]]
     # It may have saved up a second's share, and pays for its last piece of work afterwards.
     assert seconds_used() - before < 0.2 * (time.monotonic() - began + 1) + 0.4
+
+
+def test_reading_parquet_counts_against_the_share(start_cluster):
+    """Nearly all the work is the reader's, since the long column is ignored."""
+    cluster = start_cluster()
+    create(cluster)
+    cluster.reconfigure(13, cpu_percent=20)
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table({"a": range(400), "long": [os.urandom(10_000).hex() for _ in range(400)]}), sink, compression="brotli", compression_level=1)
+    file = sink.getvalue().to_pybytes()
+
+    def seconds_used():
+        fields = Path(f"/proc/{cluster.peers[13]['pid']}/stat").read_text().rsplit(") ")[-1].split()
+        return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+
+    began, before = time.monotonic(), seconds_used()
+    while seconds_used() - before < 3:
+        eventually(lambda: cluster.request("/v1/tables/t/rows?ignore=long", file, PARQUET, peer=13), "an acknowledgement")
+    assert seconds_used() - before < 0.2 * (time.monotonic() - began + 1) + 0.6

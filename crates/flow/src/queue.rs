@@ -198,6 +198,14 @@ impl<T> Queue<T> {
         self.jobs(tier).filter_map(Jobs::front).map(|(came, _)| now - *came).max().unwrap_or_default()
     }
 
+    /// If this query's scans would go ahead of a busy token's, how long the oldest of the other long jobs has waited.
+    pub fn wait_if_favoured(&self, query: u64, now: Instant) -> Option<Duration> {
+        let others = self.scans.iter().filter(|&(&other, _)| !self.gives_way(other)).map(|(_, it)| &it.jobs);
+        let oldest = others.chain([&self.plain[Tier::Long as usize]]).filter_map(Jobs::front);
+        let wait = || oldest.map(|(came, _)| now - *came).max().unwrap_or_default();
+        self.shares.is_beside_a_busy_token(query).then(wait)
+    }
+
     fn jobs(&self, tier: Tier) -> impl Iterator<Item = &Jobs<T>> {
         let scans = (tier == Tier::Long).then(|| self.scans.values().map(|account| &account.jobs));
         scans.into_iter().flatten().chain([&self.plain[tier as usize]])
@@ -258,7 +266,9 @@ mod tests {
         queue.charge_short(viewer, ms(1), now);
         queue.push(scan(analyst, 5_000, 20), "old", now);
         queue.push(queue.priority_for(analyst, Priority::Urgent), "its merge", now);
-        queue.push(scan(viewer, 0, 50), "panel", now);
+        queue.push(scan(viewer, 0, 50), "panel", now + ms(2_900));
+        let waits = [viewer, analyst, 0].map(|query| queue.wait_if_favoured(query, now + ms(3_000)));
+        assert_eq!(waits, [Some(ms(100)), None, None], "the busy token's backlog refuses only itself");
         let order: Vec<_> = std::iter::from_fn(|| queue.pop(Tier::Long)).map(|(job, _)| job).collect();
         assert_eq!(order, ["panel", "old", "its merge"]);
     }

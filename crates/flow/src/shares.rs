@@ -77,6 +77,13 @@ impl Shares {
         self.threshold.is_some_and(|much| used().is_some_and(|used| used.time >= much))
     }
 
+    /// Whether a client asked for it, and only other tokens are busy.
+    pub fn is_beside_a_busy_token(&self, query: u64) -> bool {
+        let any_is_busy =
+            self.threshold.is_some_and(|much| self.tokens.values().any(|used| used.time >= much));
+        any_is_busy && TokenTag::of(query).is_some() && !self.is_of_a_busy_token(query)
+    }
+
     pub fn is_heavy(&self, query: u64) -> bool {
         self.queries.get(&query).is_some_and(|used| used.time >= HEAVY)
     }

@@ -107,6 +107,15 @@ impl Host {
         flow::Load { short: wait(Tier::Short), long, disk: self.read_waits(), ..<_>::default() }
     }
 
+    /// The peers' `usual` load, without the scans that this query would overtake. A ping does not say whose those are,
+    /// so this peer's queue stands for the others'.
+    pub fn load_before(&self, query: u64, usual: flow::Load) -> flow::Load {
+        flow::Load {
+            long: self.machine.wait_if_favoured(query).map_or(usual.long, |own| own.min(usual.long)),
+            ..usual
+        }
+    }
+
     /// Waits until a scan may begin to take memory.
     pub async fn scan_permit(&self, claim: flow::Claim) -> Permit {
         self.permits.take(claim).await

@@ -28,6 +28,11 @@ pub trait Machine: Send + Sync + 'static {
     /// How long the oldest job of a tier has waited.
     fn queue_wait(&self, tier: Tier) -> Duration;
 
+    /// See [`flow::Queue::wait_if_favoured`].
+    fn wait_if_favoured(&self, _query: u64) -> Option<Duration> {
+        None
+    }
+
     /// Whether small work may be done on the I/O thread now. It must not overtake other work that waits.
     fn allows_haste(&self) -> bool {
         self.queue_wait(Tier::Short).is_zero()
@@ -89,6 +94,10 @@ impl Machine for LocalMachine {
 
     fn queue_wait(&self, tier: Tier) -> Duration {
         self.pool.wait(tier)
+    }
+
+    fn wait_if_favoured(&self, query: u64) -> Option<Duration> {
+        self.pool.wait_if_favoured(query)
     }
 
     /// Only the pool can keep to a share of the processor.

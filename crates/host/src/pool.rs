@@ -146,6 +146,10 @@ impl Pool {
         self.0.state.lock().queue.wait(tier, Instant::now())
     }
 
+    pub(crate) fn wait_if_favoured(&self, query: u64) -> Option<Duration> {
+        self.0.state.lock().queue.wait_if_favoured(query, Instant::now())
+    }
+
     pub(crate) fn run(&self, priority: Priority, job: Job) {
         let mut state = self.0.state.lock();
         let query = Account::current().query;

@@ -7,6 +7,8 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use flow::Tier;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use nix::time::ClockId;
 use parking_lot::Mutex;
 
@@ -50,8 +52,12 @@ impl Account {
     }
 }
 
+/// With that of the children that have ended, which read Parquet.
 fn process_time() -> Duration {
-    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
+    let children =
+        getrusage(UsageWho::RUSAGE_CHILDREN).map(|it| (it.user_time() + it.system_time()).num_microseconds());
+    let own = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map(Duration::from).unwrap_or_default();
+    own + Duration::from_micros(children.unwrap_or(0) as u64)
 }
 
 #[cfg(test)]

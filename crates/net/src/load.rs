@@ -40,6 +40,11 @@ impl Gauges {
 }
 
 impl Net {
+    /// See [`host::Host::load_before`].
+    pub fn load_before(&self, query: u64) -> flow::Load {
+        self.0.host.load_before(query, self.usual().load)
+    }
+
     pub fn load(&self) -> Load {
         let (load, state) = (self.0.host.load(), self.0.gauges.state.lock());
         Load { lag: state.lag.lately(now()), is_refilling: state.is_refilling, ..load }

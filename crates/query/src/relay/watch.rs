@@ -194,7 +194,8 @@ impl<'a> Watch<'a> {
     fn admit(&self) -> Result<(), Failure> {
         let origin = &self.round.origin;
         let is_new = origin.round == 0 && !self.is_under_way && !origin.options.background;
-        if is_new && !self.net.usual().load.admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
+        let load = || self.net.load_before(origin.claim.query);
+        if is_new && !load().admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
     }
 
     fn open_calls(&self) -> Vec<Arc<[PeerId]>> {
