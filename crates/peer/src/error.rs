@@ -179,6 +179,7 @@ impl From<SqlError> for Error {
             SqlError::UnknownTable(name) => Self::UnknownTable(name),
             SqlError::TooLarge(why) => Self::TooLarge(why),
             SqlError::Aborted => Self::Overloaded,
+            SqlError::TimeUnknown => Self::NoQuorum,
         }
     }
 }

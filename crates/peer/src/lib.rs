@@ -50,6 +50,7 @@ pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
+pub use detector::Began;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;

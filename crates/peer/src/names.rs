@@ -160,7 +160,9 @@ pub(crate) async fn read_at<T: Send + 'static>(
             Noting { view: view.clone(), snapshot: Some(snapshot), columns_of, told: RefCell::default() };
         let (outcome, told) = tables.show(host, read.clone()).await;
         match told.next_column(view, columns_of) {
-            Some(added) if outcome.is_err() => columns_of = added,
+            Some(added) if outcome.as_ref().is_err_and(|it| *it != SqlError::TimeUnknown) => {
+                columns_of = added
+            }
             _ => return (outcome, told),
         }
     }

@@ -13,7 +13,7 @@ mod store;
 use std::borrow::Cow;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use catalog::{Command, Outcome, Ticket, Undated, View};
 use futures::future::{Either, MaybeDone, maybe_done, select};
@@ -24,7 +24,7 @@ use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tab
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::{Arrival, Brake, Error, Peer, Permit, Role, Sent, late, names};
+use crate::{Arrival, Began, Brake, Error, Peer, Permit, Role, Sent, late, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -40,6 +40,8 @@ pub struct Options {
     pub timeout: Duration,
     pub routing: query::Options,
     pub session: Arc<Session>,
+    /// If it is in a transaction, whose start is then the value of `now()`.
+    pub began: Option<Began>,
     /// Of all requests that have this ticket, only one may change anything.
     pub once: Option<Ticket>,
     /// If its request began to arrive before this call.
@@ -58,6 +60,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             routing: query::Options::default(),
             session: Arc::default(),
+            began: None,
             once: None,
             arrival: None,
             sent: None,
@@ -129,11 +132,17 @@ struct Confirmed {
     view: Arc<View>,
 }
 
+type Planned = (Result<Statement, SqlError>, names::Told);
+
 fn halt(error: SqlError) -> Halt<Error> {
     match error {
         SqlError::Aborted => Halt::Aborted,
         error => Halt::Failed(error.into()),
     }
+}
+
+fn lacks_time(planning: Pin<&mut MaybeDone<impl Future<Output = Planned>>>) -> bool {
+    matches!(planning.output_mut(), Some((Err(SqlError::TimeUnknown), _)))
 }
 
 async fn output_of<F: Future>(mut future: Pin<&mut MaybeDone<F>>) -> F::Output {
@@ -160,7 +169,8 @@ impl Peer {
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let (text, session, now) = (Arc::<str>::from(text), options.session, self.0.host.wall_clock());
-        let describe = move |tables: &dyn Tables| Planner::shared().describe(&session, &text, tables, now);
+        let describe =
+            move |tables: &dyn Tables| Planner::shared().describe(&session, &text, tables, Some(now));
         let describe_in = async |view: Arc<View>| {
             self.confirm(permit)?;
             let snapshot = options.snapshot.unwrap_or(view.snapshot());
@@ -187,27 +197,34 @@ impl Peer {
         options: &Options,
         start: Instant,
     ) -> Result<Answer, Error> {
+        let arrival = options.arrival.unwrap_or_else(|| self.arrival());
+        let began = options.began.clone().unwrap_or_else(Began::now);
+        let mut now = self.known_time_of(&began);
         loop {
-            match self.attempt(permit, text.clone(), options, start).await {
+            match self.attempt(permit, text.clone(), options, start, arrival, now).await {
                 Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })
                     if options.snapshot.is_none() => {}
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(None) => now = Some(self.time_of(&began).await?),
+                Ok(Some(answer)) => return Ok(answer),
             }
         }
     }
 
+    /// `None`, with nothing done, if the statement reads the time and `now` is not given.
     async fn attempt(
         &self,
         permit: Permit,
         text: Arc<str>,
         options: &Options,
         start: Instant,
-    ) -> Result<Answer, Error> {
-        let arrival = options.arrival.unwrap_or_else(|| self.arrival());
+        arrival: Arrival,
+        now: Option<SystemTime>,
+    ) -> Result<Option<Answer>, Error> {
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let (host, session, now) = (&self.0.host, session.clone(), self.now().await?);
+        let (host, session) = (&self.0.host, session.clone());
         let (planned, as_of) = script::split_as_of(&text);
         let planned = if as_of.is_some() { planned.into() } else { text.clone() };
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
@@ -217,13 +234,19 @@ impl Peer {
             pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, arrival, tell)));
         let early = self.answer_early(permit, options, preview, planning.as_mut(), confirming.as_mut());
         if let Some(answer) = Box::pin(early).await {
-            return answer.inspect(|_| self.note_answered(arrival));
+            return answer.inspect(|_| self.note_answered(arrival)).map(Some);
+        }
+        if lacks_time(planning.as_mut()) {
+            return Ok(None);
         }
         let Confirmed { told_first, if_it_waited, latest, view } = output_of(confirming).await?;
         let snapshot = at.unwrap_or(latest);
         let (mut statement, mut told) = output_of(planning).await;
         if !told.holds_in(&view, snapshot) {
             (statement, told) = names::read_at(host, &view, snapshot, plan).await;
+        }
+        if matches!(statement, Err(SqlError::TimeUnknown)) {
+            return Ok(None);
         }
         if snapshot > latest {
             return Err(Error::UnknownSnapshot { asked: snapshot.0, latest: latest.0 });
@@ -238,7 +261,7 @@ impl Peer {
         let statement = match statement {
             Err(error) if may_change => {
                 let first = Box::pin(self.recall_insert(request(permit.asked_at(told_first)))).await?;
-                return first.ok_or(error.into());
+                return first.map(Some).ok_or(error.into());
             }
             statement => statement?,
         };
@@ -263,7 +286,7 @@ impl Peer {
         if may_change && let Some((change, sent_after)) = undated.zip(sent_after) {
             self.vet(change, sent_after, asked).await?;
         }
-        match statement {
+        let answer = match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.run_query(query, snapshot, routing).await?;
@@ -321,7 +344,8 @@ impl Peer {
             Statement::DropRollup { name, if_exists } => {
                 Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists).await?, "DROP ROLLUP"))
             }
-        }
+        };
+        answer.map(Some)
     }
 
     async fn read_confirmed(

@@ -36,6 +36,9 @@ pub enum SqlError {
     /// The [`aggregate::Scatter`] gave up and knows why, or this peer has no memory to spare.
     #[error("the query was aborted")]
     Aborted,
+    /// The statement reads the time, and was planned without it.
+    #[error("the time is not known")]
+    TimeUnknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -159,15 +159,16 @@ impl Planner {
 
     /// `now` is the value of `now()` throughout the statement.
     pub fn plan(&self, text: &str, tables: &dyn Tables, now: SystemTime) -> Result<Statement, SqlError> {
-        self.plan_in(&Session::default(), text, tables, now)
+        self.plan_in(&Session::default(), text, tables, Some(now))
     }
 
+    /// Without `now`, a statement that reads the time is [`SqlError::TimeUnknown`].
     pub fn plan_in(
         &self,
         session: &Session,
         text: &str,
         tables: &dyn Tables,
-        now: SystemTime,
+        now: Option<SystemTime>,
     ) -> Result<Statement, SqlError> {
         Ok(match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
@@ -226,7 +227,7 @@ impl Planner {
         session: &Session,
         text: &str,
         tables: &dyn Tables,
-        now: SystemTime,
+        now: Option<SystemTime>,
     ) -> Result<Description, SqlError> {
         let (parsed, arrays) = parse(text, tables, session)?;
         if let Parsed::Ddl(Statement::ShowCreate(_)) = parsed {
@@ -288,7 +289,7 @@ impl Planner {
         filling: &[Option<(String, Type)>],
         session: &Session,
         tables: &dyn Tables,
-        now: SystemTime,
+        now: Option<SystemTime>,
     ) -> Result<Query, SqlError> {
         let (budget, names) = (Budget::new(), Names::for_binding());
         let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query, filling)?;
@@ -306,14 +307,14 @@ impl Planner {
         &'a self,
         session: &'a Session,
         tables: &'a dyn Tables,
-        now: SystemTime,
+        now: Option<SystemTime>,
         budget: &'a Budget,
         names: &'a Names,
         unbound: Option<&'a Unbound>,
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
-        let now =
-            session.now.unwrap_or(now).duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+        let micros = |now: SystemTime| now.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as i64);
+        let now = session.now.or(now).map(micros);
         let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
         Binder {
             context,

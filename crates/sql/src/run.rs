@@ -73,7 +73,7 @@ impl Query {
     }
 
     /// Notes what it was planned from.
-    pub(crate) fn written_as(self, text: &str, session: &Session, now: SystemTime) -> Self {
+    pub(crate) fn written_as(self, text: &str, session: &Session, now: Option<SystemTime>) -> Self {
         let statement = if self.regions.is_empty() { None } else { Written::new(text, session, now) };
         Self { statement, ..self }
     }

@@ -17,7 +17,7 @@ pub struct Session {
     pub parameters: Vec<Parameter>,
     /// For `current_setting`, by their names in lower case.
     pub settings: BTreeMap<String, String>,
-    /// When its transaction began, which is then the value of `now()`.
+    /// When its transaction began, which is then the value of `now()`. Only an errand from a root of version 2 has it.
     pub now: Option<SystemTime>,
     /// The value of `pg_backend_pid()`.
     pub pid: Option<i32>,

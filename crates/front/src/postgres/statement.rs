@@ -28,7 +28,7 @@ impl Session<'_> {
         if script::statements(text).next().is_none() {
             return Ok(Outcome::Done(None));
         }
-        self.state.begin_implicit(self.port.peer.now().await?);
+        self.state.begin_implicit();
         let tag = match self.command(text)? {
             Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
             Command::Show(name) => return self.shown(name).map(Outcome::Rows),
@@ -242,13 +242,14 @@ impl Session<'_> {
         let session = Arc::new(sql::Session {
             parameters,
             settings,
-            now: self.state.began(),
+            now: None,
             pid: Some(self.pid),
             cursors: self.kept.cursors(),
         });
         Options {
             timeout: self.state.settings.timeout(),
             session,
+            began: self.state.began(),
             sent: Some(Sent::After(self.replied_at)),
             is_pinned: self.state.snapshot().is_some(),
             ..Options::default()

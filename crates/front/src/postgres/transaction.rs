@@ -6,8 +6,7 @@
 //!
 //! Without `BEGIN`, the statements of one message, or those before one `Sync`, are an *implicit* transaction.
 
-use std::time::SystemTime;
-
+use peer::Began;
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Changes;
@@ -24,7 +23,7 @@ pub struct State {
 struct Transaction {
     is_implicit: bool,
     /// The value of `now()`.
-    began: SystemTime,
+    began: Began,
     settings_before: Settings,
     savepoints: Vec<Savepoint>,
     has_queried: bool,
@@ -70,10 +69,10 @@ impl State {
     }
 
     /// Before each statement.
-    pub fn begin_implicit(&mut self, now: SystemTime) {
+    pub fn begin_implicit(&mut self) {
         self.transaction.get_or_insert_with(|| Transaction {
             is_implicit: true,
-            began: now,
+            began: Began::now(),
             settings_before: self.settings.clone(),
             savepoints: Vec::new(),
             has_queried: false,
@@ -112,8 +111,8 @@ impl State {
         warning
     }
 
-    pub fn began(&self) -> Option<SystemTime> {
-        self.transaction.as_ref().map(|transaction| transaction.began)
+    pub fn began(&self) -> Option<Began> {
+        self.transaction.as_ref().map(|transaction| transaction.began.clone())
     }
 
     pub fn save(&mut self, name: String, portals_opened: u64) -> Result<()> {

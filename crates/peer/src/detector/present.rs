@@ -4,6 +4,7 @@
 //! may be from before a blackout, or have been heard of late. Otherwise the peer asks, and goes by what over four say until the next tick.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -40,6 +41,19 @@ pub(super) type Moment = (SystemTime, Instant);
 #[derive(Default)]
 pub(crate) struct Witnessed(Mutex<Option<(Snapshot, Moment)>>);
 
+/// When a statement or its transaction began. What the time was then is found out only if it is read, and all clones get the same.
+#[derive(Clone)]
+pub struct Began {
+    at: Instant,
+    time: Arc<OnceLock<SystemTime>>,
+}
+
+impl Began {
+    pub fn now() -> Self {
+        Self { at: Instant::now(), time: Arc::default() }
+    }
+}
+
 impl Peer {
     pub(super) fn serve_clock(&self) {
         let host = self.0.host.clone();
@@ -47,28 +61,46 @@ impl Peer {
         self.0.net.serve(move |_, ReadClock| std::future::ready(host.wall_clock().max(UNIX_EPOCH)));
     }
 
-    pub async fn now(&self) -> Result<SystemTime, Error> {
-        self.checked_now().await.ok_or(Error::NoQuorum)
+    /// The value of `now()`, if nobody has to be asked for it.
+    pub(crate) fn known_time_of(&self, began: &Began) -> Option<SystemTime> {
+        began.time.get().copied().or_else(|| Some(self.reckon_back(self.known_now()?, began)))
+    }
+
+    pub(crate) async fn time_of(&self, began: &Began) -> Result<SystemTime, Error> {
+        Ok(self.reckon_back(self.checked_now().await.ok_or(Error::NoQuorum)?, began))
+    }
+
+    fn reckon_back(&self, now: SystemTime, began: &Began) -> SystemTime {
+        let since = began.at.elapsed() * self.0.host.wall_clock_pace();
+        *began.time.get_or_init(|| now.checked_sub(since).unwrap_or(now))
     }
 
     /// `None` while this peer's clock is in doubt, and too few others answer.
     pub async fn checked_now(&self) -> Option<SystemTime> {
-        let (host, tick) = (&self.0.host, self.0.catalog.view().clock().ticked);
-        let known = (*self.0.witnessed.0.lock()).and_then(|(then, moment)| {
+        if let Some(now) = self.known_now() {
+            return Some(now);
+        }
+        let tick = self.0.catalog.view().clock().ticked;
+        let moment = Box::pin(self.ask_the_time()).await?;
+        *self.0.witnessed.0.lock() = Some((tick, moment));
+        Some(self.going_by(moment))
+    }
+
+    fn known_now(&self) -> Option<SystemTime> {
+        let tick = self.0.catalog.view().clock().ticked;
+        let known = self.0.witnessed.0.lock().filter(|&(then, moment)| {
             let moments = [self.0.stopwatch.last_tick(), Some(moment)];
-            let is_believed = || moments.iter().all(|it| it.is_some_and(|it| self.agrees_with(it)));
-            (then == tick || is_believed()).then_some(moment)
+            then == tick || moments.iter().all(|it| it.is_some_and(|it| self.agrees_with(it)))
         });
-        let moment = match known {
-            Some(moment) => Some(moment),
-            None if self.0.net.gate().active < format::V3 => {
-                return Some(UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64));
-            }
-            None => Box::pin(self.ask_the_time())
-                .await
-                .inspect(|&it| *self.0.witnessed.0.lock() = Some((tick, it))),
-        };
-        moment.map(|it| if self.agrees_with(it) { host.wall_clock() } else { self.carried_on(it) })
+        match known {
+            Some((_, moment)) => Some(self.going_by(moment)),
+            None => (self.0.net.gate().active < format::V3)
+                .then(|| UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64)),
+        }
+    }
+
+    fn going_by(&self, moment: Moment) -> SystemTime {
+        if self.agrees_with(moment) { self.0.host.wall_clock() } else { self.carried_on(moment) }
     }
 
     fn carried_on(&self, (time, at): Moment) -> SystemTime {

@@ -12,10 +12,10 @@ use catalog::View;
 use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done};
 use layout::Snapshot;
-use sql::{SqlError, Statement};
+use sql::Statement;
 use tokio::sync::oneshot;
 
-use super::{Answer, Confirmed, Options};
+use super::{Answer, Confirmed, Options, Planned, lacks_time};
 use crate::names::Told;
 use crate::{Error, Peer, Permit};
 
@@ -27,19 +27,23 @@ impl Peer {
         permit: Permit,
         options: &Options,
         preview: oneshot::Receiver<Snapshot>,
-        mut planning: Pin<&mut MaybeDone<impl Future<Output = (Result<Statement, SqlError>, Told)>>>,
+        mut planning: Pin<&mut MaybeDone<impl Future<Output = Planned>>>,
         mut confirming: Pin<&mut MaybeDone<impl Future<Output = Result<Confirmed, Error>>>>,
     ) -> Option<Result<Answer, Error>> {
         let previewed = async {
             // The changes are fetched side by side with the voters' marks.
             let _following = self.0.catalog.follow_closely();
-            let early = preview.await.ok()?;
-            Some((early, self.0.catalog.view_at(early, None).await.ok()?))
+            let early = preview.await.map_err(drop)?;
+            Ok((early, self.0.catalog.view_at(early, None).await.map_err(drop)?))
+        };
+        let planned = async {
+            (&mut planning).await;
+            if lacks_time(planning.as_mut()) { Err(()) } else { Ok(()) }
         };
         let (early, view) = tokio::select! {
             biased;
             () = &mut confirming => return None,
-            (previewed, ()) = async { tokio::join!(biased; previewed, &mut planning) } => previewed?,
+            both = async { tokio::try_join!(biased; previewed, planned) } => both.ok()?.0,
         };
         let (Ok(Statement::Query(query)), told) = &*planning.output_mut()? else { return None };
         let snapshot = options.snapshot.unwrap_or(early);

@@ -69,8 +69,7 @@ impl Nodes<'_> {
         };
         let place = match (call.name(), &call.args[..]) {
             ("current_date", []) => {
-                let now = lit(ScalarValue::TimestampMicrosecond(Some(self.binder.now), None));
-                return Ok(Some(cast(local(now)?, DataType::Date32)));
+                return Ok(Some(cast(local(self.typer.now()?)?, DataType::Date32)));
             }
             ("date" | "to_char", [time, ..]) if is_instant(time) => 0,
             ("date_part" | "extract", [field, time]) if is_instant(time) && !is_among(field, &UNIVERSAL) => 1,

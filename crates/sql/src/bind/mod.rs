@@ -44,7 +44,7 @@ pub(crate) use views::Nesting;
 pub(crate) struct Binder<'a> {
     pub context: Context<'a>,
     /// In microseconds since 1970.
-    pub now: i64,
+    pub now: Option<i64>,
     pub budget: &'a Budget,
     pub names: &'a Names,
     /// Present if the statement is only to be described.

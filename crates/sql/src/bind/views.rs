@@ -88,8 +88,12 @@ impl Binder<'_> {
     /// Refuses a change between two types that answers show under one name. The catalog, which has only those names,
     /// refuses all others.
     pub fn check_replacement(&self, old: &SqlView, new: &SqlView, plan: &LogicalPlan) -> Result<()> {
-        // A view that no longer opens gives no values that could change, and a replacement is its repair.
-        let Ok(before) = self.view(old, &Scope::default().inner(Vec::new())) else { return Ok(()) };
+        let before = match self.view(old, &Scope::default().inner(Vec::new())).map_err(SqlError::from) {
+            Ok(before) => before,
+            Err(error @ SqlError::TimeUnknown) => return Err(error.into()),
+            // A view that no longer opens gives no values that could change, and a replacement is its repair.
+            Err(_) => return Ok(()),
+        };
         let real_type = |field: &Field| match Kind::of_field(field) {
             Some(kind) if kind.is_numeric() => Either::Left(Kind::Numeric),
             Some(kind) => Either::Left(kind.max(Kind::BigInt)),

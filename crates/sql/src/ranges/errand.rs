@@ -34,7 +34,9 @@ pub(crate) struct Written {
 }
 
 impl Written {
-    pub fn new(text: &str, session: &Session, now: SystemTime) -> Option<Arc<Self>> {
+    pub fn new(text: &str, session: &Session, now: Option<SystemTime>) -> Option<Arc<Self>> {
+        // What was planned without the time does not read it.
+        let now = now.unwrap_or(SystemTime::UNIX_EPOCH);
         let bytes = postcard::experimental::serialized_size(&(text, session, now)).ok()?;
         (bytes <= MOST_WRITTEN_BYTES)
             .then(|| Arc::new(Self { text: text.into(), session: session.clone(), now }))
@@ -77,7 +79,7 @@ impl Errand {
 
     pub fn plan(&self, tables: &dyn Tables) -> Result<Query, SqlError> {
         let Written { text, session, now } = &*self.written;
-        Planner::shared().plan_in(session, text, tables, *now)?.into_query().ok_or(SqlError::Aborted)
+        Planner::shared().plan_in(session, text, tables, Some(*now))?.into_query().ok_or(SqlError::Aborted)
     }
 
     /// What [`Scatter::delegate`] is to return. `query` is what [`Errand::plan`] gave.

@@ -30,7 +30,7 @@ pub(crate) const RANGE_KEY: DataType = DataType::Decimal256(76, 48);
 
 pub(crate) struct Typer<'a> {
     pub schema: &'a DFSchema,
-    pub now: i64,
+    pub now: Option<i64>,
     pub budget: &'a Budget,
 }
 
@@ -420,22 +420,26 @@ impl Typer<'_> {
         Ok(())
     }
 
+    /// What UTC's clocks show.
+    pub fn now(&self) -> Result<Expr> {
+        Ok(lit(ScalarValue::TimestampMicrosecond(Some(self.now.ok_or(SqlError::TimeUnknown)?), None)))
+    }
+
     fn call(&self, mut call: ScalarFunction, kind: Option<Kind>) -> Result<Expr> {
-        let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
         let function = call.func.clone();
         self.read_local_times(&mut call)?;
         if let Some(ty) = rounded_cast(&call) {
             return self.cast(call.args.swap_remove(0), &ty);
         }
         match (function.name(), &mut call.args[..]) {
-            ("now", []) => return self.cast(now(), &ValueType::timestamptz()),
+            ("now", []) => return self.cast(self.now()?, &ValueType::timestamptz()),
             // `AT TIME ZONE` takes the zone off a time that has one, or that would be given one to fit.
             ("timezone", [_, time]) if self.type_of(time)? != TIMESTAMP => {
                 call.func = built_in("local_time").clone().into()
             }
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
-            ("current_date", []) => return self.cast(now(), &DataType::Date32),
+            ("current_date", []) => return self.cast(self.now()?, &DataType::Date32),
             // Where two spellings are alike they are bound alike, so that a key or a rollup of one serves the other.
             ("extract", [field, _]) if !has_fraction(field) => {
                 call.func = built_in("date_part").clone().into()
