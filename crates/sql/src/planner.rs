@@ -325,6 +325,7 @@ impl Planner {
             session,
             times_with_offsets,
             nesting: Nesting::default(),
+            instants: Default::default(),
         }
     }
 }

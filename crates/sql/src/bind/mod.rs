@@ -22,6 +22,7 @@ mod views;
 mod window;
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -53,6 +54,7 @@ pub(crate) struct Binder<'a> {
     /// Among its parameters that have no type.
     pub times_with_offsets: BTreeSet<String>,
     pub nesting: Nesting,
+    pub instants: Rc<login_zone::Instants>,
 }
 
 fn wrong<T>(why: impl Into<String>) -> Result<T> {
@@ -138,7 +140,7 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        type_operator(operator, self.budget)
+        Ok(self.noting_instants(type_operator(operator, self.budget)?))
     }
 
     fn typer<'a>(&'a self, schema: &'a DFSchema) -> Typer<'a> {
