@@ -1,11 +1,13 @@
 # 1216. A stand-in for long strings can pass its memory
 
-**Open.** A whole run of the tests found it: one peer took 278 MiB against a limit of 256. The same test had passed in the three runs before.
+**Fixed.** A whole run of the tests found it: one peer took 278 MiB against a limit of 256. The same test had passed in the three runs before.
 
-**Cause.** Not traced. The fix of [bug 424](424-stand-ins-wait-for-each-other.md) lets these queries run where they used to be refused, so it is the first suspect.
+**Cause.** The fix of [bug 424](424-stand-ins-wait-for-each-other.md) was suspected, wrongly. The peer was no stand-in but the holder of the heaviest slice, and with no peer dead it took 271 MiB, in the first second of eight queries.
+A step asked for room to read a long heap, 43 MB here, but had none set aside. Steps that began together on different threads were all given the same room.
 
-**Fix.** None has been tried yet.
+**Fix.** A step that will read very long strings reserves that room before it goes to the compute pool (`rebuild::room`). Two such steps run at a time, and the others queue, so they do not use up their wait for room.
+That now also covers a usual heap with so few rows that one batch has all of it. In six runs of the test the peak was 192 to 206 MiB, where five had given 196 to 251.
 
-**What is left.** With peers dead, a query over strings of megabytes can take a peer past `memory_mib`. **Meanwhile.** Bring the peers back, or send such strings in smaller appends.
+**Cost.** A peer scans such stripes on two threads at most.
 
-**Tests.** `test_stand_ins_for_long_strings_keep_to_the_limit` in `test_long_strings.py`, now and then.
+**Tests.** `only_two_steps_at_a_time_read_very_long_strings`, and the last two tests of `test_long_strings.py`, which failed only now and then.

@@ -163,11 +163,6 @@ impl Directory {
         self.heap_ends(column).is_some()
     }
 
-    /// Of all columns.
-    pub fn heap_words(&self) -> usize {
-        self.heaps.iter().map(|(_, ends)| ends.before(self.len()) as usize).sum()
-    }
-
     /// Where each zone's heap words end.
     pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&Narrow> {
         self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| ends)

@@ -106,6 +106,8 @@ pub struct Local {
     pub slot: Slot,
     /// One for each stripe.
     pub fragments: Vec<Fragment>,
+    /// Whether any of them is. See [`Context::is_heavy`].
+    is_heavy: bool,
     summaries: Arc<summaries::Summaries>,
 }
 
@@ -121,6 +123,7 @@ pub struct Reader {
     masks: Arc<ring::Masks>,
     turns: Arc<turns::Turns>,
     helpers: Arc<relief::Helpers>,
+    heavy_reads: Arc<tokio::sync::Semaphore>,
 }
 
 /// A scan that this peer has caught up with, and checked against the catalog.
@@ -150,7 +153,9 @@ impl Reader {
         let (stash, (turns, helpers)) = (stash::Stash::start(host.clone(), stash_bytes), Default::default());
         let cache = host.memory().enrol(cache::Cache::default());
         let (summaries, masks) = (host.memory().enrol(summaries::Summaries::default()), Arc::default());
-        let reader = Reader { host, net, catalog, store, cache, stash, summaries, masks, turns, helpers };
+        let heavy_reads = Arc::new(tokio::sync::Semaphore::new(room::HEAVY_READS));
+        let reader =
+            Reader { host, net, catalog, store, cache, stash, summaries, masks, turns, helpers, heavy_reads };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
@@ -213,7 +218,14 @@ impl Reader {
         }
         match scan.slot_of(self.net.me()) {
             Some(slot) if missing.is_empty() => {
-                Ok(Local { table: context.table, slot, fragments, summaries: self.summaries.clone() })
+                let is_heavy = (0..fragments.len()).any(|stripe| context.is_heavy(stripe));
+                Ok(Local {
+                    table: context.table,
+                    slot,
+                    fragments,
+                    is_heavy,
+                    summaries: self.summaries.clone(),
+                })
             }
             _ => Err(ReadError::Missing(missing)),
         }

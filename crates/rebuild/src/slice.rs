@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
+use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
 use net::PeerId;
 use pack::Selection;
 
@@ -12,14 +12,10 @@ use crate::describe::Shape;
 use crate::encoded::Encoded;
 use crate::gather::{Errand, Help};
 use crate::lanes::Width;
+use crate::room::{RoomToRead, has_text};
 use crate::show::{Show, Shown, is_dense, is_rebuilt_whole, stand_in_of};
 use crate::summaries::Summaries;
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
-
-/// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
-const USUAL_HEAP_WORDS: usize = 1 << 20;
-/// A heap is held packed, unpacked, as bytes and as strings.
-const BYTES_TO_READ_A_WORD: usize = 32;
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
@@ -43,6 +39,7 @@ pub struct SliceData {
     rebuilt: bool,
     help: Help,
     summaries: Arc<Summaries>,
+    _room: Option<RoomToRead>,
 }
 
 /// How a step's columns are to be fetched.
@@ -79,7 +76,8 @@ impl Reader {
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
         let (summaries, help) = (self.summaries.clone(), Help::new());
-        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, help, summaries };
+        let mut data =
+            SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, help, summaries, _room: None };
 
         let (mut batches, mut at_once) = (Vec::new(), BATCHES_AT_ONCE);
         for family in families.iter() {
@@ -118,7 +116,8 @@ impl Reader {
             self.host.memory().room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM).await?;
         }
         drop(fetches);
-        Ok(SliceData { fetched, rebuilt, help: std::mem::take(&mut errand.help.lock()), ..data })
+        let _room = self.room_to_read(&context, columns, rows).await?;
+        Ok(SliceData { fetched, rebuilt, _room, help: std::mem::take(&mut errand.help.lock()), ..data })
     }
 
     /// Which stripes to rebuild whole here. Only its directory says whether strings have a heap, and how large.
@@ -154,19 +153,22 @@ fn weight_of(table: &Table, directory: &Directory, columns: &[ColumnId]) -> usiz
 }
 
 impl Local {
-    /// Any rows of `columns`, with no waiting, if this member stores that slice of them all.
+    /// Any rows of `columns`, with no waiting, if this member stores that slice of them all, and they need no room set aside.
     pub fn slice(&self, slice: Slice, columns: &[ColumnId]) -> Option<SliceData> {
         let schema = &self.table.schema;
         let is_held = |&id: &ColumnId| schema.diagonal().holder(schema.column(id).family, slice) == self.slot;
-        columns.iter().all(is_held).then(|| SliceData {
-            table: self.table.clone(),
-            slice,
-            shapes: self.fragments.iter().cloned().map(Shape::Own).map(Some).collect(),
-            fetched: BTreeMap::new(),
-            sparse: BTreeMap::new(),
-            rebuilt: false,
-            help: Help::new(),
-            summaries: self.summaries.clone(),
+        (columns.iter().all(is_held) && !(self.is_heavy && has_text(&self.table, columns))).then(|| {
+            SliceData {
+                table: self.table.clone(),
+                slice,
+                shapes: self.fragments.iter().cloned().map(Shape::Own).map(Some).collect(),
+                fetched: BTreeMap::new(),
+                sparse: BTreeMap::new(),
+                rebuilt: false,
+                help: Help::new(),
+                summaries: self.summaries.clone(),
+                _room: None,
+            }
         })
     }
 }
@@ -275,7 +277,7 @@ impl SliceData {
     }
 
     fn has_strings(&self, columns: &[ColumnId]) -> bool {
-        columns.iter().any(|&id| self.table.schema.column(id).ty == Type::Varchar)
+        has_text(&self.table, columns)
     }
 
     /// This peer's fragment of the stripe, if it stores this slice of the family.
@@ -424,12 +426,6 @@ impl SliceData {
         // A directory may have to be read and unpacked, and most columns have no use for it.
         let by_zone = self.table.schema.is_read_by_zone(column);
         let directory = if by_zone { self.directory(stripe)? } else { NO_ZONES.clone() };
-        if directory.has_heap(column) && directory.heap_words() > USUAL_HEAP_WORDS {
-            let words = directory.lane_len(Lane { column, part: Part::High });
-            if host::checkpoint(words * BYTES_TO_READ_A_WORD) == Err(host::Stop::NoRoom) {
-                return Err(ReadError::NoRoom);
-            }
-        }
         if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
             return Ok((symbols.clone(), directory));
         }

@@ -344,3 +344,22 @@ async fn a_member_sends_its_residues_only_to_a_parity_slot_and_stale_ones_drop_n
     }
     assert_eq!(sift(&new).await, new.rows);
 }
+
+#[tokio::test]
+async fn only_two_steps_at_a_time_read_very_long_strings() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.note_bytes = 1_000_000;
+    rig.append(30, &[]).await;
+    let (notes, sizes) = (rig.question("note", Slice(0), 1).await, rig.question("size", Slice(0), 1).await);
+    let holder = rig.member(notes.holder);
+    let is_had_at_once = async |it: &Question| {
+        let local = rig.member(it.holder).reader.local(&rig.scan, holder.net.me()).await.unwrap();
+        local.slice(it.slice, &[it.column]).is_some()
+    };
+    assert!(is_had_at_once(&sizes).await && !is_had_at_once(&notes).await);
+    let (first, _second) = (notes.ask(holder).await.unwrap(), notes.ask(holder).await.unwrap());
+    let mut third = Box::pin(notes.check(holder));
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut third).await.is_err());
+    drop(first);
+    third.await.unwrap();
+}

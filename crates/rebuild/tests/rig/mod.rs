@@ -30,6 +30,8 @@ pub struct Rig {
     pub nodes: Vec<Node>,
     pub table: Arc<Table>,
     pub scan: Scan,
+    /// Each note that is appended is padded to so many bytes.
+    pub note_bytes: usize,
     _dir: tempfile::TempDir,
 }
 
@@ -94,7 +96,7 @@ impl Rig {
             snapshot,
             altered: table.schema.altered(),
         };
-        Rig { nodes, table, scan, _dir: dir }
+        Rig { nodes, table, scan, note_bytes: 0, _dir: dir }
     }
 
     /// From now on a ping may take two seconds, as in a crowded cell. Otherwise a sound member that waits 20 ms for a core is
@@ -153,13 +155,14 @@ impl Rig {
             2 => Some(format!("note {noise}")),
             _ => Some(format!("10.0.{}.{}", (noise >> 8) as u8, (noise >> 16) as u8)),
         };
+        let padded = |note: String| " ".repeat(self.note_bytes.saturating_sub(note.len())) + &note;
         let array = |column: &Column| -> ArrayRef {
             match &*column.name {
                 "at" => {
                     Arc::new(TimestampMicrosecondArray::from_iter_values(noise().map(|n| n % (2 * HOUR))))
                 }
                 "size" => Arc::new(Int64Array::from_iter_values(noise().map(|n| n & 0xf_ffff))),
-                "note" => Arc::new(noise().map(note).collect::<StringArray>()),
+                "note" => Arc::new(noise().map(|noise| note(noise).map(padded)).collect::<StringArray>()),
                 _ => Arc::new(noise().map(|n| (n % 7 != 0).then_some(n)).collect::<Int64Array>()),
             }
         };
