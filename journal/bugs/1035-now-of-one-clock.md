@@ -16,6 +16,8 @@ The simulation then gave `no_quorum` with four peers destroyed, since four other
 In seed 186 a peer whose cut had just healed gave `no_quorum`, probably since it asked nobody twice while dead peers kept it waiting. Failed calls are now repeated.
 That gave the seed another course, so its passing does not prove the cause. It failed at commit 58b8d110.
 
-**Cost.** One more round trip for the first statement after a start, and after each tick while the clock is wrong. A peer whose clock is in doubt, and which hears too few others, gives `no_quorum`.
+Bugs [1460](1460-every-statement-waited-for-clocks.md) and [1461](1461-now-after-a-pause.md) have since changed when a peer asks: for each statement that reads the time, and no other.
+
+**Cost.** One more round trip. A peer that hears too few others gives such a statement `no_quorum`.
 
 **Tests.** `tests/clocks/test_now_at_a_wrong_clock.py`, `test_now_after_a_boot_in_1970.py`, and the other `test_now_*.py` beside them.

@@ -199,7 +199,7 @@ impl Peer {
     ) -> Result<Answer, Error> {
         let arrival = options.arrival.unwrap_or_else(|| self.arrival());
         let began = options.began.clone().unwrap_or_else(Began::now);
-        let mut now = self.known_time_of(&began);
+        let mut now = began.known_time();
         loop {
             match self.attempt(permit, text.clone(), options, start, arrival, now).await {
                 Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })

@@ -33,7 +33,6 @@ use self::heartbeat::{Answer, Heartbeat, Heartbeats};
 use self::liveness::{DOWN_AFTER, Liveness};
 use self::plan::Planner;
 pub use self::present::Began;
-pub(crate) use self::present::Witnessed;
 use self::probes::Readings;
 use self::purge::Purger;
 use self::stopwatch::Lap;

@@ -1,7 +1,7 @@
 //! The value of `now()` and a listener's time of arrival, which must not rest on one peer's clock.
 //!
-//! A peer believes its own clock while that agrees with the catalog's last tick, and with what others last said. The tick alone
-//! may be from before a blackout, or have been heard of late. Otherwise the peer asks, and goes by what over four say until the next tick.
+//! A peer asks others each time, and goes by what over four say. It keeps nothing, since a pause of its machine may stop all its clocks.
+//! Only a statement that reads the time asks for it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -9,9 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::Snapshot;
 use net::{PeerId, Request};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -35,11 +33,7 @@ impl Request for ReadClock {
 }
 
 /// A time, and when it was.
-pub(super) type Moment = (SystemTime, Instant);
-
-/// What other peers last said, and the tick that was the latest then.
-#[derive(Default)]
-pub(crate) struct Witnessed(Mutex<Option<(Snapshot, Moment)>>);
+type Moment = (SystemTime, Instant);
 
 /// When a statement or its transaction began. What the time was then is found out only if it is read, and all clones get the same.
 #[derive(Clone)]
@@ -52,6 +46,10 @@ impl Began {
     pub fn now() -> Self {
         Self { at: Instant::now(), time: Arc::default() }
     }
+
+    pub(crate) fn known_time(&self) -> Option<SystemTime> {
+        self.time.get().copied()
+    }
 }
 
 impl Peer {
@@ -61,46 +59,24 @@ impl Peer {
         self.0.net.serve(move |_, ReadClock| std::future::ready(host.wall_clock().max(UNIX_EPOCH)));
     }
 
-    /// The value of `now()`, if nobody has to be asked for it.
-    pub(crate) fn known_time_of(&self, began: &Began) -> Option<SystemTime> {
-        began.time.get().copied().or_else(|| Some(self.reckon_back(self.known_now()?, began)))
-    }
-
+    /// The value of `now()`. The voters are asked first, since the statement needs nine of them anyway.
     pub(crate) async fn time_of(&self, began: &Began) -> Result<SystemTime, Error> {
-        Ok(self.reckon_back(self.checked_now().await.ok_or(Error::NoQuorum)?, began))
-    }
-
-    fn reckon_back(&self, now: SystemTime, began: &Began) -> SystemTime {
+        let now = self.witnessed_now(&self.0.catalog.voters()).await.ok_or(Error::NoQuorum)?;
         let since = began.at.elapsed() * self.0.host.wall_clock_pace();
-        *began.time.get_or_init(|| now.checked_sub(since).unwrap_or(now))
+        Ok(*began.time.get_or_init(|| now.checked_sub(since).unwrap_or(now)))
     }
 
-    /// `None` while this peer's clock is in doubt, and too few others answer.
+    /// `None` if too few others answer.
     pub async fn checked_now(&self) -> Option<SystemTime> {
-        if let Some(now) = self.known_now() {
-            return Some(now);
-        }
-        let tick = self.0.catalog.view().clock().ticked;
-        let moment = Box::pin(self.ask_the_time()).await?;
-        *self.0.witnessed.0.lock() = Some((tick, moment));
-        Some(self.going_by(moment))
+        self.witnessed_now(&[]).await
     }
 
-    fn known_now(&self) -> Option<SystemTime> {
-        let tick = self.0.catalog.view().clock().ticked;
-        let known = self.0.witnessed.0.lock().filter(|&(then, moment)| {
-            let moments = [self.0.stopwatch.last_tick(), Some(moment)];
-            then == tick || moments.iter().all(|it| it.is_some_and(|it| self.agrees_with(it)))
-        });
-        match known {
-            Some((_, moment)) => Some(self.going_by(moment)),
-            None => (self.0.net.gate().active < format::V3)
-                .then(|| UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64)),
+    async fn witnessed_now(&self, preferred: &[PeerId]) -> Option<SystemTime> {
+        if self.0.net.gate().active < format::V3 {
+            return Some(UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64));
         }
-    }
-
-    fn going_by(&self, moment: Moment) -> SystemTime {
-        if self.agrees_with(moment) { self.0.host.wall_clock() } else { self.carried_on(moment) }
+        let moment = Box::pin(self.ask_the_time(preferred)).await?;
+        Some(if self.agrees_with(moment) { self.0.host.wall_clock() } else { self.carried_on(moment) })
     }
 
     fn carried_on(&self, (time, at): Moment) -> SystemTime {
@@ -113,7 +89,7 @@ impl Peer {
     }
 
     /// `None` if too few answer to outvote the wrong clocks.
-    async fn ask_the_time(&self) -> Option<Moment> {
+    async fn ask_the_time(&self, preferred: &[PeerId]) -> Option<Moment> {
         let knows_nobody = || self.0.catalog.view().peers().next().is_none();
         if knows_nobody() && self.fresh_view().await.is_err() && knows_nobody() {
             return None;
@@ -121,7 +97,7 @@ impl Peer {
         let deadline = Instant::now() + self.0.net.stretched(LONGEST_WAIT);
         let rounds = async {
             loop {
-                if let Some(moment) = self.hear_witnesses().await {
+                if let Some(moment) = self.hear_witnesses(preferred).await {
                     return moment;
                 }
                 sleep(ASK_AGAIN).await;
@@ -130,11 +106,11 @@ impl Peer {
         timeout_at(deadline, rounds).await.ok()
     }
 
-    async fn hear_witnesses(&self) -> Option<Moment> {
+    async fn hear_witnesses(&self, preferred: &[PeerId]) -> Option<Moment> {
         let ask =
             async |(peer, clock)| ((peer, clock), self.0.net.call(peer, ReadClock).await, Instant::now());
         let mut failed = Vec::new();
-        let mut unasked = self.witnesses().into_iter().map(ask);
+        let mut unasked = self.witnesses(preferred).into_iter().map(ask);
         let mut calls = FuturesUnordered::from_iter(unasked.by_ref().take(AT_ONCE));
         let mut moments = BTreeMap::from([(self.id(), (self.0.host.wall_clock(), Instant::now()))]);
         loop {
@@ -156,11 +132,12 @@ impl Peer {
         }
     }
 
-    /// The peers that follow this one, from one machine after another, each with the first peer that shares its clock.
+    /// The `preferred` peers and those that follow this one, from one machine after another, each with the first peer that shares its clock.
     /// Under nine machines cannot outvote four, so there each peer counts.
-    fn witnesses(&self) -> Vec<(PeerId, PeerId)> {
+    fn witnesses(&self, preferred: &[PeerId]) -> Vec<(PeerId, PeerId)> {
         let (view, net, mut machines) = (self.0.catalog.view(), &self.0.net, BTreeMap::<_, Vec<_>>::new());
-        let distance = |peer: PeerId| peer.0.wrapping_sub(net.me().0);
+        let distance =
+            |peer: PeerId| (peer != net.me() && !preferred.contains(&peer), peer.0.wrapping_sub(net.me().0));
         view.peers().for_each(|peer| machines.entry(&peer.domain).or_default().push(peer.id));
         let (are_enough, mut ranked) = (machines.len() > 2 * MOST_WRONG, Vec::new());
         for mut peers in machines.into_values() {

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::clocks::MOST_DELAY;
-use super::present::Moment;
 use crate::Peer;
 
 /// A wall clock that is no further from the cluster's time is believed.
@@ -45,12 +44,6 @@ pub(crate) struct Stopwatch {
 }
 
 impl Stopwatch {
-    /// Its time, and when it was heard of.
-    pub(super) fn last_tick(&self) -> Option<Moment> {
-        let Heard { clock, at, .. } = self.heard.lock()[0]?;
-        Some((UNIX_EPOCH + Duration::from_micros(clock.time?.try_into().ok()?), at))
-    }
-
     pub(super) fn read(&self, host: &Host) -> Option<Lap> {
         let ([last, before], pace) = (*self.heard.lock(), host.wall_clock_pace());
         let is_steady = before.is_some_and(|before| {
