@@ -5,6 +5,7 @@
 **Cause.** A `REAL` is held as a double, so a cast saw 19.9899997711182.
 
 **Fix.** A parameter's `REAL` gives six digits to a numeric and its shortest spelling to text, as in PostgreSQL, and a list under `IN` takes its type (`sql::syntax::reals`). A decimal column is given that spelling.
+A second tester still saw the digits under another cast to `REAL`, in `||` and `concat`, and beside literals in quotes, which now take its type.
 A `REAL` that is computed stays the double that the manual says it is.
 
 **Cost.** None.

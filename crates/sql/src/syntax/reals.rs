@@ -1,6 +1,8 @@
 //! A `REAL` is held as a double, which has digits that the `REAL` lacks. Those of a parameter, or any in quotes, must not show.
 
-use datafusion::sql::sqlparser::ast::{DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
+};
 
 use super::respell::{call, take, text};
 use super::scalars::{cast, string};
@@ -9,13 +11,15 @@ use super::scalars::{cast, string};
 pub(crate) fn constant_real(expr: &Expr) -> Option<f32> {
     match expr {
         Expr::Nested(inner) => constant_real(inner),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => constant_real(expr).map(|real| -real),
         Expr::Function(call) if call.name.to_string() == "float4" => {
             let FunctionArguments::List(list) = &call.args else { return None };
             let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Cast { expr, .. }))] = &list.args[..]
             else {
                 return None;
             };
-            let double = string(expr)?.trim().parse::<f64>().ok()?;
+            let Some(written) = string(expr) else { return constant_real(expr) };
+            let double = written.trim().parse::<f64>().ok()?;
             Some(double as f32).filter(|real| real.is_finite() && (*real != 0.0 || double == 0.0))
         }
         _ => None,
@@ -39,10 +43,49 @@ pub(super) fn respell(expr: &mut Expr) {
         Expr::InList { expr: sought, list, .. }
             if constant_real(sought).is_some() && list.len() > 1 && list.iter().all(is_plain) =>
         {
-            list.iter_mut()
-                .for_each(|item| *item = call("float4", [cast(take(item), DataType::DoublePrecision)]));
+            list.iter_mut().for_each(make_real);
+        }
+        Expr::InList { expr: sought, list, .. } => meet([&mut **sought].into_iter().chain(list)),
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+            [&mut **left, right].into_iter().for_each(make_text)
+        }
+        Expr::BinaryOp { left, right, .. } => meet([&mut **left, right]),
+        Expr::Between { expr: value, low, high, .. } if constant_real(value).is_some() => {
+            meet([&mut **value, low, high])
+        }
+        Expr::Case { operand: Some(subject), conditions, .. } if constant_real(subject).is_some() => {
+            meet(conditions.iter_mut().map(|when| &mut when.condition).chain([&mut **subject]))
+        }
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+            let arguments = list.args.iter_mut().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            match &*name.to_string().to_ascii_lowercase() {
+                "concat" | "concat_ws" => arguments.for_each(make_text),
+                "coalesce" | "nullif" | "greatest" | "least" => meet(arguments),
+                _ => {}
+            }
         }
         _ => {}
+    }
+}
+
+/// Literals in quotes take the type of the `REAL`s that they meet, if they meet nothing else.
+fn meet<'a>(operands: impl IntoIterator<Item = &'a mut Expr>) {
+    let (quoted, others): (Vec<_>, Vec<_>) = operands.into_iter().partition(|it| string(it).is_some());
+    if !others.is_empty() && others.iter().all(|it| constant_real(it).is_some()) {
+        quoted.into_iter().for_each(make_real);
+    }
+}
+
+fn make_real(value: &mut Expr) {
+    *value = call("float4", [cast(take(value), DataType::DoublePrecision)]);
+}
+
+fn make_text(value: &mut Expr) {
+    if let Some(real) = constant_real(value) {
+        *value = cast(text(spelled(real)), DataType::Text);
     }
 }
 

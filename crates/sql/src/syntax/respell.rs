@@ -76,22 +76,10 @@ fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
 }
 
 pub(super) fn respell(expr: &mut Expr) {
-    match expr {
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
-            if let Expr::Array(array) = &mut **right {
-                *expr = Expr::InList {
-                    expr: Box::new(take(left)),
-                    list: std::mem::take(&mut array.elem),
-                    negated: false,
-                };
-            }
-        }
-        Expr::Function(function) => {
-            if let Some(respelled) = respell_call(function) {
-                *expr = respelled;
-            }
-        }
-        _ => {}
+    if let Expr::Function(function) = expr
+        && let Some(respelled) = respell_call(function)
+    {
+        *expr = respelled;
     }
 }
 

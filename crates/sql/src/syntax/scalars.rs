@@ -95,6 +95,15 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
             *expr =
                 Expr::BinaryOp { left: Box::new(take(bits)), op: BinaryOperator::PGBitwiseXor, right: ones };
         }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+            if let Expr::Array(array) = &mut **right {
+                *expr = Expr::InList {
+                    expr: Box::new(take(left)),
+                    list: std::mem::take(&mut array.elem),
+                    negated: false,
+                };
+            }
+        }
         Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
             if let Expr::Array(array) = &mut **right {
                 *expr = Expr::InList {
