@@ -193,16 +193,15 @@ impl Net {
                 .map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
         self.count_call(R::NAME);
-        let count = |len| {
-            let bytes = frame::framed_len(len) as u64;
-            self.with_ledger(|ledger| ledger.called += bytes);
-            count(bytes);
+        let count = |len, not_in_ledger: fn(usize) -> usize| {
+            self.with_ledger(|ledger| ledger.called += not_in_ledger(len) as u64);
+            count(frame::framed_len(len) as u64);
         };
         let sent = message.len();
         let reply = self.link(peer).call(self, message, R::IS_HELD)?;
-        count(sent);
+        count(sent, frame::framed_len);
         let payload = reply.await?;
-        count(payload.len());
+        count(payload.len(), frame::closing_len);
         // This process may have been paused for long meanwhile.
         if !self.may_exchange(peer, R::NAME).await {
             return Err(NetError::Lost(peer));

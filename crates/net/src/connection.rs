@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
+use host::Account;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
@@ -51,7 +52,7 @@ struct Open<T> {
 
 struct Awaited {
     done: oneshot::Sender<Result<Payload, NetError>>,
-    method: Option<Method>,
+    head: Option<Head>,
     /// When a part of its reply last came.
     last_part: Option<Instant>,
 }
@@ -110,19 +111,21 @@ impl Connection {
         }
         let mut numbers = (1..).map(|step| CallId(state.last_call.0.wrapping_add(step)));
         let id = numbers.find(|id| !state.calling.contains_key(id)).expect("few numbers are taken");
-        let method = Head::read(request.start()).map(|head| head.0);
+        let head = Head::read(request.start());
         state.outbox.message(Kind::Request, id, request).map_err(|why| NetError::refused(self.peer, why))?;
         let (done, reply) = oneshot::channel();
-        state.calling.insert(id, Open { end: Awaited { done, method, last_part: None }, is_held });
+        state.calling.insert(id, Open { end: Awaited { done, head, last_part: None }, is_held });
         state.last_call = id;
         state.wake();
         Ok(Call { connection: self.clone(), id, reply })
     }
 
-    pub(crate) fn note_part(&self, call: CallId) {
-        if let Some(call) = self.state.lock().calling.get_mut(&call) {
-            call.end.last_part = Some(Instant::now());
-        }
+    /// Gives the call's account, unless it has ended.
+    pub(crate) fn note_part(&self, call: CallId) -> Option<Account> {
+        let mut state = self.state.lock();
+        let awaited = &mut state.calling.get_mut(&call)?.end;
+        awaited.last_part = Some(Instant::now());
+        Some(awaited.head.as_ref()?.1)
     }
 
     /// When a part last came of an unfinished reply to such a call.
@@ -131,7 +134,7 @@ impl Connection {
         state
             .calling
             .values()
-            .filter(|call| call.end.method == Some(method))
+            .filter(|call| call.end.head.as_ref().is_some_and(|head| head.0 == method))
             .filter_map(|call| call.end.last_part)
             .max()
     }

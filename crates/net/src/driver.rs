@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::Net;
 use crate::backlog::EachTick;
 use crate::connection::{Connection, Ticks};
-use crate::frame::{CHUNK_BYTES, Kind, Message, Parser, read_load};
+use crate::frame::{CHUNK_BYTES, Kind, Message, Parser, framed_len, read_load};
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
@@ -108,9 +108,13 @@ impl<'a> Driver<'a> {
     fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let (mut messages, mut is_asked) = (Vec::new(), false);
         let has_read_all = self.take_in(context, &mut messages);
-        std::mem::take(&mut self.parser.progressed)
+        // Each part counts at once, since its sender may freeze before the last.
+        for account in std::mem::take(&mut self.parser.progressed)
             .into_iter()
-            .for_each(|call| self.connection.note_part(call));
+            .filter_map(|call| self.connection.note_part(call))
+        {
+            self.net.with_ledger_of(account, |ledger| ledger.called += framed_len(CHUNK_BYTES) as u64);
+        }
         // In a backlog, a request may be followed by word that nobody wants it any more.
         let at_once = matches!(has_read_all, Ok(true)) && messages.iter().all(|it| it.kind != Kind::Cancel);
         for message in messages {

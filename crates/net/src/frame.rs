@@ -26,6 +26,11 @@ pub(crate) fn framed_len(message: usize) -> usize {
     message + message.div_ceil(CHUNK_BYTES).max(1) * HEADER_BYTES
 }
 
+/// Of the frame that follows a message's parts.
+pub(crate) fn closing_len(message: usize) -> usize {
+    framed_len(message - message.saturating_sub(1) / CHUNK_BYTES * CHUNK_BYTES)
+}
+
 /// Chosen by the caller. Each direction has its own numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CallId(pub u32);

@@ -34,7 +34,10 @@ impl Net {
 
     /// Opens the current account's ledger. Work that is for no query has none, and gets an empty one.
     pub fn with_ledger<T>(&self, access: impl FnOnce(&mut Ledger) -> T) -> T {
-        let account = Account::current();
+        self.with_ledger_of(Account::current(), access)
+    }
+
+    pub(crate) fn with_ledger_of<T>(&self, account: Account, access: impl FnOnce(&mut Ledger) -> T) -> T {
         if account == Account::default() {
             return access(&mut Ledger::default());
         }

@@ -144,6 +144,24 @@ async fn a_slow_handshake_does_not_leave_a_prompt_peer_late() {
 }
 
 #[tokio::test]
+async fn a_long_reply_is_counted_as_it_arrives_and_only_once() {
+    const LONG: u64 = 32 << 20;
+    let ((a, _b, _), meter) = (pair().await, Meter::default());
+    let counted = || a.with_ledger(|ledger| ledger.called);
+    let ask = async {
+        let mut call = Box::pin(a.call_metered(B, Echo(vec![7; LONG as usize].into()), &meter));
+        while counted() < LONG + LONG / 4 {
+            assert!(futures::poll!(&mut call).is_pending());
+            yield_now().await;
+        }
+        assert!(counted() < 2 * LONG);
+        call.await.unwrap();
+        assert_eq!(counted(), meter.total());
+    };
+    host::Account::of_root(1).scope(ask).await;
+}
+
+#[tokio::test]
 async fn a_call_to_oneself_sends_nothing() {
     let (a, ..) = pair().await;
     assert_eq!(echo(&a, A).await, Ok(A));
