@@ -3,12 +3,11 @@ import random
 
 import pytest
 
-from known_issues import open_bug
 from postgres_oracle import postgres  # noqa: F401
 
 CALLS = ["ln(x)", "log(x)", "log10(x)", "log(y + 1.5, x)", "log(2, x)", "exp(y)", "exp(-y)", "power(x, y / 8)", "power(y + 0.1, -0.37)",
          "power(-1 - y / 1e7, 100001)", "exp(-701 - 20 * y)", "power(0.01, y + 0.5)", "floor(ln(x) / ln(10.0))",
-         pytest.param("exp(-66 - y)", marks=open_bug(1046))]
+         "exp(-66 - y)", "exp(-100 - 10 * y)"]
 
 
 @pytest.fixture(scope="module")

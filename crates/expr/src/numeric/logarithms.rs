@@ -4,10 +4,12 @@
 //! units of `2^-bits`, with enough spare bits that only the last rounding shows.
 
 use std::f64::consts::{LN_2, LOG10_E};
+use std::ops::{AddAssign, Div};
 use std::sync::LazyLock;
 
+use arrow::datatypes::i256;
 use num_bigint::BigInt;
-use num_traits::{One, Signed, Zero};
+use num_traits::{One, Signed, ToPrimitive, Zero};
 
 use super::rules::Digits;
 use super::{MAX_DIGITS, Numeric, too_long};
@@ -69,16 +71,30 @@ impl Fixed {
     fn exp(self, x: BigInt, near: f64) -> (Self, BigInt) {
         let twos = (near / LN_2).round() as i64;
         let rest = x - self.ln_2() * twos;
-        let (mut term, mut sum) = (BigInt::one() << self.0, BigInt::zero());
-        for count in 1u32.. {
-            if term.is_zero() {
-                break;
+        // Nearly every result needs so few bits, and they take no allocations.
+        let sum = match rest.to_i128().filter(|_| self.0 < 126).map(i256::from_i128) {
+            Some(rest) => {
+                let times = |term| (i256::from_i128(term).wrapping_mul(rest) >> self.0 as u8).as_i128();
+                series_of_exp(1i128 << self.0, times).into()
             }
-            sum += &term;
-            term = ((term * &rest) >> self.0) / count;
-        }
+            None => series_of_exp(BigInt::one() << self.0, |term| (term * &rest) >> self.0),
+        };
         (Self(self.0 + twos.min(0).unsigned_abs()), sum << twos.max(0))
     }
+}
+
+/// `e^x`, where `times` multiplies by `x`.
+fn series_of_exp<T>(one: T, times: impl Fn(T) -> T) -> T
+where
+    T: Zero + Div<i128, Output = T> + for<'a> AddAssign<&'a T>,
+{
+    let (mut term, mut sum, mut count) = (one, T::zero(), 0);
+    while !term.is_zero() {
+        sum += &term;
+        count += 1;
+        term = times(term) / count;
+    }
+    sum
 }
 
 fn power_of_ten(exponent: u32) -> BigInt {
@@ -100,12 +116,8 @@ impl Numeric {
         fixed.rounded(&quotient.ok_or(Error::DivisionByZero)?, scale)
     }
 
-    /// A result under 1e-28 is computed in doubles. With the series, a statement over a million groups nearly timed out.
     pub(crate) fn exp(&self) -> Result<Self> {
-        match self.to_double()? {
-            near @ -700.0..-65.0 => Self::approximately(near.exp()),
-            near => self.exp_of(near, 0, |fixed| fixed.of(self)),
-        }
+        self.exp_of(self.to_double()?, 0, |fixed| fixed.of(self))
     }
 
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {
