@@ -19,7 +19,9 @@ use crate::{Error, Peer};
 /// No horizon falls within one.
 const SECOND: i64 = layout::MINUTE / 60;
 /// In one commit. The narrowest gaps between them are left out.
-const MOST_RUNS: usize = 32;
+const USUAL_RUNS: usize = 32;
+/// For the sake of gaps of over a minute, of which no steady sender has many. The catalog keeps no more for a table.
+const MOST_RUNS: usize = 512;
 
 /// Whole seconds that cover the times.
 fn runs_of(times: impl Iterator<Item = i64>) -> Vec<Range<i64>> {
@@ -34,7 +36,8 @@ fn runs_of(times: impl Iterator<Item = i64>) -> Vec<Range<i64>> {
     let mut gaps =
         Vec::from_iter(seconds.windows(2).map(|it| it[0] + 1..it[1]).filter(|gap| !gap.is_empty()));
     gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
-    gaps.truncate(MOST_RUNS - 1);
+    let wide = gaps.partition_point(|gap| gap.end - gap.start > 60);
+    gaps.truncate(wide.clamp(USUAL_RUNS - 1, MOST_RUNS - 1));
     gaps.sort_by_key(|gap| gap.start);
     let starts = [first].into_iter().chain(gaps.iter().map(|gap| gap.end));
     let ends = gaps.iter().map(|gap| gap.start).chain([last + 1]);
