@@ -5,9 +5,11 @@
 **Cause.** A parameter without a type stayed text, whose offset counts.
 
 **Fix.** One that stands alone for a `TIMESTAMP` or a `DATE` loses its offset (`sql::bind::stored`). A second tester still got one shifted through a union or a subquery, and that is now refused.
-The first fix also described it with its column's type, as PostgreSQL does. That was undone: asyncpg then refuses the strings that today's programs have to pass, and it has no type for which it takes both.
+The first fix also described it with its column's type, as PostgreSQL does. That was undone: asyncpg then refuses the strings that today's programs have to pass.
 A second attempt told the type but left text to the column. It worked, and was undone for the same reason. A program that will pass strings and one that will pass numbers send the same `Parse` and `Describe`,
-and asyncpg refuses one of them before it sends a value. So no description serves both, and the one that works today is kept.
+and asyncpg checks each value against the description before it sends anything. So one type would have to serve both.
+A third attempt looked for one, with asyncpg 0.32 against each of PostgreSQL's 189 built-in types. For a `datetime` or a `bool` and its string there is only `void`, which sends no value. So no fix is possible for those columns while programs that pass strings must work.
+`numeric` does take both a number and its string. It is not used: it would mend only numbers, and stop drivers that send a string only for a type of text.
 
 **Cost.** None.
 

@@ -31,6 +31,8 @@ The system tables are then refused at those snapshots too. `test_a_snapshot_keep
 
 No bound in memory can keep that promise, since the rows may never expire and each text is as long as its author likes. Refusing DDL once the room is full would keep it, but then no view could be replaced or dropped again
 until its table was. Otherwise the texts would have to go to the peers' disks, coded and repaired like rows, and be fetched while a query is planned. That has not been built.
+A hidden table of texts would do only if the catalog forgot no text before that table had it. Dropping a view would then fail whenever appends do, and backups and `recover` would have to carry the table.
+Giving up the largest texts first would pass the test, but was not done: the system tables are refused before the *newest* text that is forgotten, so they would lose more snapshots than now.
 
 **Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
 One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name
@@ -42,3 +44,5 @@ The former views were then attacked. Three clients ran some 2,500 random stateme
 No answer changed, and in the runs that dropped no table none turned into a refusal. A `REPEATABLE READ` session kept its views. Past the 2 MiB, old snapshots were refused, whatever had the name by then.
 One hole was found. A view that `recover` gave up had answered at kept snapshots, and a new one of that name then answered there otherwise. A view that is made after a recovery therefore
 reaches back only to that recovery (`test_a_new_view_does_not_answer_for_one_that_was_given_up`).
+
+**What is left.** An old snapshot of a view that has since been replaced or dropped gets `unknown_table`. That takes 2 MiB of former texts of any views, which is some thousands of usual ones; one view takes at most half of that from the others. The system tables at such a snapshot fail too, and also after 1 MiB of dropped tables' definitions. **Meanwhile.** Ask the tables themselves. No answer is wrong.

@@ -20,7 +20,21 @@ Choosing a peer's blind family only when it is first needed would not help: ask 
 Twenty peers and eight families could survive one loss, and do not. It would take dealing by rank among the outsiders of each stripe's *first* group, which the catalog does not keep, and tasks cut by that group.
 Every outsider would also be shown once more a family that it was denied. That was not done.
 
+Two dealings that need nothing from the catalog were tried in a model of the seats, with 2,000 random groups for each row. It gives the share of groups that survive as many losses as any dealing could.
+
+| peers, families | losses | now | by id, among the families that a slice lacks | by rank among the present outsiders |
+| --- | --- | --- | --- | --- |
+| 16, 3 | 4 | 0% | 100% | 100% |
+| 20, 8 | 1 | 0% | 99% | 100% |
+| 28, 4 | 4 | 85% | 0% | 100% |
+| 56, 8 | 4 | 58% | 0% | 100% |
+
+The first mends small cells and breaks larger ones, and a cell grows. Under the second, one replaced member changes the blind family of a third of the other outsiders in a cell of 20, which breaks invariant 1. Neither was built.
+To refuse more families than a fifth of the cell would leave 14 peers only two, and help no table that exists. To let any peer see all families, as for an expression that names them all, would weaken invariant 1 just when peers are out.
+
 `test_four_losses_and_wide_keys.py`, `test_keys_and_measures_need_no_peer_that_may_see_them_all` and `outsiders_are_blind_to_the_families_evenly` show what is fixed.
 `test_a_product_of_columns_is_answered` on 14 peers, and `test_one_frozen_peer_of_twenty_fails_no_query`, show what is not, and are expected to fail.
 
 **Attacked.** None of the random queries of [bug 56](56-blind-leads.md) got `too_few_peers`. They had up to five keys, and mostly short expressions.
+
+**What is left.** One expression over all of a table's families but one, such as `sum(a * b * c)`, gets `too_few_peers` with at most 4 peers out, since only a few peers may see all its columns. On 14 peers that can take four peers out with three families, three with four, and one with eight. Frozen ones are waited for, about 2 s. **Meanwhile.** Put columns that you combine into one family.
