@@ -33,7 +33,7 @@ use self::clocks::Reading;
 use self::heartbeat::{Answer, Heartbeat, Heartbeats};
 use self::liveness::{DOWN_AFTER, Liveness};
 use self::plan::Planner;
-pub(crate) use self::present::Witnessed;
+pub use self::present::Began;
 use self::probes::Readings;
 use self::purge::Purger;
 use self::stopwatch::Lap;
