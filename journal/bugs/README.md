@@ -305,7 +305,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
 | [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
-| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
+| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Fixed |
 | [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Fixed |
 | [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
@@ -322,7 +322,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Fixed |
 | [1077](1077-answers-on-the-io-thread.md) | One statement froze its root, and the shell took it to more peers | Fixed |
 | [1078](1078-means-hoard-buffers.md) | `mode()` of many means takes gigabytes | Fixed |
-| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Partly fixed |
+| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Fixed |
 | [1080](1080-one-full-disk-fails-queries.md) | One full disk failed large queries | Fixed |
 | [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Fixed |
 | [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Fixed |
@@ -350,7 +350,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1117](1117-offered-statements-refused.md) | Statements that the documents offer are refused | Fixed |
 | [1118](1118-chart-without-the-highest-series.md) | The console's chart left out the highest series | Fixed |
 | [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Fixed |
-| [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Open |
+| [1120](1120-lesser-faults.md) | Things that grow, unfair refusals, and holds that never end | Partly fixed |
 | [1121](1121-documents-that-disagree.md) | The documents contradict each other | Partly fixed |
 | [1130](1130-planted-bugs-taken-out.md) | Two planted bugs that lose rows had been taken out | Fixed |
 | [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Partly fixed |
@@ -372,7 +372,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
 | [1215](1215-four-slow-machines.md) | Four slow machines of several peers stop all appends | Fixed |
-| [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Open |
+| [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
+| [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Partly fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
@@ -391,3 +392,5 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
 | [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
 | [1380](1380-wide-decimals-guessed.md) | `load --create` made a decimal column that could not hold its file's values | Fixed |
+| [1460](1460-every-statement-waited-for-clocks.md) | A statement that does not read the time can fail for it | Fixed |
+| [1461](1461-now-after-a-pause.md) | `now()` is behind after a pause that stops a machine's clocks | Fixed |
