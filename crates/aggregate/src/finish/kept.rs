@@ -135,7 +135,10 @@ fn sort_columns(columns: &[ArrayRef], order: &[Sort], keys: usize) -> Result<Vec
         let values = comparable(columns.get(column).ok_or(Error::Mismatch)?)?;
         Ok(SortColumn { values, options: Some(SortOptions { descending, nulls_first }) })
     };
-    order.iter().copied().chain(by_key).map(sort_column).collect()
+    // Last, `-0` comes before `0`.
+    let doubles = columns.iter().take(keys).filter(|column| column.data_type().is_floating());
+    let by_bits = doubles.map(|column| Ok(SortColumn { values: column.clone(), options: None }));
+    order.iter().copied().chain(by_key).map(sort_column).chain(by_bits).collect()
 }
 
 impl Top {

@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use layout::ColumnId;
 
 use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
-use super::keys::{Zeros, settle_keys};
+use super::keys::{KEY, Zeros, settle_keys};
 use super::stable::ARRIVAL;
 use crate::SqlError;
 use crate::convert::from_logical;
@@ -67,7 +67,7 @@ fn check_expressions(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed<Logi
         // Some of an aggregate's arguments must stay constants, and its result is none.
         let is_call = expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_))))?;
         let checked = expr.transform_down(|node| match node {
-            Expr::ScalarFunction(ref call) if matches!(call.name(), "random" | ARRIVAL) => {
+            Expr::ScalarFunction(ref call) if matches!(call.name(), "random" | ARRIVAL | KEY) => {
                 Ok(Transformed::no(node))
             }
             Expr::Literal(..) if is_call => Ok(Transformed::no(node)),

@@ -6,22 +6,25 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal256Array};
-use arrow::datatypes::{DataType, Decimal256Type, DecimalType, i256};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Decimal256Array};
+use arrow::datatypes::{DataType, Decimal256Type, DecimalType, Float64Type, i256};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, WindowFrameUnits, lit,
+    Sort, SortExpr, Volatility, WindowFrameUnits, lit,
 };
 use expr::{Numeric, Numerics, ValueType, comparable, distinguishable};
 
 use crate::SqlError;
+use crate::algebra::by_all_columns;
 use crate::error::to_datafusion;
 use crate::gather::Leaf;
 use crate::typing::{NUMERIC, RANGE_KEY};
+
+pub(super) const KEY: &str = "key";
 
 /// Whether -0 is kept apart from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -96,6 +99,14 @@ pub(super) fn settle_keys(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed
         };
         Ok(Transformed::yes(name.restore(settled)))
     })
+}
+
+/// For a sort by all columns, the further keys that tell rows apart which differ only in their zeros.
+pub(super) fn signs_of(sort: &Sort) -> Vec<SortExpr> {
+    let mut columns = Vec::from_iter(by_all_columns(&sort.input).into_iter().map(|key| key.expr));
+    let has_all = columns.iter().all(|column| sort.expr.iter().any(|key| key.expr == *column));
+    columns.retain(|it| has_all && it.get_type(sort.input.schema()).is_ok_and(|ty| ty == DataType::Float64));
+    columns.into_iter().map(|column| Key::Sign.call(column).sort(true, false)).collect()
 }
 
 /// Whether equal values may differ.
@@ -173,6 +184,8 @@ enum Key {
     /// Where it is also part of the answer. Only those are let through whose fields order as their lengths do.
     Itself,
     Double,
+    /// What tells a double's two zeros apart.
+    Sign,
     Numeric,
     /// A numeric to which a frame adds its distance.
     OfRange,
@@ -202,7 +215,7 @@ struct KeyFunction(Key, Signature);
 
 impl ScalarUDFImpl for KeyFunction {
     fn name(&self) -> &str {
-        "key"
+        KEY
     }
 
     fn signature(&self) -> &Signature {
@@ -214,6 +227,7 @@ impl ScalarUDFImpl for KeyFunction {
             Key::Length => ValueType::HUGEINT.arrow(),
             Key::Itself => ValueType::Interval.arrow(),
             Key::Double => DataType::Float64,
+            Key::Sign => DataType::Boolean,
             Key::Numeric => NUMERIC,
             Key::OfRange => RANGE_KEY,
         })
@@ -222,6 +236,10 @@ impl ScalarUDFImpl for KeyFunction {
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let values = call.args.swap_remove(0).into_array(call.number_rows)?;
         Ok(ColumnarValue::Array(match self.0 {
+            Key::Sign => Arc::new(BooleanArray::from_unary(
+                values.as_primitive::<Float64Type>(),
+                f64::is_sign_positive,
+            )),
             Key::OfRange => of_one_scale(&values).map_err(SqlError::from)?,
             Key::Length | Key::Double | Key::Numeric => comparable(&values).map_err(to_datafusion)?,
             Key::Itself => distinguishable(&values).map(|()| values).map_err(to_datafusion)?,

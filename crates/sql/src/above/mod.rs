@@ -123,10 +123,10 @@ impl Above {
             true => vec![plan],
             false => unnest::unnest(plan, &names, &budget)?.into_iter().map(settle).collect::<Result<_>>()?,
         };
-        let stages = stages.into_iter().map(|stage| stable::keep_ties_in_order(stage, &names));
+        let zeros = Zeros::of(&stages);
+        let stages = stages.into_iter().map(|stage| stable::keep_ties_in_order(stage, &names, zeros));
         let stages = stages.collect::<Result<Vec<_>>>()?;
         shape::check(&stages)?;
-        let zeros = Zeros::of(&stages);
         let finish =
             |operator| checked::check_operator(operator, zeros)?.transform_data(arrange::hide_orders);
         stages.into_iter().map(|stage| Ok(stage.transform_up(finish)?.data)).collect()

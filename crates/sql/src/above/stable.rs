@@ -17,14 +17,16 @@ use datafusion::logical_expr::{
     ColumnarValue, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use super::keys::{Zeros, signs_of};
 use super::{is_pipeline, is_sorted};
 use crate::algebra::{self, Names};
 
 pub(super) const ARRIVAL: &str = "arrival";
 
 /// It costs a column, so a plan in which no operator can tell is left as it is.
-pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
+pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names, zeros: Zeros) -> Result<LogicalPlan> {
     let shows_ties = |operator: &LogicalPlan| match operator {
+        LogicalPlan::Sort(sort) if sort.fetch.is_some() && zeros == Zeros::Two => Ok(true),
         LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Aggregate(_) => {
             Ok(is_sorted(operator.inputs()[0]))
         }
@@ -38,6 +40,9 @@ pub(super) fn keep_ties_in_order(plan: LogicalPlan, names: &Names) -> Result<Log
         let columns = algebra::columns(&sort.input);
         if !is_pipeline(&sort.input) && !is_sorted(&sort.input) {
             sort.expr.extend(algebra::by_all_columns(&sort.input));
+        }
+        if zeros == Zeros::Two {
+            sort.expr.extend(signs_of(&sort));
         }
         let arrival = ScalarUDF::from(Arrival(Signature::nullary(Volatility::Volatile)));
         let (call, number) = names.define("", arrival.call(Vec::new()));
