@@ -40,6 +40,7 @@ const QUIET: Duration = Duration::from_millis(200);
 pub struct Connections {
     table: Arc<Mutex<Table>>,
     memory: Memory,
+    seen_out: CancellationToken,
 }
 
 #[derive(Default)]
@@ -82,7 +83,7 @@ pub enum Stage {
 
 impl Connections {
     pub fn new(memory: Memory) -> Self {
-        Self { table: Arc::default(), memory }
+        Self { table: Arc::default(), memory, seen_out: CancellationToken::new() }
     }
 
     pub fn open(&self) -> Connection {
@@ -105,7 +106,7 @@ impl Connections {
         Connection(Arc::new(Registration { id, close, all: self.clone() }))
     }
 
-    /// Waits until no client is in the middle of a request or of an answer.
+    /// Waits until no client is in the middle of a request or of an answer, and then lets the idle ones be told.
     pub async fn see_out(&self) {
         self.table.lock().is_closing = true;
         let is_idle =
@@ -113,6 +114,8 @@ impl Connections {
         while !self.table.lock().open.values().all(is_idle) {
             sleep(QUIET / 4).await;
         }
+        self.seen_out.cancel();
+        sleep(QUIET / 4).await;
     }
 }
 
@@ -211,6 +214,11 @@ impl Connection {
     /// Whether the client should take its next request to another peer.
     pub fn is_last_request(&self) -> bool {
         self.0.all.table.lock().is_closing
+    }
+
+    /// Returns just before the process ends.
+    pub fn seen_out(&self) -> impl Future<Output = ()> + use<> {
+        self.0.all.seen_out.clone().cancelled_owned()
     }
 
     pub fn showed_token(&self) {

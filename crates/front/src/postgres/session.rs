@@ -109,7 +109,7 @@ impl<'a> Session<'a> {
                 is_skipping = false;
                 self.ready().await?;
                 if self.wire.connection.is_last_request() && !self.state.is_in_transaction() {
-                    return refuse(state::ADMIN_SHUTDOWN, "this peer is stopping; connect to another");
+                    return stopping();
                 }
             }
         }
@@ -124,6 +124,7 @@ impl<'a> Session<'a> {
         tokio::select! {
             biased;
             () = self.overdue() => Err(peer::Error::Overloaded.into()),
+            () = self.wire.connection.seen_out() => stopping(),
             request = self.wire.receive(MAX_SQL_BYTES) => request,
             Some(()) = OptionFuture::from(idle_timeout.map(tokio::time::sleep)) => refuse(
                 state::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
@@ -245,4 +246,8 @@ impl<'a> Session<'a> {
         self.wire.connection.enter(Stage::Waiting);
         outcome
     }
+}
+
+fn stopping<T>() -> Result<T> {
+    refuse(state::ADMIN_SHUTDOWN, "this peer is stopping; connect to another")
 }
