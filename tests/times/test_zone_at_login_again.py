@@ -50,7 +50,8 @@ HONOURED = [
     f"d::DATE FROM generate_series(DATE '2027-01-02', {LATE}, INTERVAL '1 day') AS d ORDER BY 1",
     "m::DATE FROM (SELECT date_trunc('month', DATE '2027-03-04') + INTERVAL '1 month' AS m, now() AS n) AS s",
     "TIMESTAMPTZ '2027-01-05 00:00Z' = TIMESTAMPTZ '2027-01-05', t::DATE FROM (VALUES (TIMESTAMPTZ '2027-01-05'), (NULL)) AS v (t) ORDER BY 2",
-    "t::DATE, count(*) FROM (SELECT TIMESTAMPTZ '2027-01-05' AS t UNION ALL SELECT date_trunc('day', DATE '2027-01-05' + n::INT) FROM generate_series(0, 1) AS n) AS u GROUP BY t ORDER BY 1",
+    "t::DATE, count(*) FROM (SELECT TIMESTAMPTZ '2027-01-05' AS t UNION ALL SELECT date_trunc('day', DATE '2027-01-05' + n::INT)"
+    " FROM generate_series(0, 1) AS n) AS u GROUP BY t ORDER BY 1",
     "max(TIMESTAMPTZ '2027-01-05')::DATE, (lag(TIMESTAMPTZ '2027-01-06', 0) OVER ())::DATE FROM generate_series(1, 2) AS n GROUP BY TIMESTAMPTZ '2027-01-07'",
 ]
 

@@ -9,7 +9,9 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use crate::SqlError;
 
 const MAX_CHAIN: usize = 6_000;
-const MAX_BRACKETS: usize = 40;
+const MAX_BRACKETS: usize = 64;
+/// The parser takes two levels for an operator and the brackets around its operand, and a few for the statement.
+pub(super) const MAX_RECURSION: usize = 2 * MAX_BRACKETS + 8;
 const MAX_SET_OPERATIONS: usize = 64;
 
 /// What has been seen inside one pair of brackets.

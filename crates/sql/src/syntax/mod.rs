@@ -103,7 +103,8 @@ fn as_written(text: &str, parameters: &[crate::Parameter]) -> Result<AsWritten, 
     // Last, so that it sees the very tokens that the parser does.
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    let mut parser =
+        Parser::new(&dialect).with_recursion_limit(depth::MAX_RECURSION).with_tokens_with_locations(tokens);
     let parsed = whole_statement(&mut parser, text).map_err(|error| match error {
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,

@@ -123,7 +123,8 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
             if string(left).or(string(right)).is_some() =>
         {
             let (left, right) = (Box::new(take(left)), Box::new(take(right)));
-            let same = Expr::BinaryOp { left, op: BinaryOperator::Spaceship, right };
+            let mut same = Expr::BinaryOp { left, op: BinaryOperator::Spaceship, right };
+            reals::respell(&mut same);
             *expr = match expr {
                 Expr::IsDistinctFrom(..) => Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(same) },
                 _ => same,

@@ -99,14 +99,14 @@ impl VisitorMut for Tidy {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
         flow(clauses::of_expr(expr))?;
         flatten(expr);
-        self.depth += 1;
+        self.depth += usize::from(!matches!(expr, Expr::Nested(_)));
         self.case_depth += usize::from(matches!(expr, Expr::Case { .. }));
         at_most(self.depth, MAX_DEPTH)?;
         at_most(self.case_depth, MAX_CASE_DEPTH)
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
-        self.depth -= 1;
+        self.depth -= usize::from(!matches!(expr, Expr::Nested(_)));
         self.case_depth -= usize::from(matches!(expr, Expr::Case { .. }));
         if let Err(refusal) = super::scalars::respell(expr) {
             return ControlFlow::Break(refusal);
