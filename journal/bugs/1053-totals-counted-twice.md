@@ -1,6 +1,6 @@
 # 1053. Running totals were counted twice, or merged
 
-**Fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
+**Partly fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
 
 **How it showed.** 1,000,040 bytes became 2,000,040. A total that wrapped was counted in full. An exporter that moved away and back had 19,000 bytes for 10,000.
 
@@ -13,7 +13,14 @@ A shorter gap is still bridged, so the other listener must not count in it. One 
 Each stream's latest number is saved among the totals, so a gap also shows across a listener's restart.
 Exporters count from 0 or from 1, so a listener that first hears number 1 gets the same bytes from a new exporter as from one that sent number 0 elsewhere. It used to count both in full.
 Now only number 0 shows a start, and after number 1 a flow that had already begun has a baseline. A trial of 30 seconds was tried there too. It cost a new exporter all counts of that time, and is not needed.
+A tester of the clients found more. Two listeners both bridged if a balancer dealt out an exporter's first burst, so a missing number 1 now always begins a trial. A gap that could not be measured, after an unread set or 2^24 records, passed for none.
+Now a long silence is a return unless the numbers surely follow on. And a second gap hid that the first was filled, so a return keeps its own.
+
+One case is left. An exporter that is given another collector may count from 0 again. Its first datagram is then, byte for byte, that of a new exporter whose flows have run for one active timeout, or of a probe that reads a capture.
+Baselines in all three would take the first counts from every new exporter, and all from that probe. Only a record of each flow that all listeners shared could tell them apart, and the catalog must hold no rows.
 
 **Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
 
-**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`.
+**What is left.** Running totals are counted twice if their exporter moves to another listener and numbers its datagrams from 0 again. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
+
+**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`, and the later one's in `test_totals_at_two_listeners.py`.

@@ -47,10 +47,10 @@ pub fn is_before(number: u32, other: u32) -> bool {
     number.wrapping_sub(other).cast_signed() < 0
 }
 
-/// Whether numbers are missing between a message that has `taken` so many, and one that is a `step` later and `takes` so many.
-pub fn is_gap(step: u32, taken: Option<u32>, takes: Option<u32>) -> bool {
+/// Whether surely no number is missing between a message that has `taken` so many, and one that is a `step` later and `takes` so many.
+pub fn follows_on(step: u32, taken: Option<u32>, takes: Option<u32>) -> bool {
     // softflowd numbers a message after counting its records, and not before.
-    taken.is_some_and(|taken| (taken + 1..LONGEST_GAP).contains(&step)) && Some(step) != takes
+    step <= taken.unwrap_or(0) || Some(step) == takes
 }
 
 impl Sequence {
@@ -60,6 +60,11 @@ impl Sequence {
 
     pub fn taken(&self) -> Option<u32> {
         self.taken
+    }
+
+    /// See [`follows_on`].
+    pub fn is_followed_by(&self, number: u32, takes: Option<u32>) -> bool {
+        follows_on(number.wrapping_sub(self.latest), self.taken, takes)
     }
 
     /// Its first number, and how many of its numbers have not come since.
@@ -82,7 +87,8 @@ impl Sequence {
                 return;
             }
         } else if let Some(taken) = self.taken
-            && is_gap(step, self.taken, takes)
+            && step < LONGEST_GAP
+            && !follows_on(step, self.taken, takes)
         {
             self.unfilled = step - taken;
             self.gap = (self.latest.wrapping_add(taken), self.unfilled);

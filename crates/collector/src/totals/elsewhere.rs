@@ -8,7 +8,7 @@
 use std::sync::OnceLock;
 
 use super::{LONGEST_MICROS_BETWEEN, Report, Running, Totals};
-use crate::parse::sequence::is_gap;
+use crate::parse::sequence;
 
 /// By the exporter's clock, as are all times here.
 pub const AWAY_SECONDS: u32 = 30;
@@ -77,7 +77,7 @@ impl Totals {
             let is_bridged = |Report { totals: [latest, taken], sent, goes_on, .. }| {
                 let step = position.number.wrapping_sub(latest as u32);
                 match returned.second.saturating_sub(sent) > AWAY_SECONDS {
-                    true => *follows_on || !is_gap(step, taken.try_into().ok(), position.takes),
+                    true => *follows_on || sequence::follows_on(step, taken.try_into().ok(), position.takes),
                     false => goes_on == Some(true),
                 }
             };

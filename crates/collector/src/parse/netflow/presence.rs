@@ -10,8 +10,8 @@ const MOST_MISSED_PARTS: u32 = 8;
 #[derive(Clone, Default)]
 pub struct Presence {
     pub returned: Option<Arc<Return>>,
-    /// The first number of the gap that showed it.
-    gap: Option<u32>,
+    /// The one that showed it.
+    gap: Option<Gap>,
     trial: Option<Trial>,
 }
 
@@ -19,6 +19,13 @@ pub struct Presence {
 struct Trial {
     since: Mark,
     missed: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Gap {
+    first: u32,
+    len: u32,
+    unfilled: u32,
 }
 
 /// A message's time and sequence number.
@@ -53,16 +60,19 @@ impl Presence {
         }
         self.trial.take_if(|trial| at.second.abs_diff(trial.since.second) > AWAY_SECONDS);
         // A listener that first hears number 1 has only a baseline of each running flow, but is not on trial.
-        if let Some((first, _)) =
-            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first == 1 && silence > 1 && !is_shared)
+        if let Some((first, len)) =
+            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first == 1 && !is_shared)
         {
             self.note_return(at, None);
-            self.gap = Some(first);
+            self.gap = Some(Gap { first, len, unfilled: len });
         }
     }
 
-    /// The gap that begins with this number has been filled.
-    pub fn note_filled(&self, gap: u32) {
-        self.returned.iter().filter(|_| self.gap == Some(gap)).for_each(|it| it.disprove());
+    /// A message that `takes` so many numbers has come after a later one.
+    pub fn note_late(&mut self, number: u32, takes: Option<u32>) {
+        if let Some(gap) = self.gap.as_mut().filter(|gap| number.wrapping_sub(gap.first) < gap.len) {
+            gap.unfilled = gap.unfilled.saturating_sub(takes.unwrap_or(0));
+            self.returned.iter().filter(|_| gap.unfilled == 0).for_each(|it| it.disprove());
+        }
     }
 }

@@ -21,7 +21,7 @@ use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Announced;
 use crate::record::{Content, Flow};
-use crate::totals::elsewhere::{Position, Resumed};
+use crate::totals::elsewhere::{AWAY_SECONDS, Position, Resumed};
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
@@ -301,16 +301,23 @@ impl Stream {
             Position { stream: xxh3_64(&format::encode(&name)), number, takes, is_on_trial: false };
         let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
         let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
+        let may_have_missed_some = !self.sequence.is_followed_by(number, takes);
+        if is_before(number, self.sequence.latest) {
+            self.presence.note_late(number, takes);
+        }
         self.sequence.note(number, takes, missed);
-        if self.sequence.latest != number {
-            if let (gap, 0) = self.sequence.latest_gap() {
-                self.presence.note_filled(gap);
+        if self.sequence.latest == number {
+            if let Some(then) = self.clocks.replace(Clocks::of(message)) {
+                let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
+                let silence = at.second.saturating_sub(then.seconds);
+                self.presence.note_latest(at, silence, gap, partner.is_some());
+                // Not every gap can be measured.
+                if may_have_missed_some && gap.is_none() && silence > AWAY_SECONDS {
+                    self.presence.note_return(at, None);
+                }
+            } else {
+                self.presence.note_return(at, Some(Resumed { position, follows_on }));
             }
-        } else if let Some(then) = self.clocks.replace(Clocks::of(message)) {
-            let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
-            self.presence.note_latest(at, at.second.saturating_sub(then.seconds), gap, partner.is_some());
-        } else {
-            self.presence.note_return(at, Some(Resumed { position, follows_on }));
         }
         if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {
             match partner {

@@ -1,0 +1,89 @@
+"""Promises 67 and 223 (bug 1053): no part of a running total is counted twice, wherever its exporter sends."""
+import contextlib
+import socket
+import time
+
+import pytest
+
+from cluster import eventually, own_address
+from known_issues import open_bug
+from listeners.datagrams import NOW, SRC_PORT, data, flows, message
+from listening import PEER, PORT, Listener
+
+START, END, TOTAL, REASON, THEN = (152, 8), (153, 8), (85, 8), (136, 1), NOW - 3000
+
+
+def report(second, port=1):
+    """Of a flow that has sent 100 bytes a second since THEN, and goes on."""
+    return {SRC_PORT: port, START: THEN * 1000, END: (THEN + second) * 1000, TOTAL: 100 * second, REASON: 2}
+
+
+@contextlib.contextmanager
+def two_listeners(cluster):
+    """They fill one table. Gives a function that sends to either, and one that gives the sum of so many rows."""
+    first, host = Listener(cluster, "netflow", default_sampling={"127.0.0.1": 1}), own_address()
+    settings = {"protocol": "netflow", "listen": f"{host}:{PORT + 1}", "allow": ["127.0.0.1"], "default_sampling": {"127.0.0.1": 1}}
+    cluster.reconfigure(PEER - 1, listeners=[settings | {"table": first.table}])
+    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
+
+    def send(to, datagram, session=0):
+        sockets[session].sendto(datagram, [(first.host, PORT), (host, PORT + 1)][to])
+        time.sleep(0.005)
+
+    def total(rows):
+        eventually(lambda: first.rows("SELECT count(*) FROM t") == [[rows]], "all rows")
+        return first.rows("SELECT sum(bytes) FROM t")[0][0]
+
+    with contextlib.ExitStack() as stack:
+        for it in sockets:
+            stack.enter_context(it).bind(("127.0.0.1", 0))
+        yield send, total
+
+
+@pytest.mark.parametrize("anew", [pytest.param(True, id="numbers_begin_anew", marks=open_bug(1053)), pytest.param(False, id="control")])
+def test_an_exporter_is_given_another_collector(cluster, anew):
+    """RFC 7011, 3.1: the sequence counts the records of one transport session, so a new collector hears number 0 first."""
+    with two_listeners(cluster) as (send, total):
+        for minute in range(10):
+            to = minute // 5
+            for port in range(20):
+                number, second = 20 * (minute % 5 if anew else minute) + port, 60 * (minute + 1)
+                send(to, flows(10, report(second, port), sequence=number, sent=THEN + second), session=to)
+        assert total(200) <= 20 * 60_000
+
+
+@pytest.mark.parametrize("version", [9, 10])
+@pytest.mark.parametrize("first", [pytest.param(0, id="from_its_start"), pytest.param(10, id="control")])
+def test_a_balancer_deals_the_datagrams_out_in_turn(cluster, first, version):
+    with two_listeners(cluster) as (send, total):
+        for number in range(21 * 10):
+            second = 10 * (number // 21 + 1)
+            send(number % 2, flows(version, report(second, number % 21), sequence=first + number, sent=THEN + second))
+        assert (total(210) or 0) <= 21 * 10_000
+
+
+@pytest.mark.parametrize("case", ["unread_set", "busy", "control"])
+def test_an_exporter_moves_away_and_back(cluster, case):
+    """Before it leaves it sends options whose template has not come yet. Or it sends 17 million records while it is away."""
+    with two_listeners(cluster) as (send, total):
+        number = 0
+        for minute in range(1, 41):
+            send(int(5 < minute <= 35), flows(10, report(60 * minute), sequence=number, sent=THEN + 60 * minute))
+            number += 1
+            if (minute, case) == (5, "unread_set"):
+                send(0, message(10, 1, data(256, {(149, 4): 1, (41, 8): 5}), sequence=number, sent=THEN + 301))
+                number += 1
+            if (minute, case) == (35, "busy"):
+                number += 17_000_000
+        assert total(40) <= 240_000
+
+
+@pytest.mark.parametrize("order", [pytest.param([1, 3, 0, 2], id="two_gaps"), pytest.param([1, 0, 2, 3], id="control")])
+def test_one_listener_gets_every_datagram(cluster, order):
+    """Two paths of unequal length take turns. Nothing is lost, so no count may be given up."""
+    listener, sent = Listener(cluster, "netflow"), []
+    for minute, ports in enumerate([range(20), [*order, *range(4, 20)], range(20)]):
+        second = 60 * (minute + 1)
+        sent += [flows(10, report(second, port), sequence=20 * minute + port, sent=THEN + second) for port in ports]
+    listener.send(*sent)
+    assert listener.answer("SELECT sum(bytes) FROM t") == [[20 * 18_000]]
