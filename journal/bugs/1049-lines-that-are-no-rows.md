@@ -11,6 +11,8 @@ The sum may be off by what the rounding of its terms explains.
 In `load`, a last line needs only a word such as `All` that no other row has. A tester broke a first form, which took such a word in any line: rows named `rx_packets_total` were refused. It needs no label at all if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros, in a series that does not double.
 A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NULLs. So `load` stops at one, and takes `--empty-rows`. Skipping it by default was rejected, since that would lose the data frame's rows.
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
+A tester of the clients found that a footer hid the totals above it, and that the last row of each append was taken for the file's. Lines without numbers now do not count, and the loader looks ahead in a file.
+It does not wait for a pipe, where any append may therefore be the last.
 
 No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so over HTTP `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
 A second author sent 131 variants of two files through `load`, and 59 over HTTP, as people and spreadsheets save them. Only the lines of `,,` over HTTP were stored as rows that they are not.
@@ -20,4 +22,4 @@ Refusing those only at a body's end was weighed. But a data frame's last row may
 
 **What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.
 
-**Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`.
+**Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`, and the later one's in `test_files_misread.py`.

@@ -68,6 +68,8 @@ pub struct Chunk {
     pub header_lines: usize,
     /// The file's lines, or its rows if it has no lines, that come before the body's first row and are not the header.
     pub skipped: usize,
+    /// Whether a CSV file is known to have numbers after it.
+    pub goes_on: bool,
 }
 
 pub struct Record {
@@ -192,9 +194,10 @@ pub fn cut(
         return batches(&name, file, most_rows, sink);
     }
     let input = if piped { File::from(io::stdin().as_fd().try_clone_to_owned()?) } else { File::open(path)? };
+    let is_file = input.metadata()?.is_file();
     let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(input, bar)?);
     match format {
-        Format::Csv => return lines::csv(&name, input, table, most_rows, sink),
+        Format::Csv => return lines::csv(&name, input, is_file, table, most_rows, sink),
         Format::Ndjson => return lines::json(&name, input, most_rows, sink),
         Format::Arrow | Format::Parquet => {}
     }
@@ -246,6 +249,7 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
             file: name.into(),
             layout: None,
             spelling: None,
+            goes_on: false,
             header_lines: 0,
             skipped,
         })

@@ -20,6 +20,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 pub fn csv(
     name: &str,
     mut input: impl BufRead,
+    is_file: bool,
     table: Option<&Schema>,
     most_rows: usize,
     sink: Sink,
@@ -44,14 +45,14 @@ pub fn csv(
     })?;
     let mut input = Cursor::new(start).chain(input);
     (0..layout.title_lines).try_for_each(|_| input.skip_until(b'\n').map(drop))?;
-    cut(name, input, Some(&layout), most_rows, sink)
+    cut(name, input, is_file, Some(&layout), most_rows, sink)
 }
 
 pub fn json(name: &str, mut input: impl BufRead, most_rows: usize, sink: Sink) -> Result<()> {
     skip_byte_order_mark(&mut input)?;
     match is_array(input.fill_buf()?) {
-        true => cut(name, BufReader::new(ArrayLines::new(input)), None, most_rows, sink),
-        false => cut(name, input, None, most_rows, sink),
+        true => cut(name, BufReader::new(ArrayLines::new(input)), false, None, most_rows, sink),
+        false => cut(name, input, false, None, most_rows, sink),
     }
 }
 
@@ -65,6 +66,7 @@ fn skip_byte_order_mark(input: &mut impl BufRead) -> Result<()> {
 fn cut(
     name: &str,
     mut input: impl BufRead,
+    is_file: bool,
     csv: Option<&Layout>,
     most_rows: usize,
     sink: Sink,
@@ -86,7 +88,9 @@ fn cut(
         // A header without rows is checked too, since it may be rows that were taken for one.
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             let (body, file, layout) = (body.into(), name.into(), csv.cloned());
-            sink(Chunk { format, body, file, layout, spelling: None, header_lines, skipped })?;
+            // A pipe is not waited for.
+            let goes_on = is_file && input.fill_buf()?.iter().any(u8::is_ascii_digit);
+            sink(Chunk { format, body, file, layout, spelling: None, header_lines, skipped, goes_on })?;
         }
         if rows == 0 {
             return Ok(());
@@ -141,7 +145,7 @@ mod tests {
             chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
             Ok(())
         };
-        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), None, 2, &mut sink).unwrap();
+        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, None, 2, &mut sink).unwrap();
         let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
         assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
     }

@@ -21,7 +21,10 @@ impl Spelling {
     pub fn of(chunk: &Chunk, reading: &Reading) -> Option<Self> {
         let before = Conventions::new(chunk.layout.as_ref()?.separator);
         // A header that does not fit is reported when the chunk is checked.
-        Some(Self { before, settled: part::conventions(&chunk.body, reading).unwrap_or(before) })
+        Some(Self {
+            before,
+            settled: part::conventions(&chunk.body, reading, chunk.goes_on).unwrap_or(before),
+        })
     }
 
     fn after(self, before: Conventions, chunk: &Chunk) -> Result<Self> {

@@ -3,6 +3,8 @@
 //! A line above the header is passed over only if it can be neither a row nor a header. Otherwise the first line counts
 //! as the header, and is refused if it is none.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::Schema;
 
 use super::fields::{Field, Reader, filled};
@@ -11,6 +13,8 @@ use crate::body::{BodyError, Flaw, text};
 
 /// In the order of preference.
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const TWO_SEPARATORS: Flaw =
+    Flaw::Expected("one kind of separator, but two fit; put quotes around the names that hold the other");
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -48,6 +52,9 @@ impl Layout {
         let blame = |position, flaw| blame_position(title_lines + 1, position, flaw);
         let mut reader = Reader::new(text);
         (0..title_lines).for_each(|_| reader.skip_line());
+        if table.is_none() && by_width(&reader).count() > 1 {
+            return Err(blame(0, TWO_SEPARATORS));
+        }
 
         let mut names = Vec::new();
         reader.clone().record(separator, |_| true, &mut names).map_err(|flaw| blame(names.len(), flaw))?;
@@ -72,15 +79,30 @@ impl Layout {
         Ok(Self { title_lines, separator, names, padded })
     }
 
+    /// Whether most of the fields are this header's names, and not all in their places.
+    pub(super) fn is_rearranged_in(&self, fields: &[Field]) -> bool {
+        let place = |text: &str| self.names.iter().position(|name| is_name(text, name));
+        let named = || filled(fields).filter_map(|(at, text)| Some((at, place(text)?)));
+        // The first test spares the rows of a wide table a search for each field.
+        filled(fields).take(2).any(|(_, text)| place(text).is_some())
+            && named().any(|(at, place)| at != place)
+            && 2 * BTreeSet::from_iter(named().map(|(_, place)| place)).len() > self.names.len()
+    }
+
     pub fn is_padded(&self, position: usize) -> bool {
         self.padded.get(position) == Some(&true)
     }
 }
 
+pub(super) fn is_name(field: &str, name: &str) -> bool {
+    let is_wrapping = |it: char| it.is_whitespace() || matches!(it, '"' | '\u{feff}');
+    field.trim_matches(is_wrapping).eq_ignore_ascii_case(name.trim_matches(is_wrapping))
+}
+
 fn find(text: &str, table: Option<&Schema>) -> Option<Found> {
     let (mut reader, mut above) = (Reader::new(text), Vec::new());
     while above.len() < Layout::LINES_SEARCHED && !reader.rest.is_empty() {
-        let separator = if table.is_some() { by_names(&reader, table) } else { by_width(&reader) };
+        let separator = if table.is_some() { by_names(&reader, table) } else { by_width(&reader).next() };
         if let Some(separator) = separator.filter(|&it| !is_above_a_wider_header(&reader, it, table)) {
             let width = fields(&mut reader, separator).len();
             let is_title = |line: &mut Reader| is_title(&fields(line, separator), width);
@@ -120,8 +142,8 @@ fn by_names(line: &Reader, table: Option<&Schema>) -> Option<u8> {
     Some(best_separator(score)).filter(|&separator| score(separator) > 0)
 }
 
-fn by_width(line: &Reader) -> Option<u8> {
-    SEPARATORS.into_iter().find(|&separator| {
+fn by_width(line: &Reader) -> impl Iterator<Item = u8> {
+    SEPARATORS.into_iter().filter(|&separator| {
         let mut reader = line.clone();
         let names = fields(&mut reader, separator);
         while reader.end_line() {}

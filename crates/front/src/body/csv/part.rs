@@ -11,9 +11,13 @@ use super::sums::is_labelled;
 use super::{Conventions, Kind, Record, Remarks, plain, records};
 use crate::body::{BodyError, Reading, as_text};
 
-/// What the rows of this part show.
-pub fn conventions(body: &[u8], reading: &Reading) -> Result<Conventions, BodyError> {
-    Ok(Body::of(&String::from_utf8_lossy(body), reading)?.conventions())
+/// What the rows of this part show. If the file `goes_on`, none of them is its last.
+pub fn conventions(body: &[u8], reading: &Reading, goes_on: bool) -> Result<Conventions, BodyError> {
+    let mut conventions = Body::of(&String::from_utf8_lossy(body), reading)?.conventions();
+    if goes_on {
+        conventions.sums.go_on();
+    }
+    Ok(conventions)
 }
 
 /// The rows, and what a person should be told about them.

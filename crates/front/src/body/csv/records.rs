@@ -1,9 +1,7 @@
 //! The records below a header, and which of them look like something other than a row.
 
-use memchr::memmem;
-
 use super::fields::{Field, Reader, filled};
-use super::layout::Layout;
+use super::layout::{Layout, is_name};
 use super::{TOO_FEW, TOO_MANY};
 use crate::body::Flaw;
 
@@ -126,13 +124,14 @@ pub(super) fn is_label_of_totals(text: &str) -> bool {
     LABELS_OF_TOTALS.iter().any(|label| label.eq_ignore_ascii_case(text.trim_end_matches(':')))
 }
 
-/// A quick search of plain CSV for an empty row, a repeated header, or totals at the end.
+/// A quick search of plain CSV for an empty row, another header, or totals at the end.
 pub fn may_have_odd_lines(text: &str) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
     let is_empty = |line: &str| line.chars().all(|it| matches!(it, ',' | '"') || it.is_whitespace());
-    memmem::find(rows.as_bytes(), header.trim_end().as_bytes()).is_some()
-        || rows.lines().skip(1).any(is_empty)
-        || may_end_with_totals(rows)
+    let names = Vec::from_iter(header.split(','));
+    let has_a_name =
+        |line: &str| line.split(',').take(2).any(|field| names.iter().any(|name| is_name(field, name)));
+    rows.lines().skip(1).any(|line| is_empty(line) || has_a_name(line)) || may_end_with_totals(rows)
 }
 
 pub fn may_end_with_totals(text: &str) -> bool {

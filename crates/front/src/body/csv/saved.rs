@@ -110,6 +110,12 @@ pub fn decode(
         let may_be_unused = record.may_be_unused();
         let Record { line, fields, shape } = record;
         let place = Place::Line(line);
+        // It is no bad row that could be set aside, since the rows below it would be misread.
+        if file.is_some() && layout.is_rearranged_in(&fields) {
+            let reason =
+                "it has a second header with the columns in another order; load each part by itself".into();
+            return Err(BodyError::Unreadable { format: "CSV", reason });
+        }
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
             Shape::Broken(position, flaw) => return Err(rows.blame(place, header.given[position], flaw)),

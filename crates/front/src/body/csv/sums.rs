@@ -1,5 +1,5 @@
 //! Finds a line of totals that fits the table. Its label alone proves nothing, since `Total` may be a name. So it must also
-//! hold the sum of the rows above it. A file's last line needs no known label if chance cannot explain its sum, or if it alone has a hint of one.
+//! hold the sum of the rows above it. A file's last line with numbers needs no known label if chance cannot explain its sum, or if it alone has a hint of one.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -112,6 +112,11 @@ impl Sums {
     pub fn add(&mut self, record: &Record, kinds: &[Kind]) {
         if record.shape == Shape::Row {
             let (line, has_form) = (numbers(record, kinds), has_form_of_totals(record, kinds));
+            // It may be a footer.
+            if line.iter().all(|number| number.terms == 0) {
+                self.hints += usize::from(has_form && has_hint(record));
+                return;
+            }
             let is_undated = || filled(&record.fields).all(|(at, _)| kinds[at] != Kind::Time);
             self.last = (has_form && is_undated()).then_some([line, self.of_rows]);
             self.last_has_hint = has_form && has_hint(record);
@@ -135,6 +140,11 @@ impl Sums {
             hints: self.hints + later.hints,
             ..self
         }
+    }
+
+    /// More rows follow.
+    pub fn go_on(&mut self) {
+        self.last = None;
     }
 
     pub fn has_totals(&self) -> bool {

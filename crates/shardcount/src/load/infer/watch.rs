@@ -61,12 +61,19 @@ impl Watch {
         let (text, layout) =
             (String::from_utf8_lossy(&chunk.body), Layout { title_lines: 0, ..layout.clone() });
         let positions = Vec::from_iter(self.0.iter().map(|(column, _)| position(&layout.names, column)));
-        for row in Records::new(&text, &layout).filter(|record| record.shape == Shape::Row) {
+        for row in Records::new(&text, &layout) {
+            // A label of totals may be a row's name, unless it stands among numbers.
+            if !(row.shape == Shape::Row
+                || matches!(row.shape, Shape::Totals(at) if !positions.contains(&Some(at))))
+            {
+                continue;
+            }
             for ((column, spellings), position) in self.0.iter_mut().zip(&positions) {
                 let value = position.map_or("", |position| super::csv::value(&row, position));
                 let may_be_a_list = layout.separator == b','
                     && (value.contains([',', ' ']) || value.matches('.').count() > 1);
-                let changes = loses_digits(value, spellings.is_some())
+                let plain = Kind::Number.respell(value, || conventions).unwrap_or(value.into());
+                let changes = [value, &plain].iter().any(|it| loses_digits(it, spellings.is_some()))
                     || (may_be_a_list || super::csv::is_address(value))
                         && Kind::Number.depends_on_country(value)
                     || spellings.as_mut().is_some_and(|it| it.merges(value, conventions));

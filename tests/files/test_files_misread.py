@@ -1,0 +1,56 @@
+"""Promises 9, 71, 124 and 218: `load` stores a file's values exactly or stops, and a line that fits the table is a row."""
+import itertools
+import subprocess
+
+import pytest
+
+NUMBERS = itertools.count()
+
+
+def load(cluster, tmp_path, columns, text, *options):
+    """The table's name, and whether the load succeeded. Without columns they are guessed."""
+    table, file = f"t{next(NUMBERS)}", tmp_path / "rows.csv"
+    file.write_text(text)
+    if columns:
+        cluster.ask(f"CREATE TABLE {table} ({columns})")
+    argv = [cluster.binary, "load", table, file, *options, *([] if columns else ["--create"]), "--cluster", cluster.directory]
+    return table, subprocess.run(argv, check=False).returncode == 0
+
+
+@pytest.mark.parametrize("name", [pytest.param("price, EUR", id="comma"), pytest.param("price in EUR", id="control")])
+def test_semicolons_with_a_comma_in_a_name_and_decimal_commas(cluster, tmp_path, name):
+    table, is_loaded = load(cluster, tmp_path, None, f"site;port;{name}\nOslo;1;9,5\nBergen;2;10,25\n")
+    assert not is_loaded or [it["name"] for it in cluster.request(f"/v1/tables/{table}")["columns"]] == ["site", "port", name.lower()]
+
+
+@pytest.mark.parametrize("second", [pytest.param("site,tx,rx\nb,400,3\n", id="other_order"), pytest.param("site,rx,tx\nb,3,400\n", id="control")])
+def test_two_files_in_one_with_bad_rows_set_aside(cluster, tmp_path, second):
+    table, is_loaded = load(cluster, tmp_path, "site VARCHAR, rx INT, tx INT", "site,rx,tx\na,1,200\n" + second, "--bad-rows", tmp_path / "bad.csv")
+    assert not is_loaded or cluster.rows(f"SELECT sum(rx), sum(tx) FROM {table}") == [[4, 600]]
+
+
+@pytest.mark.parametrize("text", [
+    pytest.param("k;v\na;1,5\nb;2,5\nc;1234567890123456789,5\n", id="rounded_with_a_decimal_comma"),
+    pytest.param("k,v\navg,1.5\nmax,2.5\nsum,9007199254740993\nmin,0.5\n", id="rounded_in_a_row_named_sum"),
+    pytest.param("k;v\na;1.5\nb;2.5\nc;1234567890123456789.5\n", id="control_point"),
+    pytest.param("k,v\navg,1.5\nmax,2.5\ntop,9007199254740993\nmin,0.5\n", id="control_name"),
+])
+def test_create_stops_at_a_later_number_that_a_double_would_round(cluster, tmp_path, text):
+    assert not load(cluster, tmp_path, None, text, "--batch-rows", "2")[1]
+
+
+@pytest.mark.parametrize("batch", [pytest.param("4", id="ends_an_append"), pytest.param("5", id="control")])
+def test_only_a_files_last_line_is_taken_for_totals_without_a_label(cluster, tmp_path, batch):
+    text = "id,port,bytes\n1,80,64\n2,443,64\n3,22,64\n4,53,192\n5,80,1500\n6,80,40\n"
+    table, _ = load(cluster, tmp_path, "id INT, port INT, bytes BIGINT", text, "--batch-rows", batch)
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[6]]
+
+
+@pytest.mark.parametrize("below", [pytest.param("Exported by admin,,\n", id="footer"), pytest.param("", id="control")])
+def test_totals_above_a_footer(cluster, tmp_path, below):
+    table, is_loaded = load(cluster, tmp_path, "site VARCHAR, rx INT, tx INT", "site,rx,tx\na,1234,11\nb,2345,12\nc,3456,14\nAll sites,7035,37\n" + below)
+    assert not is_loaded or cluster.rows(f"SELECT sum(rx) FROM {table}") == [[7035]]
+
+
+def test_a_second_header_in_another_order_ends_a_load_of_text(cluster, tmp_path):
+    assert not load(cluster, tmp_path, "site VARCHAR, app VARCHAR", "site,app\nOslo,web\napp,site\nmail,Bergen\n")[1]
