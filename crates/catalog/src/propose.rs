@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use records::{Command, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::CatalogError;
 use crate::machine::{Seat, Voter};
@@ -44,6 +44,9 @@ const UNHURRIED: Duration = Duration::from_millis(50);
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// For so long after its feeders have held up a batch, a peer sends its proposals to a voter. An append may need several in a row.
 const PAST_THE_FEEDERS: Duration = Duration::from_secs(10);
+/// After this a waiting batch asks who leads. It does not grow with what is usual, since a zone that goes out with the leader makes all
+/// peers seem slow. Only few peers call the leader, and each asks once for all its batches.
+const LEADER_TRUSTED: Duration = Duration::from_millis(500);
 /// Watching a peer takes pings, and most batches have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(100);
 /// While no batch is answered, the next waits longer by this part of the time that that has lasted. Each is watched and sent again
@@ -394,7 +397,15 @@ impl Outbox {
         };
         if let Some(voter) = way_round() {
             let submit = self.link.call(voter, Submit { proposals, relay: true });
-            let reply = self.link.within(HOLD_LIMIT, submit).await.ok().flatten();
+            // The leader may be gone, together with that voter.
+            let reply = tokio::select! {
+                biased;
+                reply = self.link.within(HOLD_LIMIT, submit) => reply.ok().flatten(),
+                named = self.successor_of(leader, || false) => {
+                    *self.routes.leader.lock() = Some(named);
+                    return None;
+                }
+            };
             *self.routes.leader.lock() = reply.as_ref().and_then(|(_, leader)| *leader);
             if reply.is_none() {
                 self.note_dead_end(voter);
@@ -424,7 +435,8 @@ impl Outbox {
     }
 
     pub async fn who_leads(&self) -> PeerId {
-        let (mut named, pause) = (self.named.lock().await, self.link.hedge_after(RETRY));
+        let (mut named, pause) =
+            (self.named.lock().await, self.link.hedge_after(RETRY).min(LEADER_TRUSTED / 2));
         if let Some((leader, _)) = named.filter(|(_, when)| when.elapsed() < pause / 2) {
             return leader;
         }
@@ -432,13 +444,17 @@ impl Outbox {
         named.insert((leader, Instant::now())).0
     }
 
-    /// Resolves if `leader` stalls and a voter names another, or the same one once that is `given_up`.
+    /// Resolves if a voter names another than `leader`, or the same one once that is `given_up`.
     async fn successor_of(&self, leader: PeerId, given_up: impl Fn() -> bool) -> PeerId {
-        sleep(self.link.net.usual().sure_after(UNWATCHED)).await;
+        let mut pause = self.link.net.usual().sure_after(UNWATCHED);
         loop {
-            self.link.net.stalled(leader).await;
+            let stalled = async {
+                sleep(pause).await;
+                self.link.net.stalled(leader).await
+            };
+            _ = timeout(LEADER_TRUSTED, stalled).await;
             match self.who_leads().await {
-                named if named == leader && !given_up() => sleep(self.link.hedge_after(RETRY)).await,
+                named if named == leader && !given_up() => pause = self.link.hedge_after(RETRY),
                 successor => return successor,
             }
         }

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use futures::future::{join, join4};
+use futures::future::{join, join_all, join4};
 use net::PeerId;
 use peer::Peer;
 
@@ -17,6 +17,7 @@ use crate::world::{Design, Millis, World, settings};
 
 /// More than a stripe can lose, and the first zone has as many of the first voters.
 const PEERS_A_ZONE: u32 = 5;
+const WRITERS: usize = 6;
 const MOST_BATCHES: usize = 20;
 const LONGEST_PAUSE: Millis = 5000;
 
@@ -136,14 +137,14 @@ impl World {
                 self.sleep(self.dice.roll(10..1000)).await;
             }
         };
-        let append = async {
+        let append = async || {
             while !is_over.get() {
                 self.append(spared(), Send { batch: self.new_batch(None), superseded: false }).await;
                 self.sleep(self.dice.roll(10..600)).await;
             }
         };
         let event = async { (event.await, is_over.set(true)).0 };
-        let (outcome, ..) = join4(event, ask(), ask(), append).await;
+        let (outcome, ..) = join4(event, ask(), ask(), join_all((0..WRITERS).map(|_| append()))).await;
         self.history.borrow_mut().planned_for.push(began..self.now());
         outcome
     }
@@ -162,6 +163,15 @@ pub fn unnoticed(history: &History) -> Option<String> {
         let pause = times.windows(2).find(|pair| pair[1] - pair[0] > LONGEST_PAUSE);
         let failed =
             failed.map(|it| format!("a query at {} in {:?} ms got {:?}", it.peer, it.time, it.error()));
-        failed.or(pause.map(|pause| format!("no append was acknowledged in {pause:?} ms")))
+        let mut appends = history.appends.iter().filter(|it| span.contains(&it.time.start));
+        let slow = appends.find(|it| {
+            it.time.end - it.time.start > LONGEST_PAUSE
+                && !history.impaired_during(&it.time).contains(&it.peer)
+        });
+        failed
+            .or(slow.map(|it| {
+                format!("an append at {} took {:?} ms, and got {:?}", it.peer, it.time, it.error())
+            }))
+            .or(pause.map(|pause| format!("no append was acknowledged in {pause:?} ms")))
     })
 }
