@@ -6,6 +6,7 @@ import pytest
 
 from cluster import eventually
 from installation import within
+from known_issues import open_bug
 from recovery.lost_end import recover_without_logs
 from test_late_voter_after_a_restore import ROWS, with_lasting_voters
 
@@ -120,8 +121,8 @@ def test_a_peer_that_was_paused_or_knew_of_a_recovery_does_not_stop_the_cluster(
     restore.check_that_it_works_on(1)
 
 
-@pytest.mark.parametrize("gone", [0, 5], ids=["by_themselves", "by_recover"])
-def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone):
+@pytest.mark.parametrize("gone, stay_off", [(0, False), (5, False), pytest.param(0, True, marks=open_bug(334, every_time=False))], ids=["by_themselves", "by_recover", "those_go_off_again"])
+def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone, stay_off):
     everyone = range(20)
     cluster = with_lasting_voters(start_cluster(peers=20, flags=["--grace-seconds", 900]))
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
@@ -158,10 +159,11 @@ def test_the_living_voters_keep_their_history_against_five_late_ones(start_clust
     eventually(lambda: all(map(cluster.listens, first[:8])), "eight voters")
     cluster.restart(*late, wait=False)
     eventually(lambda: roster(first[0]) != before, "the later voters to be known")
+    cluster.kill(*late if stay_off else ())
     for peer in first[8:8 + gone]:
         shutil.rmtree(directory(peer) / "catalog")
     cluster.restart(*restored - set(first[:8]), wait=False)
-    eventually(lambda: all(map(cluster.listens, everyone)), "all peers")
+    eventually(lambda: all(map(cluster.listens, cluster.healthy())), "all peers")
     if gone:
         cluster.command("recover", "--accept-loss", "--peer", cluster.peers[first[0]]["http"])
     assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer") == [[10]]

@@ -24,7 +24,7 @@ use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
 use crate::routes::Routes;
-use crate::steward::{Steward, are_needlessly_crowded};
+use crate::steward::{Rooms, Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
 use crate::warrant::{Courier, Guard, Warrant};
@@ -86,6 +86,7 @@ impl Catalog {
             outbox: outbox.clone(),
         });
         let steward = Arc::new(Steward {
+            rooms: Rooms::serve(link.clone()),
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),
@@ -319,7 +320,12 @@ impl Catalog {
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };
-        self.await_verdict(self.0.outbox.send(Proposal::new(id, born, command))?.map(Result::ok)).await
+        // Any other request is born anew when it is sent again. A ticket that is too old would never get a verdict.
+        let if_forgotten =
+            matches!(command, Command::Redeem { .. }).then_some(Outcome::Refused(records::Refusal::Outdated));
+        let receipt = self.0.outbox.send(Proposal::new(id, born, command))?;
+        self.await_verdict(receipt.map(|it| it.ok().map(|(at, verdict)| (at, verdict.or(if_forgotten)))))
+            .await
     }
 
     /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as
@@ -368,6 +374,11 @@ impl Catalog {
     /// been marked down and taken off the panel. It asks until a voter answers. The losses are of peers, or `of_domains`.
     pub async fn has_arbiters_to_spare(&self, of_domains: bool) -> bool {
         self.0.arbiters.has_arbiters_to_spare(of_domains).await
+    }
+
+    /// The panels on this peer's disk, if it has been an arbiter.
+    pub fn stored_panels(&self) -> Option<Arc<records::Panels>> {
+        self.0.arbiters.stored_panels()
     }
 
     /// Whether enough voters answer for a commit. An answer to a query needs as many.

@@ -23,6 +23,7 @@ mod sql_view;
 mod summary;
 mod texts;
 mod values;
+mod words;
 mod zoning;
 
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
@@ -38,7 +39,7 @@ pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
 pub use lane::{Lane, Part, join_sums, low_limb};
 pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};
-pub use piece::{Piece, content_digest};
+pub use piece::{Piece, content_digest, piece_digests};
 pub use read::{Symbols, retain_between, with_tags};
 pub use schema::{Column, DAYS, MAX_PRODUCER_BYTES, MAX_STRING_BYTES, Schema, SchemaError, Table, Type};
 pub use scrap::Scrap;
@@ -46,6 +47,7 @@ pub use sql_view::SqlView;
 pub use summary::{Summary, hull};
 pub use texts::{TextKey, Texts};
 pub use values::Values;
+pub use zoning::MAX_ROWS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {

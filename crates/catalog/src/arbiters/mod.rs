@@ -173,7 +173,7 @@ impl Arbiters {
                 granted
             }
         };
-        let stored = self.stored();
+        let stored = self.stored_panels();
         Some(Ruling {
             agrees,
             process: self.link.process,
@@ -183,7 +183,7 @@ impl Arbiters {
     }
 
     /// Those of a recovery do not count once this peer has gone back to a roster from before that.
-    fn stored(&self) -> Option<Arc<Panels>> {
+    pub(crate) fn stored_panels(&self) -> Option<Arc<Panels>> {
         let stored = self.stored.lock().clone()?;
         self.link.roster().is_none_or(|known| stored.edition.recovery <= known.index).then_some(stored)
     }
@@ -202,7 +202,7 @@ impl Arbiters {
             return Ok(false);
         }
         let (disk, stored) = (self.link.host.disk().clone(), self.stored.clone());
-        let is_news = self.stored().is_none_or(|stored| stored.edition < panels.edition);
+        let is_news = self.stored_panels().is_none_or(|stored| stored.edition < panels.edition);
         // The lock goes with the work, which runs to its end even if the caller hangs up.
         let store = move || {
             let _storing = storing;
@@ -217,7 +217,7 @@ impl Arbiters {
 
     pub(crate) async fn mend_stored_panels(&self) -> io::Result<()> {
         let storing = self.storing.clone().lock_owned().await;
-        let Some(panels) = self.stored.lock().clone() else { return Ok(()) };
+        let Some(panels) = self.stored_panels() else { return Ok(()) };
         let disk = self.link.host.disk().clone();
         self.link.host.blocking(move || files::mend(&*disk, FILE, &panels).inspect(|()| drop(storing))).await
     }

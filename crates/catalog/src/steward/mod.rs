@@ -5,6 +5,7 @@ mod chores;
 mod copies;
 mod entries;
 mod leap;
+mod room;
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use consensus::{Link, Owner};
 
 pub(crate) use self::choice::are_needlessly_crowded;
+pub(crate) use self::room::Rooms;
 use crate::arbiters::Arbiters;
 use crate::machine::{Replicated, Voter};
 use crate::propose::Outbox;
@@ -24,6 +26,7 @@ pub(crate) struct Steward {
     pub routes: Arc<Routes>,
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
+    pub rooms: Arc<Rooms>,
     /// Whether this peer has taken a seat before version 3 was final.
     pub could_not_leap: AtomicBool,
 }
@@ -34,6 +37,7 @@ impl Owner<Replicated> for Steward {
             .fetch_or(voter.replica.read(|state| state.common.gate.floor < format::V3), Relaxed);
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
         voter.spawn(self.clone().tend(voter.clone()));
+        voter.spawn(self.rooms.clone().survey(voter.clone()));
         self.arbiters.seated(voter);
     }
 

@@ -12,7 +12,7 @@ use crate::table::{self, NAME};
 use crate::world::World;
 
 impl World {
-    fn disks(&self) -> BTreeMap<PeerId, Image> {
+    pub(super) fn disks(&self) -> BTreeMap<PeerId, Image> {
         self.peers().map(|peer| (peer, self.site(peer).disk.after_power_loss())).collect()
     }
 
@@ -48,25 +48,25 @@ impl World {
     }
 
     /// Five holders of a given-up append start late. Either they were `drained` and the trash's period is over, or another
-    /// append was found in time and is nearly due.
+    /// stripe was found in time and is nearly due.
     pub(super) async fn find_rows_late(&self, drained: bool) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         self.mark_as_committed().await?;
         let logs = nemesis.copy_four_logs().await;
         self.append_once().await?;
-        let mut off =
-            Vec::from_iter(self.peers().filter(|&it| self.has_file(it, "log/") && !logs.contains_key(&it)));
+        let mut off = self.holders("log/", &logs);
         off.truncate(PARITY + 1);
         for &peer in &off[..PARITY] {
             nemesis.impair(peer);
             self.cut_power(peer);
         }
         if !drained {
-            self.append_once().await?;
+            // Loose pieces would wait for the silent peers, which may have an earlier attempt.
+            self.append_up_to(2 * STRIPE_ROWS).await?;
+            self.sleep(3000).await;
         }
         nemesis.go_back_to(&logs, true);
-        let lost = nemesis.recover_from(&logs, &off).await.ok_or("`recover` never succeeded")?;
-        self.history.borrow_mut().lose(lost);
+        self.give_up_all_after(&logs, &off).await?;
         self.change("RESUME EXPIRY").await?;
         for &peer in off.iter().filter(|_| drained) {
             self.within(1000, self.drain(self.any_running(), peer, true)).await;

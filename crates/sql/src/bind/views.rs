@@ -55,8 +55,10 @@ impl Binder<'_> {
             return Err(SqlError::too_complex().into());
         }
         let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
-        let plan = Binder { nesting, unbound: None, times_with_offsets: Default::default(), ..*self }
-            .text(&view.query)?;
+        let instants = self.instants.clone();
+        let plan =
+            Binder { nesting, instants, unbound: None, times_with_offsets: Default::default(), ..*self }
+                .text(&view.query)?;
         let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name), 0);
         Ok(Relation::new(plan, Some(&view.name), names))
     }
@@ -88,8 +90,12 @@ impl Binder<'_> {
     /// Refuses a change between two types that answers show under one name. The catalog, which has only those names,
     /// refuses all others.
     pub fn check_replacement(&self, old: &SqlView, new: &SqlView, plan: &LogicalPlan) -> Result<()> {
-        // A view that no longer opens gives no values that could change, and a replacement is its repair.
-        let Ok(before) = self.view(old, &Scope::default().inner(Vec::new())) else { return Ok(()) };
+        let before = match self.view(old, &Scope::default().inner(Vec::new())).map_err(SqlError::from) {
+            Ok(before) => before,
+            Err(error @ SqlError::TimeUnknown) => return Err(error.into()),
+            // A view that no longer opens gives no values that could change, and a replacement is its repair.
+            Err(_) => return Ok(()),
+        };
         let real_type = |field: &Field| match Kind::of_field(field) {
             Some(kind) if kind.is_numeric() => Either::Left(Kind::Numeric),
             Some(kind) => Either::Left(kind.max(Kind::BigInt)),
