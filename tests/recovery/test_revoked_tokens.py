@@ -1,11 +1,9 @@
 """A revocation that only another peer remembers outlasts `recover`, and takes no other token along."""
 import json
+from pathlib import Path
 
-import pytest
-
-from cluster import eventually, refused
+from cluster import PATIENCE, eventually, refused
 from installation import within
-from known_issues import open_bug
 from recovery.lost_end import PATIENT, LostEnd, files
 
 
@@ -41,8 +39,7 @@ def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluste
     assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))
 
 
-@pytest.mark.parametrize("is_refused", [False, pytest.param(True, marks=open_bug(1101))], ids=["it_is_revoked_again", "it_is_refused"])
-def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked(start_cluster, is_refused):
+def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked_is_refused(start_cluster):
     cluster = start_cluster(flags=PATIENT)
     token = cluster.request("/v1/tokens", json.dumps({"name": "leaver", "role": "admin"}))["token"]
     end = LostEnd(cluster)
@@ -53,8 +50,8 @@ def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked(start_
         copy.unlink()
     cluster.command = lambda *_: eventually(lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token), "a reply")
 
-    if is_refused:
-        assert refused(end.resume).code == "unauthorized"
-    else:
-        end.resume()
-        assert within(10, lambda: "leaver" not in str(cluster.request("/v1/tokens")))
+    assert refused(end.resume).code == "unauthorized"
+
+    # The same peer could be a stolen one that has made the revocation up.
+    Path(cluster.peers[end.stopped[0]]["dir"], f"disbelieve-p{end.others[0]}").touch()
+    assert within(PATIENCE, lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token))

@@ -251,8 +251,11 @@ impl Recovery {
         peers: impl Iterator<Item = PeerId>,
         request: R,
     ) -> Vec<R::Reply> {
-        let connected = self.link.net.connected().into_iter().map(|(peer, _)| peer);
-        self.ask_each(peers.chain(Vec::from_iter(connected)), request).await
+        self.ask_each(self.and_connected(peers), request).await
+    }
+
+    pub(super) fn and_connected(&self, peers: impl Iterator<Item = PeerId>) -> impl Iterator<Item = PeerId> {
+        peers.chain(Vec::from_iter(self.link.net.connected().into_iter().map(|(peer, _)| peer)))
     }
 
     pub(super) async fn ask_each<R: Request + Clone + Sync>(
@@ -260,10 +263,21 @@ impl Recovery {
         peers: impl Iterator<Item = PeerId>,
         request: R,
     ) -> Vec<R::Reply> {
-        let ask = |peer| self.link.within(ASK_LIMIT, self.link.call(peer, request.clone()));
+        self.replies_of(peers, request).await.into_iter().map(|(_, reply)| reply).collect()
+    }
+
+    pub(super) async fn replies_of<R: Request + Clone + Sync>(
+        &self,
+        peers: impl Iterator<Item = PeerId>,
+        request: R,
+    ) -> Vec<(PeerId, R::Reply)> {
+        let request = &request;
+        let ask = |peer| async move {
+            Some((peer, self.link.within(ASK_LIMIT, self.link.call(peer, request.clone())).await.ok()??))
+        };
         let replies = stream::iter(BTreeSet::from_iter(peers)).map(ask);
         let replies: Vec<_> = replies.buffer_unordered(super::search::MOST_AT_ONCE).collect().await;
-        replies.into_iter().flatten().flatten().collect()
+        replies.into_iter().flatten().collect()
     }
 
     /// `kept` is the last entry of `state`.

@@ -77,6 +77,8 @@ pub enum RecoverError {
         "other peers say that every administrator's token known here has been revoked; run this at a peer that knows the later tokens"
     )]
     NoAdministrator,
+    #[error("another peer says that the token has been revoked")]
+    Revoked,
 }
 
 /// The entries that some peer knows to be committed, and the last that may be.
@@ -144,9 +146,10 @@ impl Recovery {
             biased;
             self.noted_deletions(&state, last_kept, peers()),
             self.highest_floor(peers()),
-            self.surviving_access(&state, peers(), |token| token == operator),
+            self.surviving_access(&state, peers()),
         );
         state.common.access = access?;
+        state.common.access.role_of(operator).ok_or(RecoverError::Revoked)?;
         self.pass_over_the_silent(&mut state, panels.ids().collect()).await;
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
@@ -219,8 +222,7 @@ impl Recovery {
             return Ok(access.clone());
         }
         let (heard, state) = self.search_for_logs(self.survey_for_logs().await?).await?;
-        let access =
-            self.surviving_access(&state, Vec::from_iter(heard.into_keys()).into_iter(), |_| true).await?;
+        let access = self.surviving_access(&state, Vec::from_iter(heard.into_keys()).into_iter()).await?;
         *recent = Some((Instant::now(), access.clone()));
         Ok(access)
     }

@@ -1,18 +1,17 @@
 //! A lost entry may have revoked a token. Every peer keeps the list of tokens, so a recovery asks for their lists.
 //!
 //! Another peer's list only takes tokens away. That peer may be stolen, and must not make itself an administrator.
-//! Nor must it stop the recovery, or shut its operator out. So it takes five peers to revoke that one token.
+//! It can shut the operator out, who then has it passed over by a file on the recovering peer's disk. No token can do that.
 //!
 //! A peer that was off meanwhile repeats the revocations that it knows of, for as long as the leader takes its word.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::Backoff;
 use format::V3;
 use layout::Snapshot;
-use layout::log::LOSSES;
 use net::{PeerId, Request, timing};
 use records::{Access, AccessChange, Author, Command, Proposal, Role, State, View};
 use serde::{Deserialize, Serialize};
@@ -20,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::{RecoverError, Recovery};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const MOST_NAMED: usize = 16;
 
 /// Asks which of the tokens that were valid at a snapshot are missing from a later list.
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,12 +63,36 @@ impl Recovery {
         Some(asked.tokens.into_iter().filter(is_revoked).collect())
     }
 
+    async fn revoked_since(
+        &self,
+        valid_at: Snapshot,
+        access: &Access,
+        peers: impl Iterator<Item = PeerId>,
+    ) -> BTreeSet<Author> {
+        let (disk, mut revoked) = (self.link.host.disk().clone(), BTreeSet::new());
+        let files = self.link.host.blocking(move || disk.list("")).await.unwrap_or_default();
+        let asked = TellRevoked { valid_at, tokens: access.authors().collect() };
+        for (peer, tokens) in self.replies_of(self.and_connected(peers), asked).await {
+            let file = format!("disbelieve-{peer}");
+            if !tokens.is_empty() && !files.contains(&file) {
+                let names = Vec::from_iter(
+                    tokens.iter().filter_map(|&token| access.name_of_author(token)).take(MOST_NAMED),
+                );
+                tracing::warn!(
+                    ?names,
+                    "{peer} says that these tokens were revoked; if it is stolen, make a file {file} in this peer's directory"
+                );
+                revoked.extend(tokens);
+            }
+        }
+        revoked
+    }
+
     /// The tokens of `state`, or this peer's own if those are later, less all that any of `peers` knows to be revoked.
     pub(super) async fn surviving_access(
         &self,
         state: &State,
         peers: impl Iterator<Item = PeerId> + Clone,
-        may_be_operator: impl Fn(Author) -> bool,
     ) -> Result<Access, RecoverError> {
         let (mut access, mut valid_at) = (state.common.access.clone(), state.snapshot);
         access.void_invitations();
@@ -77,35 +101,9 @@ impl Recovery {
             valid_at = own.snapshot;
         }
         if state.common.gate.active >= V3 || self.highest_floor(peers.clone()).await >= Some(V3) {
-            let asked = TellRevoked { valid_at, tokens: access.authors().collect() };
-            access.revoke_all(&believed(self.ask_all(peers, asked).await, may_be_operator));
+            access.revoke_all(&self.revoked_since(valid_at, &access, peers).await);
         }
         let has_administrator = access.tokens().any(|(_, role)| role == Role::Admin);
         has_administrator.then_some(access).ok_or(RecoverError::NoAdministrator)
-    }
-}
-
-/// Each of `replies` is one peer's.
-fn believed(replies: Vec<Vec<Author>>, may_be_operator: impl Fn(Author) -> bool) -> BTreeSet<Author> {
-    let mut witnesses = BTreeMap::<Author, usize>::new();
-    replies
-        .into_iter()
-        .flat_map(BTreeSet::from_iter)
-        .for_each(|token| *witnesses.entry(token).or_default() += 1);
-    witnesses.retain(|&token, &mut peers| peers > LOSSES || !may_be_operator(token));
-    witnesses.into_keys().collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn four_peers_cannot_shut_the_operator_out() {
-        let other = Author::Token([1; 8]);
-        let revoked =
-            |peers| believed(vec![vec![Author::Root, Author::Root, other]; peers], |it| it == Author::Root);
-        assert_eq!([revoked(1), revoked(4)], [[other].into(), [other].into()]);
-        assert_eq!(revoked(5), [Author::Root, other].into());
     }
 }
