@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster import eventually, refused
+from installation import within
 from known_issues import open_bug
 from test_lesser_and_revoked import greets, hello_from
 from test_lost_log import copy_logs, go_back_to, voters_of
@@ -17,6 +18,10 @@ WITNESS_VALID = 30  # seconds, as in crates/net/src/witnesses.rs
 
 def serves(cluster, peer, stolen, scratch, call=b"catalog.survey", argument=b""):
     """Whether a peer answers one who has the stolen peer's files. The usual call asks what it knows of the catalog."""
+    return reply_to(cluster, peer, stolen, scratch, call, argument) is not None
+
+
+def reply_to(cluster, peer, stolen, scratch, call, argument):
     method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, call, 0x811C9DC5)
     with contextlib.suppress(OSError, struct.error), hello_from(cluster, peer, stolen, scratch) as link, link.makefile("rb") as heard:
         link.sendall(struct.pack("<BHII12x", REQUEST, 16 + len(argument), 1, method) + argument)
@@ -24,9 +29,9 @@ def serves(cluster, peer, stolen, scratch, call=b"catalog.survey", argument=b"")
         while True:
             kind, length, _ = struct.unpack("<BHI", heard.read(7))
             if kind == REPLY or kind in REFUSALS:
-                return kind == REPLY
+                return heard.read(length) if kind == REPLY else None
             heard.read(length)
-    return False
+    return None
 
 
 def without_a_vote(cluster):
@@ -100,7 +105,6 @@ def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_m
     assert not serves(cluster, absent, stolen, tmp_path)
 
 
-@open_bug(53, every_time=False)
 def test_a_peer_that_wakes_just_after_a_revocation_refuses_at_once(start_cluster, tmp_path):
     cluster = start_cluster(peers=15)
     stolen, absent = without_a_vote(cluster)
@@ -123,6 +127,19 @@ def test_a_peer_that_was_down_during_a_revocation_tells_the_thief_nothing(start_
         cluster.restart(absent, wait=False)
         eventually(lambda: refused(cluster.request, "/v1/ready", peer=absent), "the peer to start")
         assert not serves(cluster, absent, stolen, tmp_path, b"net.who_is_revoked", b"\1")
+
+
+def test_peers_that_were_down_during_a_revocation_give_the_thief_no_address(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    [stolen], absent = cluster.most_dispensable(1), voters_of(cluster)[1:4]
+    refers = lambda peer: b"127." in (reply_to(cluster, peer, stolen, tmp_path, b"net.who_is_revoked", b"\1") or b"")
+    eventually(lambda: refers(absent[0]), "addresses before the revocation")
+    cluster.kill(stolen, *absent)
+    cluster.command("revoke", f"p{stolen}")
+    with cluster.while_frozen(*cluster.healthy()):
+        cluster.restart(*absent, wait=False)
+        eventually(lambda: all(map(cluster.listens, absent)), "the peers to start")
+        assert not within(8, lambda: any(map(refers, absent)))
 
 
 def test_status_knows_who_is_up_though_they_are_too_few_to_vouch_for_each_other(start_cluster):

@@ -20,19 +20,22 @@ are callers asked, and peers that a witness refers to, so one living seed is sti
 A first version refused calls whenever its witnesses' word had run out. That made a peer with a full link look lost again (bug 71), and `test_narrow_link.py` failed. Now late answers count too, and
 such a peer holds its calls until they have come.
 
-**Still open.** Five or more peers that all missed the revocation, or are stolen, and that ask only each other, clear the thief to each other. That happens if they hear nobody else, or are on the five machines that a peer asks first. And a running peer that is cut off just before a revocation takes up to 30 s.
+**A running peer that is cut off or paused** went on for up to 30 s after `revoke` had answered. Now `revoke` asks every peer, and answers once all have heard, or else after 35 s. In a cluster of over 256 peers it always waits.
+A witness also gave any caller the addresses of 16 peers. Now only a caller that it has cleared gets them.
 
-No rule closes the first altogether. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had
+**What is left.** Five or more peers that have all missed a revocation, and hear only each other, still talk to the revoked peer, which could feed them a false catalog. Other stolen peers count among the five. Commands that reach only peers that have missed it trust the thief too. Any such peer tells the thief its load, and whom it knows to be revoked. **Meanwhile.** Take the stolen peer out of the `seeds`, and off the network.
+
+No rule keeps five such peers from the thief. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had
 there been no revocation. It must join those (bug 62), so it joins these. Signed views do not help, since the thief has the signed view from before. Certificates that expire would, but they need right clocks and an authority that is always
 there, and a cluster must come back without either. Only *n* can be chosen. Queries can go on with 7 voters, which leaves five besides a peer and its caller, and each further witness costs every peer a call. Four is what the promise of 4 losses needs.
-The second could be hidden only by having `revoke` wait those 30 s before it answers.
 
-The thief can also still shake hands with a peer that has not heard, and gets its load, its list of the revoked and 16 addresses.
+Nor can the witnesses' question be refused. After a blackout no peer has cleared any other, so one must answer first. It has the same disk and gets the same bytes whether or not the asker was revoked while it was down, and if not, it must answer or the cluster stays down.
+The answer is now only what `/v1/ping?revoked` tells anybody.
 
 **Cost.** Each peer makes five small calls about every 15 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
-deals with none of them, and is back about a second after they are. There is one new request.
+deals with none of them, and is back about a second after they are. There is one new request. `revoke` takes 35 s while any other peer is silent.
 
-**Tests.** `test_revoked_peers.py`, in which three are expected to fail: five peers, one that wakes, and the witnesses' question; two in `witnesses.rs` and one in `peer/src/access.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+**Tests.** `test_revoked_peers.py`, in which two are expected to fail: five peers, and the witnesses' question; two in `witnesses.rs` and one in `peer/src/access.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
 The test of a peer that was down used to ask that a hello gets no answer. Peers that all start at once must answer each other's, so it now makes a call.
 
 **Attacked.** The first part was only read. These were run with and without witnesses: founding by peers that start over 70 s, an invitation with four peers dead, blackouts with four peers or machines gone, pauses of 33 s of

@@ -26,7 +26,7 @@ mod twin;
 mod versions;
 mod witnesses;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
@@ -88,7 +88,8 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
-    revoked: Mutex<BTreeSet<PeerId>>,
+    /// With the time at which this process heard of each.
+    revoked: Mutex<BTreeMap<PeerId, tokio::time::Instant>>,
     witnesses: witnesses::Witnesses,
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,

@@ -164,7 +164,7 @@ impl Net {
 
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
-        self.0.revoked.lock().insert(peer);
+        self.0.revoked.lock().entry(peer).or_insert_with(Instant::now);
         let link = self.link(peer);
         let mut state = link.state.lock();
         (state.revoked, state.is_down) = (true, true);

@@ -5,6 +5,8 @@
 //! one's calls, only while four others have lately left it off their lists. Nobody is cut off for good on a witness's word, so a
 //! thief gains nothing by accusing others.
 //!
+//! A revocation is answered only once every peer has heard of it, or the word that it had before has lapsed.
+//!
 //! Left out: four witnesses that have all missed the revocation too, or are stolen themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +14,12 @@ use std::time::Duration;
 
 use flow::timing;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{Net, PeerId, Request};
 
@@ -34,6 +37,14 @@ const DRAINING: Duration = Duration::from_secs(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const REFERRALS: usize = 16;
+/// Within this time a revocation has reached the peers that follow the catalog.
+const SPREADING: Duration = Duration::from_secs(5);
+/// Among more peers, one is nearly always silent.
+const MOST_ASKED: usize = 256;
+
+fn pause_after(first_try: Instant) -> Duration {
+    (first_try.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
 
 /// It is sent to anybody, and taken from anybody, who is not known to be revoked.
 #[derive(Serialize, Deserialize)]
@@ -43,7 +54,7 @@ pub(crate) struct WhoIsRevoked {
 }
 
 impl Request for WhoIsRevoked {
-    /// The revoked, and some peers that the witness is connected to.
+    /// The revoked, whom anybody may know. An asker that is cleared also gets some peers that the witness is connected to.
     type Reply = (BTreeSet<PeerId>, Vec<(PeerId, String)>);
     const NAME: &'static str = "net.who_is_revoked";
 }
@@ -106,10 +117,11 @@ impl Net {
         self.0.witnesses.with(|_| ());
         let net = self.clone();
         self.serve(move |asker, WhoIsRevoked { wants_referrals }| {
-            let mut referrals = if wants_referrals { net.connected() } else { Vec::new() };
+            let refers = wants_referrals && net.verdict(asker) == Some(true);
+            let mut referrals = if refers { net.connected() } else { Vec::new() };
             referrals.sort_by_key(|(peer, _)| peer.0.wrapping_sub(asker.0).wrapping_sub(1));
             referrals.truncate(REFERRALS);
-            std::future::ready((net.0.revoked.lock().clone(), referrals))
+            std::future::ready((net.0.revoked.lock().keys().copied().collect(), referrals))
         });
     }
 
@@ -130,7 +142,7 @@ impl Net {
             });
             self.0.witnesses.changed.notify_waiters();
             match in_vain {
-                Some(since) => sleep((since.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await,
+                Some(since) => sleep(pause_after(since)).await,
                 None => {
                     let spread = Duration::from_millis(self.0.host.random() % SPREAD_MS);
                     sleep_until(began + RENEW_EVERY + spread).await
@@ -183,6 +195,22 @@ impl Net {
         })?;
         self.0.witnesses.changed.notify_waiters();
         Some(referrals)
+    }
+
+    /// Returns once none of `peers` deals with `stolen`, which this peer has cut off.
+    pub async fn until_all_refuse(&self, stolen: PeerId, peers: &[PeerId]) {
+        let since = self.0.revoked.lock().get(&stolen).copied().unwrap_or_else(Instant::now);
+        let lapse = since + SPREADING + VALID;
+        if peers.len() > MOST_ASKED {
+            return sleep_until(lapse).await;
+        }
+        let has_heard = async |&peer: &PeerId| {
+            let ask = || self.call(peer, WhoIsRevoked { wants_referrals: false });
+            while !ask().await.is_ok_and(|(revoked, _)| revoked.contains(&stolen)) {
+                sleep(pause_after(since)).await;
+            }
+        };
+        _ = timeout_at(lapse, join_all(Vec::from_iter(peers.iter().map(has_heard)))).await;
     }
 
     /// Whether `peer` is there, although too few witnesses speak for it.

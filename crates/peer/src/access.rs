@@ -244,7 +244,11 @@ impl Peer {
                 "there is no peer {peer}; check the id, or revoke it as unlisted if it was removed or has yet to join"
             )));
         }
-        self.change_access(order, AccessChange::RevokePeer(peer)).await
+        self.change_access(order, AccessChange::RevokePeer(peer)).await?;
+        let view = self.0.catalog.view();
+        let others = Vec::from_iter(view.peers().map(|it| it.id).filter(|&it| !view.access().is_revoked(it)));
+        self.0.net.until_all_refuse(peer, &others).await;
+        Ok(())
     }
 
     /// Keeps `sealed` for the first who shows the ticket with this fingerprint within `lifetime`.
