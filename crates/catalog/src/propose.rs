@@ -61,7 +61,10 @@ impl Lane {
 
     pub fn of(proposal: &Proposal) -> Lane {
         match proposal.command {
-            Command::Holds { .. } | Command::Rechain(_) | Command::AdmitLabels { .. } => Lane::Upkeep,
+            Command::Holds { .. }
+            | Command::Rechain(_)
+            | Command::AdmitLabels { .. }
+            | Command::AdmitDatedLabels(_) => Lane::Upkeep,
             _ => Lane::Prompt,
         }
     }

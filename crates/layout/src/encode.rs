@@ -10,7 +10,7 @@ use crate::lane::{high_limb, low_limb};
 use crate::lanes::LanesWriter;
 use crate::piece::ContentHash;
 use crate::zoning::{Zoning, bounds};
-use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
+use crate::{ColumnId, Diagonal, Error, Family, LabelSet, Lane, Piece, Slot, Summary, Table, Values, heap};
 
 /// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. A stand-in
 /// holds ten. It is 11 MB, which is a tenth of the longest body and one more of the longest strings.
@@ -20,6 +20,8 @@ pub struct Encoded {
     /// By slot.
     pub pieces: [Piece; WIDTH],
     pub summary: Summary,
+    /// Those that the rows use.
+    pub labels: LabelSet,
 }
 
 /// `batch` must have the table's columns, in order, with the types of [`crate::Type::arrow`].
@@ -52,6 +54,7 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines());
     let (mut coder, mut heap_words) = (Coder::new(schema.diagonal(), usual_bytes), 0);
     drop((time, index));
+    let mut labels = LabelSet::default();
     for (column, array) in schema.ids().zip(batch.into_parts().1) {
         let values = Values::from_arrow(table, column, &array)?;
         drop(array);
@@ -60,6 +63,7 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
         match values {
             Values::Texts(texts) => {
                 coder.add(low, family, &zoning.deal(|_, row| texts.tags()[row]));
+                labels.add(column, texts.labels());
                 if !texts.is_all_tags() {
                     let (words, ends) = heap::deal(&texts, &zoning);
                     drop(texts);
@@ -101,7 +105,7 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
         let slot = slots.next().expect("there is a slot for each");
         Piece { slot, directory: directory.clone(), lanes: lanes.finish(), digests }
     });
-    Ok(Encoded { pieces, summary: directory.summary() })
+    Ok(Encoded { pieces, summary: directory.summary(), labels })
 }
 
 /// Gathers each slot's lanes.

@@ -144,6 +144,11 @@ impl PartialEq for Texts {
 }
 
 impl Texts {
+    /// The id in each row that has a label.
+    pub(crate) fn labels(&self) -> impl Iterator<Item = u32> {
+        self.tags().iter().filter(|tag| (1..FIRST_IPV4).contains(tag)).map(|&tag| tag as u32 - 1)
+    }
+
     /// `heap` holds the bytes of just these rows, in order.
     pub(crate) fn new(tags: Vec<i64>, nulls: Option<NullBuffer>, heap: Vec<u8>) -> Result<Texts, Error> {
         u32::try_from(heap.len()).map_err(|_| Error::TooLarge)?;

@@ -189,7 +189,7 @@ impl Access {
         self.next_peer = self.next_peer.max(peer.0.saturating_add(1));
     }
 
-    /// For a `recover`, since the lost entries may have spent any of them.
+    /// After a `recover`, or a blackout that may have been a restore. Lost entries may have spent any of them.
     pub fn void_invitations(&mut self) {
         self.invitations.clear();
     }

@@ -63,6 +63,17 @@ pub enum CommonChange {
         at: Snapshot,
         offset: u64,
     },
+    SaltedLabels {
+        table: TableId,
+        column: ColumnId,
+        labels: Vec<String>,
+        salt: u64,
+    },
+    LabelsErased {
+        table: TableId,
+        labels: layout::LabelSet,
+        erasure: layout::Erasure,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,7 +162,10 @@ impl Common {
             CommonChange::Salvage(salvage) => self.salvage = salvage.as_deref().cloned(),
             CommonChange::Gate(gate) => self.gate = *gate,
             CommonChange::Replaced { table, draft, at } => self.replace(*table, *draft, *at),
-            CommonChange::Leap { at, offset } => self.lost.leap(*at, *offset),
+            CommonChange::Leap { at, offset } => {
+                self.lost.leap(*at, *offset);
+                self.access.void_invitations();
+            }
             CommonChange::Clock(clock) => self.clock = *clock,
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
@@ -159,6 +173,12 @@ impl Common {
                 for label in labels {
                     table.labels.admit(*column, label);
                 }
+            }
+            CommonChange::SaltedLabels { table, column, labels, salt } => {
+                Arc::make_mut(&mut self.tables[table]).labels.admit_salted(*column, labels, *salt);
+            }
+            CommonChange::LabelsErased { table, labels, erasure } => {
+                Arc::make_mut(&mut self.tables[table]).labels.erase(labels, *erasure);
             }
             CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
             CommonChange::SqlViewEnded(id, at) => {

@@ -105,6 +105,7 @@ impl Peer {
         tokio::spawn(self.clone().end_doubt());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().keep_definitions()));
+        tokio::spawn(vital(self.clone().erase_labels()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
     }

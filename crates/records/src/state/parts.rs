@@ -19,6 +19,7 @@ pub struct Part(Contents);
 enum Contents {
     Cell(CellId, Box<Holdings>),
     Producers(TableId, Vec<(Arc<str>, Producer)>),
+    LastUses(TableId, super::labels::LastUses),
 }
 
 impl State {
@@ -32,7 +33,9 @@ impl State {
             let parts = std::iter::repeat_with(next).take_while(|part| !part.is_empty());
             parts.map(move |part| Contents::Producers(table, part))
         });
-        (self, cells.chain(producers).map(Part))
+        let uses = std::mem::take(&mut self.last_uses).into_iter();
+        let uses = uses.map(|(table, uses)| Contents::LastUses(table, uses));
+        (self, cells.chain(producers).chain(uses).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -45,6 +48,7 @@ impl State {
                 }
                 self.holdings.insert(cell, *holdings);
             }
+            Contents::LastUses(table, uses) => drop(self.last_uses.insert(table, uses)),
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
             }

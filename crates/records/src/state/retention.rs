@@ -17,8 +17,12 @@ impl State {
     }
 
     pub(super) fn put_retention(&mut self, table: TableId, retention: Retention) -> Decision {
-        if retention != self.retention(table)? {
+        let (before, floor) = (self.retention(table)?, retention.floor);
+        if retention != before {
             self.change_common(CommonChange::Retention(table, Box::new(retention)));
+        }
+        if floor > before.floor {
+            self.erase_spent_labels(table);
         }
         Ok(Outcome::Done)
     }

@@ -162,7 +162,10 @@ impl State {
         let edition = definition.edition();
         let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
-        let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
+        let agrees = |table: &Table| {
+            table.labels.whole_since() == definition.labels.whole_since()
+                && (table.decodes(&edition) || definition.decodes(&table.edition()))
+        };
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
@@ -175,7 +178,7 @@ impl State {
                 id,
                 name: name.clone(),
                 schema: definition.schema.altered_at(self.snapshot),
-                ..definition.clone()
+                labels: definition.labels.clone().undated(),
             }),
         };
         let width: u64 = table.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();
