@@ -1,12 +1,24 @@
 # 1105. Smaller holes
 
-**Open.** Found by a review of the project's documents, which admit them. Only the one in `bench` has been run.
+**Partly fixed.** Found by a review of the project's documents, which admit them.
 
-**Cause.** Each is a guard that was never built. `bench` on several machines speaks plain TCP on all addresses. SCRAM has no channel binding, and logins have no limit on their rate.
-A listener goes by a datagram's source address. The founding `host` keeps the authority's key. The sFlow parser reserves memory on the word of a length.
+**Cause.** Each is a guard that was never built.
 
-**Fix.** None was tried.
+**Fix.** The machines of `bench` meet under mutual TLS, with an authority that each derives from its token (`bench::crew::wire`). A meeting at an address listens only there.
+The sFlow parser reserved up to 100 MB on the word of a length. It now gets only the seven kinds of record that are used, with their lengths checked.
 
-**What is left.** `bench --meet` trusts whoever connects, on any address. A listener takes datagrams with a forged source, and a revoked token reads status at a peer that has not heard. **Meanwhile.** Keep those ports behind a firewall.
+The others stay, for these reasons.
 
-**Tests.** `theft/test_meeting_of_bench.py`.
+| hole | why |
+| --- | --- |
+| A revoked token reads status at a peer that has not heard | A peer that reaches no other cannot tell whether a token was revoked meanwhile. It must give status if not, since that is how an outage is looked into |
+| A listener goes by a datagram's source | NetFlow, sFlow and syslog over UDP carry no proof, so a forged datagram has the very bytes of a true one |
+| The founding `host` keeps the authority's key | It signs newcomers' certificates with it. That is the only copy, and it cannot be replaced, so only the operator may move it away |
+| SCRAM has no channel binding | It was not built. It would protect a client that demands it and verifies no certificate; `sslmode=verify-full` does the same |
+| Logins have no limit on their rate | A token that the cluster makes has 192 random bits. A limit would let a stranger shut others out |
+
+**Cost.** All machines of a benchmark need the same token.
+
+**What is left.** A revoked token reads status and metrics at a peer that has not heard of the revocation. A listener takes datagrams with a forged source. **Meanwhile.** Keep those ports behind a firewall.
+
+**Tests.** `theft/test_meeting_of_bench.py`, the one in `collector/src/parse/sflow.rs`, and for what is left the last of `theft/test_admitted_leaks.py`.

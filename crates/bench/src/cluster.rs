@@ -23,7 +23,11 @@ const STOP_LIMIT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(20);
 
 fn check_none_revoked(description: &Description) -> std::io::Result<()> {
-    let Some(Process { id, .. }) = description.peers.iter().find(|peer| peer.revoked) else { return Ok(()) };
+    refuse_revoked(description.peers.iter().find(|peer| peer.revoked).map(|peer| &*peer.id))
+}
+
+fn refuse_revoked(id: Option<&str>) -> std::io::Result<()> {
+    let Some(id) = id else { return Ok(()) };
     Err(std::io::Error::other(format!("{id} is revoked; give --cluster a copy of this file without it")))
 }
 
@@ -78,6 +82,17 @@ impl Cluster {
         let cluster = Cluster::attach(&file)?;
         *cluster.dev.lock() = Some(dev);
         Ok(cluster)
+    }
+
+    /// A copy of the file may be from before a revocation.
+    pub async fn ask_if_any_is_revoked(&self) -> Result<(), Error> {
+        let (addresses, ids) = self.peers().iter().map(|peer| (peer.http.clone(), peer.id.clone())).unzip();
+        let client = Client::wary(self.description.authority.clone(), addresses, ids, self.token());
+        refuse_revoked(client.first_revoked().await).at(&self.file)
+    }
+
+    pub fn token(&self) -> &str {
+        &self.description.token
     }
 
     /// The path of its `cluster.json`.

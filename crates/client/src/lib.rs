@@ -82,7 +82,7 @@ impl Client {
         Client::wary(authority, addresses, Vec::new(), token)
     }
 
-    /// It shows the token to no peer that others say is revoked. `ids` are those of the peers at `addresses`, if known.
+    /// It shows the token only to peers that others say are not revoked. `ids` are those of the peers at `addresses`, if known.
     pub fn wary(authority: Option<Trust>, addresses: Vec<String>, ids: Vec<String>, token: &str) -> Client {
         assert!(!addresses.is_empty(), "a client needs a peer");
         Client {
@@ -95,6 +95,11 @@ impl Client {
 
     pub fn peers(&self) -> usize {
         self.transport.peers()
+    }
+
+    /// One of the ids of a [wary](Self::wary) client that the others call revoked. No token is shown.
+    pub async fn first_revoked(&self) -> Option<&str> {
+        self.transport.first_revoked().await
     }
 
     /// A client that asks this peer first. Numbers wrap around.

@@ -1,24 +1,29 @@
-//! Finds out which peers are revoked before any is shown a token. Their certificates do not say.
+//! Finds out which peers may be shown a token. A revoked peer's certificate does not say so, so others must speak for each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::index::sample;
 use serde::Deserialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Failure, MOST_PINGS};
 
 pub const PATH: &str = "/v1/ping?revoked";
-/// On one peer's word, a thief could have all the others passed over.
-const WITNESSES: usize = 2;
-/// One may be the thief's.
-const REPLIES: usize = WITNESSES + 1;
-/// Four may be frozen.
-const AT_ONCE: usize = REPLIES + 4;
+/// Of fewer, none could be left to speak for another. They are asked as they are given, like addresses without ids.
+pub const FEWEST_PEERS: usize = 3;
+/// Four may have missed a revocation, or be stolen.
+const SURE: usize = 5;
+/// None speaks for itself, and four may be frozen.
+const AT_ONCE: usize = SURE + 1 + 4;
+/// After this, most of those who have answered decide.
 const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_FOR_TWO: Duration = Duration::from_secs(5);
+const VALID: Duration = Duration::from_secs(30);
+/// For so long after too few have answered, they are not asked again.
+const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 struct Reply {
@@ -27,44 +32,92 @@ struct Reply {
     revoked: BTreeSet<String>,
 }
 
-/// The places in `ids` of the peers that are revoked. `ask` sends [`PATH`] to the peer at a place.
-pub async fn among<F: Future<Output = Result<Bytes, Failure>>>(
-    ids: &[String],
-    ask: impl Fn(usize) -> F,
-) -> BTreeSet<usize> {
-    if ids.len() < REPLIES {
-        return BTreeSet::new();
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Sound,
+    Revoked,
+    Doubtful,
+}
+
+/// Whom the peers that answered call revoked, by their places.
+pub struct Lists {
+    heard: BTreeMap<usize, BTreeSet<String>>,
+    pub lapse: Instant,
+}
+
+impl Lists {
+    /// `ask` sends [`PATH`] to the peer at a place in `ids`.
+    pub async fn of<F: Future<Output = Result<Bytes, Failure>>>(
+        ids: &[String],
+        ask: impl Fn(usize) -> F,
+    ) -> Lists {
+        let (began, asked) = (Instant::now(), sample(&mut rand::rng(), ids.len(), ids.len().min(MOST_PINGS)));
+        let ask = |place| futures::FutureExt::map(ask(place), move |body| (place, body));
+        let mut replies = stream::iter(asked).map(ask).buffer_unordered(AT_ONCE);
+        let mut lists = Lists { heard: BTreeMap::new(), lapse: began + VALID };
+        while (0..ids.len()).any(|place| lists.votes(ids, place).iter().all(|&votes| votes < SURE)) {
+            let patience = if lists.heard.len() < 2 { PATIENCE_FOR_TWO } else { PATIENCE };
+            let Ok(Some((place, body))) = timeout_at(began + patience, replies.next()).await else { break };
+            let reply = body.ok().and_then(|body| serde_json::from_slice::<Reply>(&body).ok());
+            lists.heard.extend(reply.map(|reply| (place, reply.revoked)));
+        }
+        if lists.heard.len() < 2 {
+            lists.lapse = Instant::now() + PAUSE;
+        }
+        lists
     }
-    let asked = sample(&mut rand::rng(), ids.len(), ids.len().min(MOST_PINGS));
-    let replies = stream::iter(asked).map(ask).buffer_unordered(AT_ONCE);
-    let replies = replies.filter_map(|body| async move { serde_json::from_slice(&body.ok()?).ok() });
-    let replies: Vec<Reply> = replies.take(REPLIES).take_until(sleep(PATIENCE)).collect().await;
-    let witnesses = |id| replies.iter().filter(|reply| reply.revoked.contains(id)).count();
-    (0..ids.len()).filter(|&place| witnesses(&ids[place]) >= WITNESSES).collect()
+
+    /// How many others speak for the peer, and how many against it.
+    fn votes(&self, ids: &[String], place: usize) -> [usize; 2] {
+        let others = || self.heard.iter().filter(|&(&witness, _)| witness != place);
+        [false, true]
+            .map(|names_it| others().filter(|(_, list)| list.contains(&ids[place]) == names_it).count())
+    }
+
+    pub fn standing(&self, ids: &[String], place: usize) -> Standing {
+        match self.votes(ids, place) {
+            _ if self.heard.len() < 2 => Standing::Doubtful,
+            [ayes, noes] if ayes >= SURE || ayes > noes && noes < 2 => Standing::Sound,
+            [_, noes] if noes >= 2 => Standing::Revoked,
+            _ => Standing::Doubtful,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.heard.is_empty()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// A peer with no reply is frozen.
-    async fn revoked(replies: &[Option<&'static str>]) -> Vec<usize> {
+    const FRAMING: Option<&str> = Some(r#"{"revoked": ["p1", "p2"]}"#);
+    const KNOWING: Option<&str> = Some(r#"{"revoked": ["p0"]}"#);
+    const UNAWARE: Option<&str> = Some("{}");
+
+    /// Of the first two. A peer with no reply is frozen.
+    async fn standings(replies: &[Option<&'static str>]) -> [Standing; 2] {
         let ids = Vec::from_iter((0..replies.len()).map(|place| format!("p{place}")));
         let ask = async |place: usize| match replies[place] {
             Some(reply) => Ok(Bytes::from(reply)),
             None => std::future::pending().await,
         };
-        Vec::from_iter(among(&ids, ask).await)
+        let lists = Lists::of(&ids, ask).await;
+        [0, 1].map(|place| lists.standing(&ids, place))
     }
 
     #[tokio::test]
-    async fn a_thief_is_named_past_four_frozen_peers_and_frames_nobody() {
-        let (thief, sound) = (Some(r#"{"revoked": ["p1", "p2"]}"#), Some(r#"{"revoked": ["p0"]}"#));
-        assert_eq!(revoked(&[thief, sound, sound, None, None, None, None]).await, [0]);
+    async fn a_thief_is_named_past_four_frozen_or_unaware_peers_and_frames_nobody() {
+        for four in [None, UNAWARE] {
+            let replies = [FRAMING, KNOWING, KNOWING, KNOWING, four, four, four, four];
+            assert_eq!(standings(&replies).await, [Standing::Revoked, Standing::Sound]);
+        }
     }
 
     #[tokio::test]
-    async fn silence_and_peers_of_version_2_revoke_nobody() {
-        assert!(revoked(&[Some("{}"), None, None]).await.is_empty());
+    async fn no_peer_speaks_for_itself_but_two_do_for_each_other() {
+        assert_eq!(standings(&[UNAWARE, None, None]).await, [Standing::Doubtful; 2]);
+        assert_eq!(standings(&[UNAWARE, UNAWARE, None]).await, [Standing::Sound; 2]);
     }
 }

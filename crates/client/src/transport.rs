@@ -1,6 +1,5 @@
 //! One attempt at one peer, and whether that peer is alive.
 
-use std::collections::BTreeSet;
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,9 +14,10 @@ use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde_json::Value;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::revoked::{Lists, Standing};
 use crate::trust::{Trust, tls_config};
 use crate::{Failure, PING, revoked};
 
@@ -69,7 +69,7 @@ pub struct Transport {
     peers: Vec<Peer>,
     /// Those of `peers`, or none.
     ids: Vec<String>,
-    revoked: OnceCell<BTreeSet<usize>>,
+    revoked: Mutex<Option<Arc<Lists>>>,
 }
 
 impl Transport {
@@ -95,7 +95,7 @@ impl Transport {
             authorization: format!("Bearer {token}"),
             peers: addresses.into_iter().map(peer).collect(),
             ids,
-            revoked: OnceCell::new(),
+            revoked: Mutex::default(),
         }
     }
 
@@ -105,16 +105,46 @@ impl Transport {
 
     /// The body of a successful reply.
     pub async fn send(&self, peer: usize, request: &Request) -> Result<Bytes, Failure> {
-        if self.revoked.get_or_init(|| self.ask_who_is_revoked()).await.contains(&peer) {
-            let (address, cause) = (self.peers[peer].address.clone(), "that peer is revoked".into());
-            return Err(Failure::Unreachable { address, cause, connected: false });
+        if self.ids.len() >= revoked::FEWEST_PEERS {
+            self.check_not_revoked(peer).await?;
         }
         self.send_through(&self.pool, peer, request).await
     }
 
-    async fn ask_who_is_revoked(&self) -> BTreeSet<usize> {
-        let question = Request::get(revoked::PATH);
-        revoked::among(&self.ids, |peer| self.send_through(&self.ping_pool, peer, &question)).await
+    async fn check_not_revoked(&self, peer: usize) -> Result<(), Failure> {
+        let lists = self.who_is_revoked().await;
+        let cause = match lists.standing(&self.ids, peer) {
+            Standing::Sound => return Ok(()),
+            Standing::Revoked => "that peer is revoked",
+            Standing::Doubtful => {
+                "too few peers answer to tell whether it is revoked; name one that you trust with --peer"
+            }
+        };
+        if lists.is_empty() {
+            // That says better what is wrong.
+            self.send_through(&self.ping_pool, peer, &Request::get(PING)).await?;
+        }
+        Err(Failure::Unreachable {
+            address: self.peers[peer].address.clone(),
+            cause: cause.into(),
+            connected: false,
+        })
+    }
+
+    pub async fn first_revoked(&self) -> Option<&str> {
+        let lists = self.who_is_revoked().await;
+        let place =
+            (0..self.ids.len()).find(|&place| lists.standing(&self.ids, place) == Standing::Revoked)?;
+        Some(&self.ids[place])
+    }
+
+    async fn who_is_revoked(&self) -> Arc<Lists> {
+        let (mut known, question) = (self.revoked.lock().await, Request::get(revoked::PATH));
+        if let Some(lists) = known.clone().filter(|lists| Instant::now() < lists.lapse) {
+            return lists;
+        }
+        let lists = Lists::of(&self.ids, |peer| self.send_through(&self.ping_pool, peer, &question)).await;
+        known.insert(Arc::new(lists)).clone()
     }
 
     async fn send_through(

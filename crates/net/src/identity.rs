@@ -108,7 +108,7 @@ pub fn ciphers() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
-pub(crate) fn name(peer: PeerId) -> ServerName<'static> {
+pub fn name(peer: PeerId) -> ServerName<'static> {
     ServerName::try_from(format!("{peer}.shardcount.internal")).expect("a valid DNS name")
 }
 
@@ -128,13 +128,13 @@ impl TimeProvider for Timeless {
     }
 }
 
-pub(crate) struct Tls {
+pub struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
 }
 
 impl Tls {
-    pub(crate) fn new(credentials: &Credentials, me: PeerId) -> Result<Self, IdentityError> {
+    pub fn new(credentials: &Credentials, me: PeerId) -> Result<Self, IdentityError> {
         let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
         if !is_for(&certificate, me) {
             return Err(IdentityError::NotFor(me));

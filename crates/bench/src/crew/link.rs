@@ -7,12 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{MissedTickBehavior, interval, timeout};
-use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use tokio_util::sync::CancellationToken;
 
+use super::wire::Wire;
 use super::{LEADER, Machine, pack, unpack};
 use crate::progress::{Activity, Progress};
 
@@ -20,14 +19,6 @@ const PULSE: Duration = Duration::from_secs(1);
 /// Long, because a machine whose peers are in collapse may starve us, and its part of the ledger is dear.
 pub const SILENCE: Duration = Duration::from_secs(60);
 const CLOSING: Duration = Duration::from_secs(5);
-const LARGEST_FRAME: usize = 1 << 30;
-
-pub type Wire = Framed<TcpStream, LengthDelimitedCodec>;
-
-pub fn wire(stream: TcpStream) -> Wire {
-    let _ = stream.set_nodelay(true);
-    LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME).new_framed(stream)
-}
 
 #[derive(Serialize, Deserialize)]
 enum Frame {

@@ -12,18 +12,19 @@ use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::link::{Link, Wire, wire};
+use super::link::Link;
+use super::wire::{Key, Wire};
 use super::{Crew, LEADER, Machine, pack, unpack};
 use crate::error::Error;
 use crate::progress::Progress;
 
-/// Not the meeting's own address: on machine 0 its name often stands for a loopback address.
 const ANY: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 const KNOCK_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Meeting<'a> {
     pub me: Machine,
     pub machines: usize,
+    pub token: &'a str,
     /// The leader's `HOST:PORT`. A crew of one needs none.
     pub place: Option<&'a str>,
     /// What the command line asks for. A machine with other terms would fall out of step, and is turned away.
@@ -43,26 +44,29 @@ impl Meeting<'_> {
     }
 
     async fn hold_at(&self, place: &str) -> io::Result<Crew> {
-        let place = lookup_host(place).await?.find(SocketAddr::is_ipv4).ok_or(io::ErrorKind::NotFound)?;
+        let (name, key) = (place, Key::of(self.token)?);
+        let place = lookup_host(name).await?.find(SocketAddr::is_ipv4).ok_or(io::ErrorKind::NotFound)?;
         let links = match self.me {
-            LEADER => self.welcome(TcpListener::bind((ANY, place.port())).await?).await,
-            _ => {
-                BTreeMap::from([(LEADER, self.link(timeout(self.limit, self.knock(place)).await??, LEADER))])
-            }
+            LEADER => self.welcome(listen(name, place).await?, &key).await,
+            _ => BTreeMap::from([(
+                LEADER,
+                self.link(timeout(self.limit, self.knock(place, &key)).await??, LEADER),
+            )]),
         };
-        Ok(Crew { me: self.me, links, door: Some(first_free_port(place.port()).await?) })
+        Ok(Crew { me: self.me, links, door: Some((first_free_port(place.port()).await?, key)) })
     }
 
-    async fn welcome(&self, listener: TcpListener) -> BTreeMap<Machine, Link> {
+    async fn welcome(&self, listener: TcpListener, key: &Key) -> BTreeMap<Machine, Link> {
         let (mut links, mut greetings) = (BTreeMap::new(), FuturesUnordered::new());
         let greeting = async |mut wire: Wire| {
             let (machine, terms): (Machine, String) = unpack(&wire.next().await?.ok()?)?;
             Some((machine, terms, wire))
         };
+        let mut callers = key.callers(&listener);
         let mut limit = std::pin::pin!(sleep(self.limit));
         while links.len() + 1 < self.machines {
             tokio::select! {
-                Ok((stream, _)) = listener.accept() => greetings.push(greeting(wire(stream))),
+                Some(wire) = callers.next() => greetings.push(greeting(wire)),
                 Some(greeted) = greetings.next() => match greeted {
                     Some((machine, terms, wire)) if terms == self.terms && !links.contains_key(&machine) => {
                         links.insert(machine, self.link(wire, machine));
@@ -78,10 +82,10 @@ impl Meeting<'_> {
         links
     }
 
-    async fn knock(&self, place: SocketAddr) -> io::Result<Wire> {
+    async fn knock(&self, place: SocketAddr, key: &Key) -> io::Result<Wire> {
         loop {
             if let Ok(stream) = TcpStream::connect(place).await {
-                let mut wire = wire(stream);
+                let mut wire = key.call(stream).await?;
                 wire.send(pack(&(self.me, &self.terms))).await?;
                 return Ok(wire);
             }
@@ -92,6 +96,16 @@ impl Meeting<'_> {
     fn link(&self, wire: Wire, to: Machine) -> Link {
         Link::open(wire, to, self.progress.clone(), self.interrupted.clone())
     }
+}
+
+/// At every address if the meeting's is not this machine's own, or was given by a name, which here often stands for a loopback address.
+async fn listen(name: &str, place: SocketAddr) -> io::Result<TcpListener> {
+    if name.parse() == Ok(place)
+        && let Ok(listener) = TcpListener::bind(place).await
+    {
+        return Ok(listener);
+    }
+    TcpListener::bind((ANY, place.port())).await
 }
 
 /// Near the meeting's port and not any that is free, as a firewall may let only a range through.

@@ -4,14 +4,14 @@
 //! others are linked only to it, and what it alone needs to do or know, it does in the closures of those calls. A
 //! crew of one has no sockets, and every call hands its value straight back.
 //!
-//! Only data travels. What a process does is decided by its own command line. The links are plain TCP and carry no
-//! token, so they belong on a network that is the benchmark's own.
+//! Only data travels. What a process does is decided by its own command line. Only those with the same token can join.
 //!
 //! No call waits for the dead: a machine that is silent for a minute is left out from then on.
 
 mod exchange;
 mod link;
 mod meet;
+mod wire;
 
 use std::collections::BTreeMap;
 
@@ -35,7 +35,7 @@ pub struct Crew {
     /// The leader's to all others, or another's to the leader.
     links: BTreeMap<Machine, Link>,
     /// Where parcels arrive. A crew of one needs none.
-    door: Option<TcpListener>,
+    door: Option<(TcpListener, wire::Key)>,
 }
 
 impl Crew {

@@ -133,7 +133,9 @@ impl Run {
     ) -> Result<Run, Error> {
         let progress = Arc::new(Progress::default());
         let cluster = Arc::new(prepare::cluster(settings, scratch, &progress).await?);
+        cluster.ask_if_any_is_revoked().await?;
         let meeting = Meeting {
+            token: cluster.token(),
             me: settings.machine,
             machines: settings.machines,
             place: settings.meet.as_deref(),

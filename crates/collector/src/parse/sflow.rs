@@ -26,6 +26,9 @@ const LARGEST_DATAGRAM: usize = 9216;
 const NO_INTERFACE: u32 = (1 << 30) - 1;
 /// A kind of a sample's source.
 const INTERFACE: u32 = 0;
+const SAMPLED_HEADER: u32 = 1;
+/// That, the Ethernet, IPv4 and IPv6 records, and those of the switch, the router and the gateway.
+const USED_RECORDS: [u32; 7] = [SAMPLED_HEADER, 2, 3, 4, 1001, 1002, 1003];
 const COMPACT_SAMPLE: u32 = 1;
 const EXPANDED_SAMPLE: u32 = 3;
 /// With more agents than this, the search for gaps starts afresh. No sample is lost by that.
@@ -93,12 +96,32 @@ fn header_and_samples(bytes: &[u8]) -> Option<(&[u8], Vec<&[u8]>)> {
 
 /// Cuts up a list of samples or of records: a count, and then each with its kind and its length in front.
 fn items(mut list: &[u8]) -> Option<Vec<&[u8]>> {
+    take_items(&mut list).filter(|_| list.is_empty())
+}
+
+fn take_items<'a>(list: &mut &'a [u8]) -> Option<Vec<&'a [u8]>> {
     let count = word(list.split_off(..4)?, 0)?;
     let item = |_| {
         let length = (word(list, 4)? as usize).min(LARGEST_DATAGRAM).next_multiple_of(4);
         list.split_off(..8 + length)
     };
-    (0..count).map(item).collect::<Option<_>>().filter(|_| list.is_empty())
+    (0..count).map(item).collect()
+}
+
+fn head_and_records(kind: u32, sample: &[u8]) -> Option<(&[u8], &[u8])> {
+    sample.split_at_checked(if kind == COMPACT_SAMPLE { 28 } else { 40 })
+}
+
+/// The parser reserves memory on the word of any length. So it gets only the records that are of use, with their lengths checked.
+fn vetted(kind: u32, sample: &[u8]) -> Option<Vec<u8>> {
+    let (head, mut list) = head_and_records(kind, sample)?;
+    let mut records = take_items(&mut list)?;
+    records.retain(|record| word(record, 0).is_some_and(|kind| USED_RECORDS.contains(&kind)));
+    let is_cut_short = |record: &&[u8]| {
+        word(record, 0) == Some(SAMPLED_HEADER) && word(record, 20) > Some(record.len() as u32)
+    };
+    (!records.iter().any(is_cut_short))
+        .then(|| [head, &(records.len() as u32).to_be_bytes(), &records.concat()].concat())
 }
 
 fn flow(header: &[u8], sample: &[u8], given: Given) -> Result<Flow, Loss> {
@@ -113,6 +136,7 @@ fn flow(header: &[u8], sample: &[u8], given: Given) -> Result<Flow, Loss> {
 
 impl Sample {
     fn read(header: &[u8], kind: u32, content: &[u8]) -> Option<Self> {
+        let content = &vetted(kind, content)?[..];
         let list = [1, kind, content.len() as u32].map(u32::to_be_bytes);
         let mut datagram = parse_datagram(&[header, list.as_flattened(), content].concat()).ok()?;
         let compact = |Interface(number)| Some(number).filter(|number| (1..NO_INTERFACE).contains(number));
@@ -138,7 +162,7 @@ impl Sample {
     }
 
     fn readable_part(header: &[u8], kind: u32, content: &[u8]) -> Option<Self> {
-        let (head, records) = content.split_at_checked(if kind == COMPACT_SAMPLE { 28 } else { 40 })?;
+        let (head, records) = head_and_records(kind, content)?;
         let alone = |record| Self::read(header, kind, &[head, &1u32.to_be_bytes(), record].concat());
         items(records)?.into_iter().filter_map(alone).reduce(|mut all, one| {
             all.records.extend(one.records);
@@ -206,4 +230,19 @@ impl Sample {
 fn set_ends(flow: &mut Flow, [source, destination]: [IpAddr; 2], [protocol, from, to, flags]: [u32; 4]) {
     (flow.src_ip, flow.dst_ip, flow.protocol) = (Some(source), Some(destination), protocol.try_into().ok());
     [flow.src_port, flow.dst_port, flow.tcp_flags] = [from, to, flags].map(|number| number.try_into().ok());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parser_gets_no_length_that_the_datagram_lacks() {
+        let sample =
+            |records: &[u32]| Vec::from_iter([0; 7].iter().chain(records).flat_map(|it| it.to_be_bytes()));
+        let (huge, user) = (99 << 20, 1004);
+        assert_eq!(vetted(COMPACT_SAMPLE, &sample(&[1, 1001, huge])), None);
+        assert_eq!(vetted(COMPACT_SAMPLE, &sample(&[1, SAMPLED_HEADER, 16, 1, 64, 0, huge])), None);
+        assert_eq!(vetted(COMPACT_SAMPLE, &sample(&[1, user, 8, 106, huge])), Some(sample(&[0])));
+    }
 }
