@@ -8,6 +8,13 @@
 A tester of the fix found no way past it with this version's program. But version 2 sends no digest, so the guard is whole only from `upgrade activate` on.
 To send the arbiters an administrator's key with a claim was rejected, since any of 127 peers could then log in with it.
 
+A thief with a program of their own has all that the true peer had, so until the revocation no other peer can tell the two apart. It can do what a true peer may do with no client behind it.
+
+- *Adding rows* cannot be refused, since a listener on any peer appends with no token.
+- *Reading* cannot either. Repair and the building of rollups run with no token, and every peer takes queries, so it is shown readers' tokens.
+- *Taking the catalog over* could be closed, and was not. Voters would sign each list of voters and each cell's feed, and an administrator each claim. Checking only the claim stops nobody, since a list of voters spreads by hearsay.
+  No released token has a public key, and a peer with an empty disk would need the whole chain of lists. See [stolen-peers.md](../stolen-peers.md).
+
 **Cost.** All peers' files must have the same `root_token`. A test that demanded that the edited peer take the token now demands only that it change nothing.
 
 **What is left.** With a program of their own, whoever has a peer's file can still read and add rows, and take the catalog over, until that peer is revoked. **Meanwhile.** Revoke a stolen peer at once.

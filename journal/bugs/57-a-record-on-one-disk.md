@@ -18,6 +18,9 @@ built into the directory, the heaps, the rule of sight for two families and ever
 **Nor can a time and one value.** For sums to be decoded, any ten members must be able to say which rows a query's window and a table's horizon take in, so all 14 have the zones' times, and one of them stores
 the value. Coarser bounds would only change the minute for another unit, and with none, a live log's row would still be dated by its arrival. It is a complete record when the row is alone in its zone and the seconds are known or zero.
 
+**Encrypted disks were weighed too.** With the key at other peers, as for a listener's totals, a revoked thief would read nothing. But a fragment would then be lost with its keepers, so five dead disks could take more than five fragments.
+A peer that reaches no five others could not even say what it holds. And the peer itself would still have the record, which is what the promise is about. It was not built.
+
 **Aggregates of single rows.** In `SELECT a, sum(b), max(c) ... GROUP BY a`, a key that only one row has is that row's record. Three tests in `crates/peer/tests/privacy` show who gets it, and are expected to fail.
 
 - *The root.* The records are the answer, which must be exact. No fix is possible, short of refusing every `GROUP BY` that may have a group of one row.

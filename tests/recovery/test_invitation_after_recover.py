@@ -1,5 +1,7 @@
-"""An invitation works once, even if `recover` gives up the entry that spent it (promise 65)."""
+"""An invitation works once, even if `recover` or a restore gives up the entry that spent it (promise 65)."""
 import subprocess
+
+import pytest
 
 from cluster import eventually, program
 from operator_tools import copy_out, put_back
@@ -9,7 +11,8 @@ from test_security import invite
 ALL = range(14)
 
 
-def test_an_invitation_that_was_spent_in_the_lost_end_admits_nobody(start_cluster, tmp_path):
+@pytest.mark.parametrize("by", ["recover", "restore"])
+def test_an_invitation_that_was_spent_in_the_lost_end_admits_nobody(start_cluster, tmp_path, by):
     cluster = start_cluster()
     token, voters = invite(cluster, 3600), voters_now(cluster)
     with cluster.while_frozen(*ALL):
@@ -18,7 +21,10 @@ def test_an_invitation_that_was_spent_in_the_lost_end_admits_nobody(start_cluste
         eventually((tmp_path / "first/config").exists, "the newcomers' files")
     cluster.kill(*ALL)
     put_back(cluster, tmp_path / "backup", ALL)
-    recover_without_logs(cluster, voters[4:], [voters[0], *set(ALL) - {voters[0]}])
+    if by == "recover":
+        recover_without_logs(cluster, voters[4:], [voters[0], *set(ALL) - {voters[0]}])
+    else:
+        cluster.restart(*ALL)
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
 
     with program(cluster.binary, "join", token, "--dir", tmp_path / "second", stderr=subprocess.PIPE, text=True) as again:
