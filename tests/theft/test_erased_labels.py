@@ -104,3 +104,17 @@ def test_given_up_rows_keep_their_names_though_an_erasure_was_given_up_with_them
     ask(cluster, "UNDROP TABLE logins AS back")
     assert by_every_route(cluster, BY_NAME.format("back")) == [[KEPT, 1000], [LATER, 1000]]
     assert all(who for who, _ in by_every_route(cluster, BY_NAME.format("logins")))
+
+
+def test_a_stripe_that_was_given_up_whole_comes_back_without_its_purged_rows(start_cluster):
+    cluster = start_cluster(flags=PATIENT)
+    end = LostEnd(cluster)
+    log_in(cluster, GONE, 400)
+    log_in(cluster, KEPT, 1)
+    purge(cluster, 90)
+    eventually(lambda: not files_with(cluster, GONE), "the name to go", every=2)
+    end.recover(blackout=True)
+    ask(cluster, "UNDROP TABLE logins AS back")
+    assert by_every_route(cluster, BY_NAME.format("back")) == [[KEPT, 1000]]
+    keep(cluster, "back", "1000 days")
+    assert by_every_route(cluster, BY_NAME.format("back")) == [[KEPT, 1000]]

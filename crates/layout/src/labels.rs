@@ -73,12 +73,12 @@ impl Labels {
         self.erasure().map_or(i64::MIN, |erasure| erasure.before)
     }
 
-    /// For a table of another history, in which the snapshots of its erasures mean nothing.
+    /// For a history that lacks the snapshots after `kept`.
     #[must_use]
-    pub fn undated(mut self) -> Labels {
+    pub fn erased_by(mut self, kept: Snapshot) -> Labels {
         for dictionary in self.0.values_mut() {
             if let Some(erasure) = dictionary.erasure {
-                Arc::make_mut(dictionary).erasure = Some(Erasure { at: Snapshot(0), ..erasure });
+                Arc::make_mut(dictionary).erasure = Some(Erasure { at: erasure.at.min(kept), ..erasure });
             }
         }
         self

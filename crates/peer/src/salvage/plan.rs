@@ -147,7 +147,8 @@ impl<'a> Plan<'a> {
         let all = || tables.filter(|it| it.id == edition.table && it.decodes(edition)).collect();
         let is_whole =
             |table: &&Arc<Table>| rows.time.is_none_or(|(first, _)| first >= table.labels.whole_since());
-        self.decoders.entry(edition).or_insert_with(all).iter().copied().find(is_whole)
+        let decoders = self.decoders.entry(edition).or_insert_with(all);
+        decoders.iter().copied().find(is_whole).or(decoders.first().copied())
     }
 
     fn place_of(&mut self, definition: &Arc<Table>) -> usize {

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use layout::{ColumnId, Erasure, LabelSet, Labels, Summary, TableId};
+use layout::{ColumnId, Erasure, LabelSet, Labels, Snapshot, Summary, Table, TableId};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
-use crate::{NewLabels, Outcome, Refusal};
+use crate::{NewLabels, Outcome, Refusal, Retention, Trashed};
 
 /// For each label by its id, a time that none of its rows is after.
 pub(super) type LastUses = OrdMap<ColumnId, Arc<Vec<i64>>>;
@@ -102,6 +102,28 @@ impl State {
                     Arc::make_mut(times)[id] = latest;
                 }
             }
+        }
+    }
+
+    /// For a state that is cut back. What it has erased after the `cut` stays so, like the floor that called for that.
+    pub(super) fn date_erasures_by(&mut self, cut: Snapshot) {
+        let redate = |table: &mut Arc<Table>| {
+            let labels = &mut Arc::make_mut(table).labels;
+            *labels = std::mem::take(labels).erased_by(cut);
+        };
+        self.common.tables.clone().keys().for_each(|id| redate(&mut self.common.tables[id]));
+        self.common.trash.clone().keys().for_each(|id| redate(&mut self.common.trash[id].table));
+    }
+
+    /// A table of given-up rows may be `found` some that had been purged since, and have lost their labels. Those stay purged.
+    pub(super) fn hide_rows_without_labels(&mut self, table: TableId, found: &Summary) {
+        let trashed = &self.common.trash[&table];
+        let floor = trashed.table.labels.whole_since();
+        if trashed.retention.is_none() && found.time.is_some_and(|(first, _)| first < floor) {
+            self.put_in_trash(Trashed {
+                retention: Some(Retention { floor, ..Retention::default() }),
+                ..trashed.clone()
+            });
         }
     }
 

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeName, Summary, Table, TableId};
+use layout::{
+    AppendId, Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeName, Summary, Table, TableId,
+};
 
 use super::recovery::MOVES_GAP;
 use super::{Decision, State};
@@ -39,6 +41,7 @@ impl State {
                 let table = self.trash_rows(&salvage, definition, summary.rows);
                 salvage.tables.insert(table, definition.id);
                 self.note_find(table, &summary);
+                self.hide_rows_without_labels(table, &summary);
                 let stripe = Stripe {
                     id: name.id,
                     table,
@@ -178,7 +181,7 @@ impl State {
                 id,
                 name: name.clone(),
                 schema: definition.schema.altered_at(self.snapshot),
-                labels: definition.labels.clone().undated(),
+                labels: definition.labels.clone().erased_by(Snapshot(0)),
             }),
         };
         let width: u64 = table.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();

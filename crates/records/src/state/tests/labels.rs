@@ -84,3 +84,13 @@ fn nothing_that_is_left_depends_on_an_erased_text() {
     });
     assert_eq!(one, other);
 }
+
+#[test]
+fn a_state_that_is_cut_back_dates_no_erasure_by_a_lost_snapshot() {
+    let mut script = Script::retaining().at_version_3();
+    script.admit("early");
+    let cut = script.state.snapshot;
+    assert_eq!(script.purge_before(1), [""]);
+    script.state.cut_back(cut, &crate::Cuts::default());
+    assert_eq!(script.state.common.tables[&script.table].defined_at(), cut);
+}
