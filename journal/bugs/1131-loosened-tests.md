@@ -10,14 +10,14 @@
 | --- | --- | --- |
 | `test_a_query_of_one_day_moves_no_values_of_other_days` forbids hedges (81b3645b) | **No.** It failed since `network_bytes` left out lost hedges, which was a real fault (bug 82) | Restored: it runs with hedges too, under the same limit |
 | `test_repair_during_a_move.py` removes no voter, and starts the emptied ones after `recover` (14beecc8, c6c41c31) | **Yes, in its set-up.** Its loop could run out of peers, and a sound repair could mend the stripe that it needed unreadable. No assertion was dropped, and it now proves that it reaches that state | Keep |
-| `simulate --give-up` sleeps 5 s before its cut (ae7ed676) | **Probably, but it was not shown.** `recover` must refuse without over half of the arbiters, and four replies gave that reason. Nobody looked at the panel | **Restore in part.** Let the dice choose the wait, from zero. Excuse a refusal only if at most half of the panel can be reached |
-| `test_hops_in_a_row.py` went from the median of 9 under the limit plus 1 to the best of 61 under the limit plus 1.5 (e3d6ef1c, 647f0227, 921d43af) | **In part.** A sudden delay rightly sets off hedges, and a commit during the read rightly costs two hops. That explains two more, and not seven. It now passes if 60 of 61 queries are slow | **Restore.** Keep the best case. Also ask nine times, and hold the median under the limit plus 3. If that fails, it is an open bug |
+| `simulate --give-up` sleeps 5 s before its cut (ae7ed676) | **Probably, but it was not shown.** `recover` must refuse without over half of the arbiters, and four replies gave that reason. Nobody looked at the panel | Done: the dice choose the wait, from zero. A refusal is excused only if at most half of a panel can be reached |
+| `test_hops_in_a_row.py` went from the median of 9 under the limit plus 1 to the best of 61 under the limit plus 1.5 (e3d6ef1c, 647f0227, 921d43af) | **In part.** A sudden delay rightly sets off hedges, and a commit during the read rightly costs two hops. That explains two more, and not seven. It now passes if 60 of 61 queries are slow | Restored: the median of 31 must be under the limit plus 3, and the best case stays |
 | `tools/rollout.py` has larger stripes, and lets whole stripes move after a step (47773484, bea41aa9) | **Yes.** It blamed restarts for moves that a run without restarts has too. Any copy during a step, or of part of a stripe, still fails, and it now also sees a rebuild in place | Keep. Its remaining failures are the system's |
-| `test_routing_tables.py` takes the program's pages at the end off the peak (1ffa73b7) | **Yes.** It counted up to 42 MiB of the program's pages as private. But its successor can only err low, so it is not as strict | **Replace.** Also sample `RssAnon` during the queries, as `test_memory.py` does, against the same 256 MiB |
-| `test_folded_stripes.py` awaits the search before it appends (c29f7d28) | **In part.** An attempt in doubt may be salvaged, so the exact count asked too much. But the race went too, and a refused attempt must not come back (bug 1058) | **Restore** as a second case that appends at once. Demand the exact table, each given-up row once, and no other row but those of that append |
+| `test_routing_tables.py` takes the program's pages at the end off the peak (1ffa73b7) | **Yes.** It counted up to 42 MiB of the program's pages as private. But its successor can only err low, so it is not as strict | Done: it also samples `RssAnon` during the queries, against the same 256 MiB |
+| `test_folded_stripes.py` awaits the search before it appends (c29f7d28) | **In part.** An attempt in doubt may be salvaged, so the exact count asked too much. But the race went too, and a refused attempt must not come back (bug 1058) | Restored as a second case that appends at once |
 | `test_add_column.py` reads 16 MiB of NULLs (81f34b25) | **No.** The limit grew to 40 MiB, and the test was renamed and not enlarged. No failure is recorded | Restored: it reads 391,000 rows with the same memory |
-| The simulation's `let_all_expire` waits for the lead that status reports | **Yes.** Time that no peer could count delays expiry by design. But the wait's only bound is the run's length, so a false lead passes | **Tighten.** Bound the lead by what the simulation knows: the time without a committed tick before each blackout, the blackouts, and the clocks' offsets |
-| `Cluster.ask` repeats a change that was taken for late (f9fda589) | **Yes,** for a change that would undo a recent one, since that refusal is documented. But it now hides a needless one everywhere but in `tests/late` | **Tighten.** Repeat only the kinds of statement that the manual says can be refused so. Likewise for `AS OF` |
+| The simulation's `let_all_expire` waits for the lead that status reports | **Yes.** Time that no peer could count delays expiry by design. But the wait's only bound is the run's length, so a false lead passes | Done: a seed fails if the lead is longer than the time before most peers last started |
+| `Cluster.ask` repeats a change that was taken for late (f9fda589) | **Yes,** for a change that would undo a recent one, since that refusal is documented. But it now hides a needless one everywhere but in `tests/late` | Done: it repeats only the kinds of statement that the manual says can be refused so |
 | The fuzzer casts integer sums under a division (cc64ec82) | **Yes.** DuckDB truncated a quotient whose fraction PostgreSQL keeps. Both types are still drawn | Keep |
 | The model of folding runs 96 cases, and ran 200 (a62bed99) | **No.** The model had two mistakes, but its count was not one. 96 cases once passed by luck | Restored |
 | Most of the promise check keeps its files in memory | **No.** The disk was saturated, but in memory a kill hardly falls within a sync | **Restore** for a release: run the scenarios that kill peers without `--memory`, four at a time |
@@ -32,10 +32,10 @@ A second reader went through every test that version 3 changed. These objections
 
 | test | what it should do |
 | --- | --- |
-| `test_given_up_rows.py` | Await another search by its calls, and not by sleeping |
 | `test_backup_of_an_abandoned_history.py` | Show what is left of 1032 on the golden cluster. It is skipped without version 2's binary |
-| `test_functions_of_the_last_release.py` | Open views that f03f0682 really stored |
 | `test_deletion_floods_the_voters.py` | Be shown to fail on 5a180357 in its present form |
 | `test_later_fragments_that_nothing_betrays_cost_no_row` | Demand both folds again. Since the fix of 1020 a race can keep the first stripe unfolded, and the test now goes on with one |
-| `test_insert_without_a_quorum.py` | Make all ten pauses, and not stop at the first 40003 |
-| `lose_commits`, and the simulation's `deletions/late.rs` | Keep both orders of the kill in the first. Run the planted bugs of the second again |
+| `lose_commits` | Keep both orders of the kill |
+
+Four others were met. `test_given_up_rows.py` awaits a search by its calls. `test_insert_without_a_quorum.py` makes all ten pauses. The promise check's `upgrade` opens views that f03f0682 really stored.
+And the planted bugs of `deletions/late.rs` were run again. One, `late-finds-share-an-age`, was no longer caught: loose pieces had come to wait for silent peers, so the script's first find was late too. It now seals a stripe.
