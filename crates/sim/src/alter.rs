@@ -65,12 +65,14 @@ impl World {
         }
     }
 
-    /// From then on, over half of each cell's peers have run without a stop, and so counted the time.
+    /// From then on, over half of each cell's peers have run without a stop or a jump, and so counted the time.
     fn counted_since(&self) -> Millis {
         let start = |peer| self.site(peer).process.as_ref().map_or(self.now(), |it| it.started);
         let mut starts = Vec::from_iter(self.peers().map(start));
         starts.sort_unstable();
-        starts[starts.len() - layout::WIDTH / 2]
+        // A jump is measured with the delay of its tick, so one that is undone leaves a little lead.
+        let last_jump = self.history.borrow().wrong_clocks.last().map_or(0, |span| span.end);
+        starts[starts.len() - layout::WIDTH / 2].max(last_jump)
     }
 
     /// Nothing may be left of the table, in the catalog or on any disk.
