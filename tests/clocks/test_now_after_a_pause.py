@@ -13,6 +13,7 @@ from cluster import eventually, own_address
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 PAUSE = 25
+LAST_MINUTE = "SELECT count(*), extract(epoch FROM now())::BIGINT FROM t WHERE ts BETWEEN now() - INTERVAL '1 minute' AND now()"
 
 
 @pytest.mark.parametrize("stops", [pytest.param(True, id="clocks_stop"), pytest.param(False, id="control")])
@@ -36,8 +37,7 @@ def test_after_one_machine_was_paused(start_cluster, tmp_path, stops):
         while time.time() < began + 15:
             link.sendall(b"<13>Jan  4 09:15:00 sw7 app: up\n")
             sent += 1
-            sql = "SELECT count(*), extract(epoch FROM now())::BIGINT FROM t WHERE ts BETWEEN now() - INTERVAL '1 minute' AND now()"
-            [[count, now]] = eventually(lambda: cluster.rows(sql, peer=13), "an answer")
+            [[count, now]] = eventually(lambda: cluster.rows(LAST_MINUTE, peer=13), "an answer")
             wrong += [round(now - time.time())] * (count != 1)
             time.sleep(0.3)
     eventually(lambda: cluster.rows("SELECT count(*) FROM syslog") == [[sent]], "the records")
