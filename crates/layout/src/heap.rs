@@ -64,7 +64,10 @@ impl Heap {
                         self.bytes(zone, slice).chunks(WORD_BYTES).skip(first.saturating_sub(start_of(zone)));
                     for (place, bytes) in places[start_of(zone).saturating_sub(first)..].iter_mut().zip(words)
                     {
-                        *place = bytes.iter().rfold(0, |word, &byte| word << 8 | i64::from(byte));
+                        *place = match *bytes {
+                            [a, b, c, d, e, f, g] => i64::from_le_bytes([a, b, c, d, e, f, g, 0]),
+                            _ => bytes.iter().rfold(0, |word, &byte| word << 8 | i64::from(byte)),
+                        };
                     }
                 }
             }

@@ -50,7 +50,7 @@ impl<'a> Words<'a> {
     }
 
     /// As [`crate::Values::word`].
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Option<i64> {
         self.nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| match self.values {
             Native::Bits(bits) => bits.value(row).into(),
@@ -62,7 +62,7 @@ impl<'a> Words<'a> {
     }
 
     /// NULL is 0.
-    #[inline]
+    #[inline(always)]
     pub fn stored(&self, row: usize) -> i64 {
         self.get(row).unwrap_or(0)
     }

@@ -4,7 +4,6 @@
 //! buckets do not cut is summed without reading its times. An hour with many rows is cut further, between
 //! minutes, so that an end of a query's range cuts few rows, which lie side by side. Tables of f03f0682 keep whole hours.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use code::DATA;
@@ -62,7 +61,7 @@ impl Zoning {
         let minute_of = |row: Row| time_of(row).map(|time| time.div_euclid(MINUTE));
         let hour_of = |row: Row| minute_of(row).map(|minute| minute.div_euclid(HOUR / MINUTE));
         let mut order: Vec<Row> = (0..rows).map(Row::new).collect();
-        order.sort_by_key(|&row| minute_of(row));
+        sort(&mut order, |row| minute_of(row).unwrap_or(i64::MIN));
         if order.chunk_by(|&a, &b| hour_of(a) == hour_of(b)).count() > MOST_HOURS {
             return Err(Error::TooManyHours);
         }
@@ -72,10 +71,7 @@ impl Zoning {
             while !hour.is_empty() {
                 let rows = if cuts_hours { first_spell(hour, minute_of) } else { hour.len() };
                 let spell = hour.split_off_mut(..rows).expect("it is a part");
-                spell.sort_by(|&a, &b| {
-                    let mut by_key = keys.iter().map(|key| key.stored(a.get()).cmp(&key.stored(b.get())));
-                    by_key.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-                });
+                keys.iter().rev().for_each(|key| sort(spell, |row| key.stored(row.get())));
                 runs.push((minute_of(spell[0]).is_some(), spell.len()));
             }
         }
@@ -118,6 +114,15 @@ impl Zoning {
             }
             Some(hand)
         })
+    }
+}
+
+/// Stably. The keys are copied only while that takes a few megabytes.
+fn sort(rows: &mut [Row], key: impl Fn(Row) -> i64) {
+    if rows.len() <= HAND_LINES * DATA {
+        rows.sort_by_cached_key(|&row| key(row));
+    } else if !rows.is_sorted_by_key(|&row| key(row)) {
+        rows.sort_by_key(|&row| key(row));
     }
 }
 
