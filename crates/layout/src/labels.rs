@@ -98,12 +98,14 @@ impl Labels {
 pub struct LabelSet(Vec<(ColumnId, Vec<u64>)>);
 
 impl LabelSet {
-    /// Call it once for a column.
-    pub fn add(&mut self, column: ColumnId, ids: impl Iterator<Item = u32>) {
-        let mut words = [0; MAX_LABELS / 64];
-        ids.for_each(|id| words[id as usize / 64] |= 1 << (id % 64));
-        self.0
-            .extend(words.iter().rposition(|&word| word != 0).map(|last| (column, words[..=last].to_vec())));
+    /// One column's labels should come together.
+    pub fn insert(&mut self, column: ColumnId, id: u32) {
+        if self.0.last().is_none_or(|&(last, _)| last != column) {
+            self.0.push((column, Vec::new()));
+        }
+        let ((_, words), place) = (self.0.last_mut().expect("the column has one"), id as usize / 64);
+        words.resize(words.len().max(place + 1), 0);
+        words[place] |= 1 << (id % 64);
     }
 
     pub fn is_empty(&self) -> bool {

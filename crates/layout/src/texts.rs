@@ -21,7 +21,7 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use crate::{Dictionary, Error};
 
 pub(crate) const IPV6: i64 = -1;
-const FIRST_IPV4: i64 = 1 << 16;
+pub(crate) const FIRST_IPV4: i64 = 1 << 16;
 
 /// A string in its cheapest form. Under one dictionary, strings are equal just when their keys are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +57,10 @@ impl<'a> TextKey<'a> {
             TextKey::Opaque(bytes) => out.write_str(str::from_utf8(bytes).map_err(|_| Error::Malformed)?),
         };
         written.map_err(|_| Error::TooLarge)
+    }
+
+    pub(crate) fn label(self) -> Option<u32> {
+        if let TextKey::Tag(tag @ 1..FIRST_IPV4) = self { Some(tag as u32 - 1) } else { None }
     }
 
     pub fn ipv4(self) -> Option<Ipv4Addr> {
@@ -144,11 +148,6 @@ impl PartialEq for Texts {
 }
 
 impl Texts {
-    /// The id in each row that has a label.
-    pub(crate) fn labels(&self) -> impl Iterator<Item = u32> {
-        self.tags().iter().filter(|tag| (1..FIRST_IPV4).contains(tag)).map(|&tag| tag as u32 - 1)
-    }
-
     /// `heap` holds the bytes of just these rows, in order.
     pub(crate) fn new(tags: Vec<i64>, nulls: Option<NullBuffer>, heap: Vec<u8>) -> Result<Texts, Error> {
         u32::try_from(heap.len()).map_err(|_| Error::TooLarge)?;

@@ -50,6 +50,7 @@ pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use config::{Config, Settings};
+pub use detector::Began;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
@@ -77,7 +78,6 @@ struct Parts {
     writer: append::Writer,
     intake: upkeep::Intake,
     stopwatch: detector::Stopwatch,
-    witnessed: detector::Witnessed,
     definitions: salvage::Definitions,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
@@ -151,7 +151,6 @@ impl Peer {
             doubt,
             intake: Default::default(),
             stopwatch: Default::default(),
-            witnessed: Default::default(),
             definitions: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
@@ -190,6 +189,10 @@ impl Peer {
 
     pub fn id(&self) -> net::PeerId {
         self.0.config.id
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.0.catalog
     }
 
     /// Its disk stamps each file as this peer's, and opens no other peer's.

@@ -302,6 +302,10 @@ pub enum Command {
     },
     /// The short names of stripes of one cell that have only a byte of theirs.
     Widen(Vec<layout::StripeName>),
+    /// At the end of an entry, it lowers the producers' room for that entry. It needs version 3.
+    LimitProducers {
+        bytes: u64,
+    },
     AdmitDatedLabels(NewLabels),
     /// A [`Command::Commit`] with the labels that its rows use. See `state::labels`.
     LabelledCommit(Commit, layout::LabelSet),

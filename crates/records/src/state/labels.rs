@@ -143,7 +143,10 @@ impl State {
             let dictionary = known.labels.of(column);
             let spent =
                 (0..).zip(times.iter()).filter(|&(id, &time)| time < floor && !dictionary.is_erased(id));
-            labels.add(column, spent.inspect(|&(_, &time)| last = last.max(time)).map(|(id, _)| id));
+            for (id, &time) in spent {
+                labels.insert(column, id);
+                last = last.max(time);
+            }
         }
         if !labels.is_empty() {
             let erasure = Erasure { at: self.snapshot, before: last + 1 };

@@ -21,7 +21,7 @@ use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Announced;
 use crate::record::{Content, Flow};
-use crate::totals::elsewhere::{Position, Resumed};
+use crate::totals::elsewhere::{AWAY_SECONDS, Position, Resumed};
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
@@ -155,7 +155,7 @@ impl Stream {
     /// It is then another program, or the same one with other settings.
     pub fn is_set_up_unlike(&self, other: &Self) -> bool {
         let carries_on = self.takes_turns_with(other)
-            && !self.is_heard_from_its_start()
+            && !self.may_have_just_started()
             && other.heard < self.began
             && is_before(other.sequence.latest, self.first_sequence);
         self.port != other.port
@@ -176,8 +176,13 @@ impl Stream {
     }
 
     /// Exporters begin to count at 0 or at 1.
-    fn is_heard_from_its_start(&self) -> bool {
+    fn may_have_just_started(&self) -> bool {
         self.first_sequence <= 1
+    }
+
+    /// One that is first heard with number 1 may have sent number 0 to another listener.
+    fn is_heard_from_its_start(&self) -> bool {
+        self.first_sequence == 0
     }
 
     /// For how long its source has been heard, unless that is since the source's first message.
@@ -296,18 +301,25 @@ impl Stream {
             Position { stream: xxh3_64(&format::encode(&name)), number, takes, is_on_trial: false };
         let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
         let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
-        self.sequence.note(number, takes, missed);
-        if self.sequence.latest != number {
-            if let (gap, 0) = self.sequence.latest_gap() {
-                self.presence.note_filled(gap);
-            }
-        } else if let Some(then) = self.clocks.replace(Clocks::of(message)) {
-            let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
-            self.presence.note_latest(at, at.second.saturating_sub(then.seconds), gap, partner.is_some());
-        } else {
-            self.presence.note_return(at, Some(Resumed { position, follows_on }));
+        let may_have_missed_some = !self.sequence.is_followed_by(number, takes);
+        if is_before(number, self.sequence.latest) {
+            self.presence.note_late(number, takes);
         }
-        if (self.began, self.first_sequence) == (context.now, number) && !self.is_heard_from_its_start() {
+        self.sequence.note(number, takes, missed);
+        if self.sequence.latest == number {
+            if let Some(then) = self.clocks.replace(Clocks::of(message)) {
+                let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
+                let silence = at.second.saturating_sub(then.seconds);
+                self.presence.note_latest(at, silence, gap, partner.is_some());
+                // Not every gap can be measured.
+                if may_have_missed_some && gap.is_none() && silence > AWAY_SECONDS {
+                    self.presence.note_return(at, None);
+                }
+            } else {
+                self.presence.note_return(at, Some(Resumed { position, follows_on }));
+            }
+        }
+        if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {
             match partner {
                 Some(partner) => self.presence = partner.presence.clone(),
                 None => self.presence.note_return(at, None),

@@ -16,7 +16,7 @@ impl Script {
         (commit.summary.time, commit.summary.untimed) = (time.zip(time), time.is_none());
         commit.no_rows_in = i64::MIN..time.unwrap_or(i64::MAX);
         let mut labels = LabelSet::default();
-        labels.add(COLUMN, ids.iter().copied());
+        ids.iter().for_each(|&id| labels.insert(COLUMN, id));
         self.run(Command::LabelledCommit(commit, labels))
     }
 
