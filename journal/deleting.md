@@ -11,7 +11,7 @@ A piece that leaves the store's index is *dead*, and its bytes go when the log i
 | --- | --- | --- |
 | `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends. So is one that was found at the start, until the voters have vouched that they forgot nothing (`salvage::doubt`) |
 | `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index. Pieces beyond the sealed appends, which `recover` cut off, are staged again |
-| `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one |
+| `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one. If it has one all the same, the other is handed over or kept in `displaced/` ([bug 1465](bugs/1465-a-copy-overwrote-an-only-fragment.md)) |
 | `Index::stage_synced`, `Log::rewrite` | an earlier copy of a record | The new copy has just been synced. A start, which cannot know that, keeps all copies ([bug 19](bugs/19-unsynced-copy.md)) |
 | `Log::write` | the end of a segment, after a failed write | No piece in it was acknowledged, and a record that was being moved still has its old place |
 | `Log::reclaim`, `Log::keep_only` | a segment | Each live record in it has been synced elsewhere, or fails its checksum. The log is locked from a batch's sync until it is in the index, so no new piece passes for dead. One error of reading keeps the whole segment |

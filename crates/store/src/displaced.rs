@@ -1,9 +1,12 @@
 //! Fragments that have made way for another slot's, and that their own slot's member has yet to take. They serve no reader.
 
 use format::Kind;
+use host::Priority;
+use layout::{Slot, StripeId, StripeName};
 
+use crate::index::Held;
 use crate::notes::Notes;
-use crate::{FragmentError, Store, StoreError, Whole};
+use crate::{Fragment, FragmentError, Store, StoreError, Whole};
 
 pub(crate) const DISPLACED: Notes<Whole> = Notes { dir: "displaced", kind: Kind::first("displaced", 1) };
 
@@ -11,9 +14,43 @@ fn name_of(whole: &Whole) -> String {
     format!("{}-{}", whole.manifest.name.id, whole.slot.0)
 }
 
+/// Shows that a stripe loses nothing if this peer's fragment of one slot is replaced by another slot's.
+pub struct Replaceable(StripeId, Slot);
+
+impl Replaceable {
+    /// For a fragment that its slot's member has said it holds, or without which ten others have just been decoded.
+    pub fn as_needless(stripe: StripeId, slot: Slot) -> Self {
+        Self(stripe, slot)
+    }
+
+    pub(crate) fn slot_in(self, stripe: StripeId) -> Option<Slot> {
+        (self.0 == stripe).then_some(self.1)
+    }
+}
+
 impl Store {
+    /// Keeps a copy of what is here of the stripe, if that is of this `slot` and may be of use. `None` if it is of another slot.
+    pub async fn displace(&self, name: &StripeName, slot: Slot) -> Result<Option<Replaceable>, StoreError> {
+        let held = self.0.index.lock().stripes.get(&name.id).cloned();
+        let Some(held) = held.filter(|held| held.slot() == Some(slot)) else { return Ok(None) };
+        let is_open = held.pieces().is_some();
+        let own =
+            if let Held::Condemned(why, _) = held { Err(why) } else { Fragment::of(&self.0, held, name) };
+        match own {
+            Ok(own) => {
+                let whole = self.0.host.compute(Priority::Repair, move || own.as_stored().whole()).await?;
+                self.keep_displaced(whole).await?
+            }
+            Err(FragmentError::Corrupt | FragmentError::Stale) => {}
+            // Some pieces are lacking. A file is missing only for want of a descriptor.
+            Err(FragmentError::Missing) if is_open => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Some(Replaceable(name.id, slot)))
+    }
+
     /// Returns once the copy is synced, and has been read back.
-    pub async fn keep_displaced(&self, whole: Whole) -> Result<(), StoreError> {
+    async fn keep_displaced(&self, whole: Whole) -> Result<(), StoreError> {
         let shared = self.0.clone();
         let write = move || {
             let (_alone, disk) = (shared.publishing.lock(), &**shared.host.disk());

@@ -27,6 +27,10 @@ pub enum Held {
 }
 
 impl Held {
+    pub fn slot(&self) -> Option<Slot> {
+        self.sealed().map(|sealed| sealed.slot).or(self.pieces().map(|open| open.slot))
+    }
+
     pub fn pieces(&self) -> Option<&Arc<Open>> {
         match self {
             Held::Open(open) | Held::Condemned(_, Some(open)) => Some(open),
@@ -190,8 +194,7 @@ impl Index {
     }
 
     pub fn slot_of(&self, stripe: StripeId) -> Option<Slot> {
-        let held = self.stripes.get(&stripe)?;
-        held.sealed().map(|sealed| sealed.slot).or(held.pieces().map(|open| open.slot))
+        self.stripes.get(&stripe)?.slot()
     }
 
     pub fn note_deaths(&mut self) {

@@ -47,6 +47,7 @@ use tokio::sync::SetOnce;
 
 pub use bookmark::Bookmark;
 pub use definitions::Definition;
+pub use displaced::Replaceable;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
 pub use owned::{OwnedDisk, Owner};

@@ -18,7 +18,7 @@ use crate::index::{Generation, Held, Index};
 use crate::register::Register;
 use crate::room::{Purpose, check_room};
 use crate::sealed::{self, Sealed, SealedFile};
-use crate::{FragmentError, Shared, Store, StoreError, Whole};
+use crate::{FragmentError, Replaceable, Shared, Store, StoreError, Whole};
 
 pub const DIR: &str = "fragments";
 /// Files are published one at a time, so one name will do, and a crash leaves at most one behind.
@@ -134,8 +134,9 @@ impl Store {
     }
 
     /// Like [`Store::install`], and it also replaces a fragment of the `other` slot.
-    pub async fn install_over(&self, mut whole: Whole, other: Option<Slot>) -> Result<(), StoreError> {
-        let (name, replaces) = (whole.manifest.name, [whole.slot, other.unwrap_or(whole.slot)]);
+    pub async fn install_over(&self, mut whole: Whole, other: Option<Replaceable>) -> Result<(), StoreError> {
+        let name = whole.manifest.name;
+        let replaces = [whole.slot, other.and_then(|it| it.slot_in(name.id)).unwrap_or(whole.slot)];
         let encode = move || {
             whole.is_authentic().then(|| {
                 // Rebuilt lanes were packed for speed.

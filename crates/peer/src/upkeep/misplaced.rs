@@ -2,15 +2,14 @@
 //!
 //! Since a peer can [vacate](super::vacate) a slot, its view and its disk may disagree in either direction. If the view is old, as
 //! after a restart, the fragment is the one that the stripe counts on. If the disk is old, or `recover` has taken the catalog
-//! back, the fragment is *misplaced*, and may be the only one of its slot. So the store replaces no other slot unless it is told
-//! which, only the latest view may tell it, and a misplaced fragment goes to its slot's member.
+//! back, the fragment is *misplaced*, and may be the only one of its slot. So the store replaces another slot only if that is
+//! [`store::Replaceable`], only the latest view may ask for that, and a misplaced fragment goes to its slot's member.
 
 use std::time::Duration;
 
 use catalog::{CellId, Stripe};
-use host::Priority;
 use layout::{Slot, StripeId};
-use store::{Fragment, Whole};
+use store::Whole;
 use tokio::time::{sleep, timeout};
 
 use super::hand_over::{LONGEST_HAND_OVER, Offer, members_in};
@@ -31,19 +30,19 @@ impl Peer {
         if is_due { Ok(Some(held)) } else { Err(ChoreError::OtherSlot) }
     }
 
-    /// Publishes a fragment that another peer hands over. Members may hold each other's slots, so none can wait to be rid of a
+    /// Publishes a fragment of this peer's slot. Members may hold each other's slots, so none can wait to be rid of a
     /// misplaced one first. That is kept on the disk as *displaced*, until its member has it.
-    pub(super) async fn take_over(&self, stripe: &Stripe, whole: Whole) -> Option<()> {
-        let store = &self.0.store;
-        let misplaced = self.misplaced_slot(stripe.id, whole.slot).await.ok()?;
-        let own = store.fragment(&stripe.name()).ok().filter(|own| Some(own.slot()) == misplaced);
-        if let Some(own) = own.map(Fragment::as_stored) {
-            (self.0.net.gate().floor >= format::V3).then_some(())?;
-            let own = self.0.host.compute(Priority::Repair, move || own.whole()).await.ok()?;
-            store.keep_displaced(own).await.ok()?;
+    pub(super) async fn take_over(&self, stripe: &Stripe, whole: Whole) -> Result<(), ChoreError> {
+        let (store, name) = (&self.0.store, stripe.name());
+        let may_write = self.0.net.gate().floor >= format::V3;
+        let replaceable = match self.misplaced_slot(stripe.id, whole.slot).await? {
+            Some(slot) if may_write || !store.holds(&name, slot) => store.displace(&name, slot).await?,
+            _ => None,
+        };
+        if replaceable.is_some() {
             self.0.has_displaced.notify_one();
         }
-        store.install_over(whole, misplaced).await.ok()
+        Ok(store.install_over(whole, replaceable).await?)
     }
 
     pub(super) async fn pass_on_displaced(self) {
@@ -70,8 +69,12 @@ impl Peer {
         let Some(stripe) = view.stripe(id) else {
             return Some(CellId::of_stripe(id) == view.cell() && view.salvage().is_none());
         };
-        let member = members_in(&view, &stripe, slot).find(|&member| view.is_up(member))?;
-        let offer = Offer { stripe: id, slot, snapshot: view.snapshot(), whole: Some(whole) };
-        self.0.net.call(member, offer).await.ok()?
+        let offer = |whole| Offer { stripe: id, slot, snapshot: view.snapshot(), whole };
+        for member in members_in(&view, &stripe, slot).filter(|&member| view.is_up(member)) {
+            if self.0.net.call(member, offer(Some(whole.clone()))).await == Ok(Some(true)) {
+                return Some(true);
+            }
+        }
+        Some(false)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use catalog::{CatalogError, CellId, Command, Stripe, View};
 use layout::{DATA, GroupId, Slot, SlotSet, StripeId};
 use rebuild::{ReadError, Scan};
-use store::Whole;
+use store::{Replaceable, Whole};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until};
 
@@ -160,10 +160,7 @@ impl Peer {
         let slot = self.slot_for(view, stripe).expect("only a member acquires");
         self.0.store.read_again(stripe.id).await;
         let misplaced = self.misplaced_slot(stripe.id, slot).await?;
-        if misplaced.is_some() {
-            // If that fails, a rebuild still shows that the stripe can do without it.
-            _ = self.hand_over(view, stripe.id).await;
-        }
+        let is_handed_over = misplaced.is_some() && self.hand_over(view, stripe.id).await.is_ok();
         if self.chore(view, stripe.id) != Some(Chore::Acquire) {
             return Ok(());
         }
@@ -188,13 +185,20 @@ impl Peer {
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         // There may be ten only with the fragments that have arrived, and the move waits for this one.
         let next = stripe.moving_to.filter(|_| !stripe.arrived.is_empty()).map(scan_of);
-        let whole = match (self.rebuild(view, &scan, slot).await, next) {
+        let rebuilt = self.rebuild(view, &scan, slot).await;
+        // Before version 3 nothing can be displaced. But a member has nobody to copy from, so it has just decoded ten others.
+        let is_needless =
+            is_handed_over || is_replacement && rebuilt.is_ok() && view.gate().floor < format::V3;
+        let whole = match (rebuilt, next) {
             (Err(_), Some(next)) => self.rebuild(view, &next, slot).await?,
             (whole, _) => whole?,
         };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
-        self.0.store.install_over(whole, misplaced).await?;
+        match misplaced.filter(|_| is_needless).map(|slot| Replaceable::as_needless(stripe.id, slot)) {
+            None => self.take_over(stripe, whole).await?,
+            needless => self.0.store.install_over(whole, needless).await?,
+        }
         drop(arrival);
         self.0.definitions.want_at(stripe.table, (view.snapshot(), self.id()));
         self.0.metrics.fragments_repaired.inc();
