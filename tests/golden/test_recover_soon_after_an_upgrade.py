@@ -54,3 +54,21 @@ def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_fin
         eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "back") == 1, "the old row to expire")
         ask(golden, "PURGE EXPIRED FROM back")
         assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
+
+
+def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery(binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
+        serve(golden)
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+        send = lambda n: eventually(lambda: golden.append("t", "k,v\n" + f"{n},1\n" * 10, producer="p", sequence=n, peer=golden.members[-1]), "a reply")
+        ask(golden, "CREATE TABLE t (k INT, v INT)")
+        first, end = send(1), LostEnd(golden)
+        end.recover()
+        golden.await_serving()
+        assert send(1) == first
+        send(2)
+        end = LostEnd(golden)
+        send(3)
+        end.recover()
+        ask(golden, "UNDROP TABLE t AS lost")
+        assert by_every_route(golden, "SELECT k, count(*) FROM lost GROUP BY 1") == [[3, 10]]

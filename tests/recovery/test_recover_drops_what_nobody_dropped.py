@@ -3,8 +3,10 @@ import time
 
 import pytest
 
+from cluster import eventually
+from known_issues import open_bug
 from operator_tools import outcome, replace
-from recovery.lost_end import PATIENT, LostEnd, ask, given_up
+from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, files, given_up, status
 
 
 @pytest.mark.parametrize("how", ["control", "purged", "aged"])
@@ -21,3 +23,18 @@ def test_a_replaced_lookup_table_keeps_its_views(start_cluster, how):
     time.sleep(20 if how == "aged" else 4)
     print(end.recover(), given_up(cluster), outcome(cluster, "SELECT * FROM sites"))
     assert ["names"] in outcome(cluster, "SELECT table_name FROM information_schema.tables")
+
+
+@open_bug(1085, every_time=False)
+def test_its_purged_version_leaves_no_unreadable_stripe(start_cluster):
+    cluster = start_cluster(flags=PATIENT)
+    ask(cluster, "CREATE LOOKUP TABLE sites (k INT, name VARCHAR)")
+    cluster.deliver("sites", "k,name\n1,old\n")
+    ask(cluster, "ALTER TABLE sites ADD COLUMN closes_the_stripe INT")
+    await_sealed(cluster)
+    end, old = LostEnd(cluster), [file for peer in range(14) for file in files(cluster, peer, "fragments/[0-9]*")]
+    replace(cluster, "sites", "k,name\n1,new\n")
+    ask(cluster, "PURGE TRASH")
+    eventually(lambda: not any(file.exists() for file in old), "its fragments to go")
+    end.recover()
+    assert status(cluster)["stripes"]["unreadable"] == 0

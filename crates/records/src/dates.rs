@@ -171,6 +171,12 @@ impl Past {
         tables.filter(move |(table, _)| table.id == id)
     }
 
+    /// The drafts that have ended. No other has ended after the snapshot that this gives.
+    pub fn drafts(&self) -> (impl Iterator<Item = &Table>, Snapshot) {
+        let tables = self.only_listed.iter().filter_map(|former| former.table().map(Arc::as_ref));
+        (tables.filter(|table| crate::is_draft(table)), self.forgotten)
+    }
+
     fn ended_after(&self, snapshot: Snapshot) -> impl Iterator<Item = &Former> {
         self.readable.iter().chain(&self.only_listed).filter(move |former| former.until > snapshot)
     }

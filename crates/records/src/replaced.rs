@@ -3,6 +3,7 @@
 //! The new rows go to a *draft*, which is a look-up table like any other. One change then gives the draft the table's name
 //! and its views. The old table goes to the trash, where the snapshots that had it can still read it. No stripe changes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -77,6 +78,19 @@ impl View {
     /// The table that views name in the place of this one.
     pub fn heir_of(&self, table: TableId) -> TableId {
         self.trashed(table).and_then(|it| it.version.as_ref()).map_or(table, |version| version.heir)
+    }
+
+    /// The tables whose drafts the `heirs` were, directly or not, purged ones too. It lacks none that was replaced after the snapshot that it gives.
+    pub fn replaced_by(&self, heirs: impl Iterator<Item = TableId>) -> (BTreeSet<TableId>, Snapshot) {
+        let (drafts, since) = self.common.past.drafts();
+        let table_of =
+            |draft: &Table| Some((draft.id, TableId(draft.name.strip_prefix(DRAFT)?.parse().ok()?)));
+        let mut tables = BTreeMap::from_iter(drafts.filter_map(table_of));
+        let (mut replaced, mut heirs) = (BTreeSet::new(), Vec::from_iter(heirs));
+        while let Some(heir) = heirs.pop() {
+            heirs.extend(tables.remove(&heir).filter(|&table| replaced.insert(table)));
+        }
+        (replaced, since)
     }
 
     /// When `draft` took the place of the table with this name, if it has. No purge changes the answer.

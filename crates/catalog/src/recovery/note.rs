@@ -7,7 +7,8 @@
 //! kept entry, or that entry's writer. A cut counts only for a log that has the very entry at which it was made.
 //!
 //! A history that a restore has abandoned shares that entry too, and its deleted rows are back. But a stripe outlasts four deletions,
-//! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it.
+//! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it, or
+//! if its stripes are [`gone`](super::gone).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,8 +28,8 @@ use super::Recovery;
 const FILE: Kind<Note> = Kind::first(files::RECOVERY_NOTE, 23);
 /// Catalog 22 had the floors here. They serve a recovery that is run before the upgraded peers have had a view.
 const OLD_FILE: Kind<v22::Periods> = Kind::first("periods", v22::VERSION);
-/// The names of the look-up tables in use or in the trash, as of the note or later.
-const LOOKUPS: Kind<BTreeSet<String>> = Kind::first("recovery/lookups", 23);
+/// As of the note or later.
+const LOOKUPS: Kind<Lookups> = Kind::first("recovery/lookups", 23);
 const ASK_LIMIT: Duration = Duration::from_secs(3);
 /// A disk that is too full for the note must still be able to delete.
 const WRITE_LIMIT: Duration = Duration::from_secs(3);
@@ -46,7 +47,7 @@ pub(crate) struct Note {
 }
 
 /// What was deleted in a lost end.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Deleted {
     floors: Vec<(TableId, Floor)>,
     /// Of the tables at the kept entry, in use or in the trash.
@@ -54,8 +55,8 @@ pub(crate) struct Deleted {
 }
 
 impl Deleted {
-    /// What more peers have noted than a stripe can do without. Each of `notes` is one peer's.
-    fn beyond_repair(notes: Vec<Deleted>) -> Deleted {
+    /// Each of `notes` is one peer's.
+    fn noted_by_over(few: usize, notes: Vec<Deleted>) -> Deleted {
         let (mut floors, mut purges) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
         for mut note in notes {
             note.floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
@@ -66,11 +67,11 @@ impl Deleted {
         }
         let reached = |(table, mut floors): (TableId, Vec<Floor>)| {
             floors.sort_by_key(|floor| (floor.time, floor.expired_by));
-            Some((table, floors.into_iter().nth_back(PARITY)?))
+            Some((table, floors.into_iter().nth_back(few)?))
         };
         Deleted {
             floors: floors.into_iter().filter_map(reached).collect(),
-            purged: purges.into_iter().filter(|&(_, peers)| peers > PARITY).map(|(table, _)| table).collect(),
+            purged: purges.into_iter().filter(|&(_, peers)| peers > few).map(|(table, _)| table).collect(),
         }
     }
 
@@ -145,9 +146,21 @@ impl Request for TellDroppedLookups {
     const NAME: &'static str = "catalog.tell_dropped_lookups";
 }
 
-fn lookups_of(view: &View) -> BTreeSet<String> {
+/// The look-up tables in use or in the trash.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Lookups {
+    names: BTreeSet<String>,
+    /// The tables that they have replaced, directly or not. It lacks none that was replaced after `since`.
+    replaced: BTreeSet<TableId>,
+    since: Snapshot,
+}
+
+fn lookups_of(view: &View) -> Lookups {
     let tables = view.tables().chain(view.trash().map(|it| &it.table));
-    tables.filter(|table| table.schema.is_lookup()).map(|table| table.name.clone()).collect()
+    let tables = Vec::from_iter(tables.filter(|table| table.schema.is_lookup()));
+    let (replaced, since) =
+        view.replaced_by(tables.iter().filter(|it| !records::is_draft(it)).map(|it| it.id));
+    Lookups { names: tables.iter().map(|table| table.name.clone()).collect(), replaced, since }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -235,9 +248,11 @@ impl Recovery {
         _: PeerId,
         asked: TellDroppedLookups,
     ) -> Option<Vec<TableId>> {
-        let (note, names) = (self.read(FILE).await?, self.read(LOOKUPS).await?);
-        let trash =
-            asked.tables.into_iter().filter(|(_, name)| !names.contains(name)).map(|(id, _)| id).collect();
+        let (note, Lookups { names, replaced, since }) = (self.read(FILE).await?, self.read(LOOKUPS).await?);
+        let is_dropped = |(id, name): &(TableId, String)| {
+            !names.contains(name) || since.0 <= asked.kept.index && !replaced.contains(id)
+        };
+        let trash = asked.tables.into_iter().filter(is_dropped).map(|(id, _)| id).collect();
         Some(note.deleted_after(&TellDeleted { kept: asked.kept, trash }).purged)
     }
 
@@ -279,10 +294,25 @@ impl Recovery {
         let tables = BTreeMap::from_iter(lookups.iter().map(|it| (it.id, it.name.clone())));
         let mut notes = self.ask_all(peers.clone(), TellDeleted { kept, trash }).await;
         if !tables.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
-            let dropped = self.ask_all(peers, TellDroppedLookups { kept, tables }).await;
+            let dropped = self.ask_all(peers.clone(), TellDroppedLookups { kept, tables }).await;
             notes.extend(dropped.into_iter().map(|purged| Deleted { purged, floors: Vec::new() }));
         }
-        Deleted::beyond_repair(notes)
+        let [any, mut sure] = [0, PARITY].map(|few| Deleted::noted_by_over(few, notes.clone()));
+        let is_sure = |table, time| sure.floors.iter().any(|it| (it.0, it.1.time) == (table, time));
+        let floors = any.floors.iter().filter(|it| !is_sure(it.0, it.1.time)).map(|it| (it.0, Some(it.1)));
+        let purges =
+            any.purged.iter().filter(|table| !sure.purged.contains(table)).map(|&table| (table, None));
+        let doubtful = Vec::from_iter(floors.chain(purges));
+        if !doubtful.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
+            for (table, floor) in doubtful {
+                match floor {
+                    _ if !self.are_gone(state, table, floor.map(|it| it.time), peers.clone()).await => {}
+                    Some(floor) => sure.floors.push((table, floor)),
+                    None => sure.purged.push(table),
+                }
+            }
+        }
+        sure
     }
 }
 
@@ -306,7 +336,7 @@ mod tests {
                 floors: vec![(TableId(1), Floor { time, expired_by: Duration::ZERO }); 2],
                 purged: vec![TableId(2); 2],
             };
-            let deleted = Deleted::beyond_repair(times.iter().map(twice).collect());
+            let deleted = Deleted::noted_by_over(PARITY, times.iter().map(twice).collect());
             (Vec::from_iter(deleted.floors.iter().map(|(_, floor)| floor.time)), deleted.purged)
         };
         assert_eq!(repeated(&[9, 9, 9, 9]), (vec![], vec![]));

@@ -1,5 +1,6 @@
 //! Asking the catalog to make an append visible, and whether it has done so before.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
@@ -13,6 +14,10 @@ use crate::{Error, Peer};
 const USUAL_LEAD_PARTS: u32 = 4;
 /// No group has this id, so a commit that names it adds no rows.
 pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
+
+/// The producers that have sent this peer a new sequence since the recovery at that snapshot.
+pub(super) type GoneOn = parking_lot::Mutex<BTreeSet<(Snapshot, TableId, String)>>;
+const MOST_GONE_ON: usize = 4096;
 
 /// What a producer is told. `None` if another attempt may succeed.
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
@@ -105,6 +110,35 @@ impl Peer {
         let commit = Commit { digest, ..self.nowhere(table.id, rows, envelope) };
         self.check_last_recovery(envelope.last_recovery)?;
         self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
+    }
+
+    /// A retry has another batch after a recovery, so its pieces would pass for given-up rows at the next. While they cannot be
+    /// disowned, the catalog is asked before any is stored.
+    pub(super) async fn recall_across_recovery(
+        &self,
+        table: &Table,
+        rows: u64,
+        digest: u64,
+        envelope: &Envelope,
+        times: &Times<'_>,
+    ) -> Result<Option<Ack>, Error> {
+        let recovery = self.0.catalog.view().recovered_at().filter(|_| self.0.net.gate().active < format::V3);
+        let key =
+            recovery.zip(envelope.producer.as_ref()).map(|(at, (name, _))| (at, table.id, name.clone()));
+        let Some(key) = key.filter(|key| !self.0.writer.gone_on.lock().contains(key)) else {
+            return Ok(None);
+        };
+        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
+            Err(Error::TooFewPeers) => {
+                let mut gone_on = self.0.writer.gone_on.lock();
+                if gone_on.len() == MOST_GONE_ON {
+                    gone_on.clear();
+                }
+                gone_on.insert(key);
+                Ok(None)
+            }
+            first => first.map(Some),
+        }
     }
 
     /// The first snapshot after the last `recover` that this peer has heard of, or 0.

@@ -73,6 +73,7 @@ pub(crate) struct Writer {
     sender: deliver::Sender<deliver::Piece>,
     post: deliver::Post,
     turns: deliver::Turns,
+    gone_on: commit::GoneOn,
     pub slots: deliver::Slots,
 }
 
@@ -83,12 +84,13 @@ impl Writer {
     }
 
     pub(crate) fn new(net: Net, host: &Host, store: &Store) -> Writer {
-        let (permits, labels, draws, turns) = Default::default();
+        let (permits, labels, draws, turns, gone_on) = Default::default();
         Writer {
             permits,
             labels,
             draws,
             turns,
+            gone_on,
             post: deliver::Post::new(net.clone(), host),
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
@@ -220,6 +222,11 @@ impl Peer {
         let times = Times::of(table, &rows);
         let runs = self.runs_of_times(table, &rows).await;
         let digest = self.digest_to_commit(digests, envelope);
+        if let Some(first) =
+            self.recall_across_recovery(table, rows.num_rows() as u64, digest, envelope, &times).await?
+        {
+            return Ok(first);
+        }
         let of_rows = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.

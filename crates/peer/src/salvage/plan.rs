@@ -8,6 +8,7 @@
 //!   If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,6 +37,7 @@ struct Plan<'a> {
     settled_stripes: BTreeSet<Digest>,
     /// The batches of the stripes that the silent peers may make readable. Such a stripe is then taken whole.
     awaited: BTreeSet<BatchId>,
+    awaits_drained: Cell<bool>,
     room: usize,
     finds: Finds,
 }
@@ -62,7 +64,8 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.take_pieces();
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
     let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
-    plan.finds.remainder.has_more |= is_short && plan.finds.remainder.unreadable_rows > 0;
+    plan.finds.remainder.has_more |=
+        is_short && plan.finds.remainder.unreadable_rows > 0 || plan.awaits_drained.get();
     plan.finds
 }
 
@@ -83,6 +86,7 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         settled_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
         awaited: BTreeSet::new(),
+        awaits_drained: Cell::new(false),
         room,
         finds: Finds {
             cell: view.cell(),
@@ -300,19 +304,25 @@ impl<'a> Plan<'a> {
         let known = known
             .max_by_key(|group| (holding(&group.members), group.parent.is_none()))
             .map(|group| group.members);
-        let new = || {
+        let new = |with_drained: bool| {
             let is_free =
                 |peer: &PeerId| view.is_eligible(*peer) && held.iter().all(|(other, _)| other != peer);
             let mut free = self.survey.answered.iter().copied().filter(is_free);
             let member = |slot| {
-                let mut own = holders
-                    .iter()
-                    .filter(|&(&peer, &own)| own == slot && view.peer(peer).is_some_and(|it| !it.drained));
+                let mut own = holders.iter().filter(|&(&peer, &own)| {
+                    own == slot && view.peer(peer).is_some_and(|it| with_drained || !it.drained)
+                });
                 own.next().map(|(&peer, _)| peer).or_else(|| free.next())
             };
             Members::try_from(Slot::all().map(member).collect::<Option<Vec<_>>>()?).ok()
         };
-        let members = [known, new()].into_iter().flatten().find(|members| holding(members) >= DATA)?;
+        // The lost entries may have called a drain off. Version 2 seats no drained peer, so the search lasts until that is done again.
+        let is_enough = |members: &Members| holding(members) >= DATA;
+        let members = [known, new(false)].into_iter().flatten().find(is_enough).or_else(|| {
+            let (members, may_seat) = (new(true).filter(is_enough)?, view.gate().floor >= format::V3);
+            self.awaits_drained.set(!may_seat);
+            may_seat.then_some(members)
+        })?;
         held.retain(|(peer, _)| !members.contains(peer));
         Some((members, held))
     }
