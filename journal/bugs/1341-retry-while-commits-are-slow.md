@@ -4,8 +4,8 @@
 
 **Cause.** A member that has several slots asks the catalog before it stores a piece, and refuses one whose rows are committed. The writer took that for a failed delivery, after which it allows only 500 ms to fetch the first reply.
 
-**Fix.** After such a refusal the writer waits for the first reply as for any commit. After other failures, the 500 ms grow with the writer's round trips.
+**Fix.** After such a refusal the writer waits for the first reply as for any commit. After other failures, it does so too, unless too few voters answer after 500 ms. At first those 500 ms only grew with the writer's round trips, and a tester of the core showed the bug again with slow disks.
 
-**Cost.** None.
+**Cost.** A producer's `too_few_peers` waits for a commit, or half a second more if the catalog is down.
 
 **Tests.** `tests/producers/test_retry_while_commits_are_slow.py`.

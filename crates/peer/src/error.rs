@@ -88,7 +88,7 @@ pub enum Error {
     #[error("somebody killed this statement, and it changed nothing; ask before you send it again")]
     Killed,
     #[error(
-        "this statement came a second time, and its first copy may or may not have made the change; look before you send it again"
+        "this statement came a second time or its ticket is too old, and its first copy may or may not have made the change; look before you send it again"
     )]
     SentBefore,
     #[error(
