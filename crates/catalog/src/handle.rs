@@ -24,7 +24,7 @@ use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
 use crate::routes::Routes;
-use crate::steward::{Steward, are_needlessly_crowded};
+use crate::steward::{Rooms, Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
 use crate::views::Views;
 use crate::warrant::{Courier, Guard, Warrant};
@@ -85,6 +85,7 @@ impl Catalog {
             outbox: outbox.clone(),
         });
         let steward = Arc::new(Steward {
+            rooms: Rooms::serve(link.clone()),
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),
@@ -371,6 +372,11 @@ impl Catalog {
     /// been marked down and taken off the panel. It asks until a voter answers. The losses are of peers, or `of_domains`.
     pub async fn has_arbiters_to_spare(&self, of_domains: bool) -> bool {
         self.0.arbiters.has_arbiters_to_spare(of_domains).await
+    }
+
+    /// The panels on this peer's disk, if it has been an arbiter.
+    pub fn stored_panels(&self) -> Option<Arc<records::Panels>> {
+        self.0.arbiters.stored_panels()
     }
 
     /// Whether enough voters answer for a commit. An answer to a query needs as many.
