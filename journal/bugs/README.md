@@ -305,7 +305,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
 | [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
-| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Fixed |
+| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
 | [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Fixed |
 | [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
@@ -330,8 +330,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
 | [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
 | [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Fixed |
-| [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Partly fixed |
-| [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Open |
+| [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Fixed |
+| [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Partly fixed |
 | [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
 | [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Fixed |
 | [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
@@ -355,7 +355,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1130](1130-planted-bugs-taken-out.md) | Two planted bugs that lose rows had been taken out | Fixed |
 | [1131](1131-loosened-tests.md) | Tests were made looser after they had failed | Partly fixed |
 | [1132](1132-unsteady-tests.md) | Tests fail now and then, or skip themselves | Partly fixed |
-| [1133](1133-unchecked-promises.md) | Many promises have no check on real processes | Open |
+| [1133](1133-unchecked-promises.md) | Many promises have no check on real processes | Partly fixed |
 | [1200](1200-append-judged-by-a-renamed-table.md) | An append to a new table was acknowledged by a renamed one | Fixed |
 | [1201](1201-negative-zero-by-ranges.md) | Ranges turn a look-up table's `-0` into `0` | Fixed |
 | [1202](1202-trash-ages-without-a-quorum.md) | The trash aged while there was no quorum | Fixed |
@@ -375,7 +375,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
 | [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
-| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Partly fixed |
+| [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
 | [1263](1263-one-stripe-never-expires.md) | One unsealed stripe outlasted its retention in the simulation | Fixed |
 | [1300](1300-trial-restore-ends-the-cluster.md) | A trial of a backup on other machines ends the real peers | Partly fixed |
@@ -387,10 +387,21 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1324](1324-finds-on-draining-peers.md) | Given-up rows on peers that were being drained never reached the trash | Fixed |
 | [1340](1340-files-of-refused-appends.md) | Each refused append left a file on five members | Fixed |
 | [1341](1341-retry-while-commits-are-slow.md) | The retry of a stored append gets `too_few_peers` while commits are slow | Fixed |
-| [1342](1342-leader-and-feeders-stutter.md) | Appends get `no_quorum` while the leader and a cell's feeders stutter | Open |
+| [1342](1342-leader-and-feeders-stutter.md) | Appends get `no_quorum` while the leader and a cell's feeders stutter | Fixed |
 | [1360](1360-insert-stored-despite-57p03.md) | An `INSERT` that gets 57P03 is stored, and the guide says to try again | Fixed |
 | [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
 | [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
 | [1380](1380-wide-decimals-guessed.md) | `load --create` made a decimal column that could not hold its file's values | Fixed |
+| [1400](1400-late-voter-of-an-undone-recovery.md) | One voter from an undone `recover` overthrows the restored catalog | Fixed |
+| [1401](1401-old-machine-of-a-moved-peer.md) | The old machine of a moved peer takes its place again | Fixed |
+| [1402](1402-a-spare-set-aside.md) | A spare that is set aside uncovers the file that it stood for | Fixed |
+| [1403](1403-drain-before-the-alarm.md) | A drain ends though its peer has pieces of a forgotten commit | Fixed |
+| [1440](1440-given-up-rows-on-drained-peers.md) | Given-up rows never reached the trash if five holders counted as drained | Fixed |
+| [1441](1441-ticket-from-before-a-recovery.md) | A ticket from before `recover` got `no_quorum` for ever | Fixed |
 | [1460](1460-every-statement-waited-for-clocks.md) | A statement that does not read the time can fail for it | Fixed |
 | [1461](1461-now-after-a-pause.md) | `now()` is behind after a pause that stops a machine's clocks | Fixed |
+| [1462](1462-zeros-among-ties.md) | Ranges change which zeros an answer has | Fixed |
+| [1463](1463-deep-brackets.md) | An expression 25 deep is `too_large` | Fixed |
+| [1464](1464-idle-session-at-a-stop.md) | An idle session gets no 57P01 when its peer stops | Fixed |
+| [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
+| [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
