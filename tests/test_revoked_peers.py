@@ -3,6 +3,7 @@ import contextlib
 import functools
 import struct
 import time
+from pathlib import Path
 
 import pytest
 
@@ -140,6 +141,16 @@ def test_peers_that_were_down_during_a_revocation_give_the_thief_no_address(star
         cluster.restart(*absent, wait=False)
         eventually(lambda: all(map(cluster.listens, absent)), "the peers to start")
         assert not within(8, lambda: any(map(refers, absent)))
+
+
+def test_a_peer_that_restarts_alone_still_names_the_revoked_to_commands(start_cluster):
+    cluster = start_cluster(peers=15)
+    cluster.kill(14)
+    cluster.command("revoke", "p14")
+    eventually(Path(cluster.peers[0]["dir"], "revoked-v1").exists, "the revocation to be noted")
+    cluster.kill(*cluster.healthy())
+    cluster.restart(0, wait=False)
+    assert eventually(lambda: cluster.request("/v1/ping?revoked", peer=0), "a reply") == {"revoked": ["p14"]}
 
 
 def test_status_knows_who_is_up_though_they_are_too_few_to_vouch_for_each_other(start_cluster):

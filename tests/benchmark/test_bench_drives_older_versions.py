@@ -9,7 +9,8 @@ import threading
 
 from cluster import PATIENCE
 
-PATHS = r"/v1/(ping|status|sql|tables/\w+/rows\?producer=[^&]+&sequence=\d+)"
+# The baseline ignores a ping's query.
+PATHS = r"/v1/(ping|ping\?revoked|status|sql|tables/\w+/rows\?producer=[^&]+&sequence=\d+)"
 KEYS = {"sql", "snapshot", "timeout_ms", "route", "rollups"}
 
 

@@ -55,3 +55,18 @@ def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked_is_ref
     # The same peer could be a stolen one that has made the revocation up.
     Path(cluster.peers[end.stopped[0]]["dir"], f"disbelieve-p{end.others[0]}").touch()
     assert within(PATIENCE, lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token))
+
+
+def test_the_administrator_who_took_over_in_the_lost_end_can_recover(start_cluster):
+    cluster = start_cluster(flags=PATIENT)
+    end, root = LostEnd(cluster), cluster.token
+    cluster.token = cluster.request("/v1/tokens", json.dumps({"name": "heir", "role": "admin"}))["token"]
+    cluster.request("/v1/tokens/revoke", json.dumps({"name": "root"}))
+    cluster.request("/v1/tokens", json.dumps({"name": "later", "role": "read"}))
+    has_it = lambda peer: any(b"later" in file.read_bytes() for file in files(cluster, peer, "recovery/tokens"))
+    eventually(lambda: all(map(has_it, cluster.healthy())), "the lists to be saved")
+    cluster.command = lambda *_: eventually(lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a reply")
+
+    end.recover(blackout=True)
+
+    assert refused(eventually, lambda: cluster.ask("SELECT 1", token=root), "a reply").code == "unauthorized"

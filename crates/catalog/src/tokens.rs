@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::views::Views;
 
 const FILE: Kind<Tokens> = Kind { name: "tokens", version: 23, upgrade: v22::carried::<v22::Tokens, _> };
-/// A copy that outlasts the loss of `catalog/`, as the revoked peers do. It lets nobody in, and only tells a recovery what was revoked.
+/// A copy that outlasts the loss of `catalog/`, as the revoked peers do. Only a recovery goes by it.
 const COPY: Kind<Tokens> = Kind { name: "recovery/tokens", ..FILE };
 
 /// The tokens that this peer has seen revoked, oldest first. No list tells those from tokens that were granted after it.

@@ -121,7 +121,7 @@ impl Net {
             let mut referrals = if refers { net.connected() } else { Vec::new() };
             referrals.sort_by_key(|(peer, _)| peer.0.wrapping_sub(asker.0).wrapping_sub(1));
             referrals.truncate(REFERRALS);
-            std::future::ready((net.0.revoked.lock().keys().copied().collect(), referrals))
+            std::future::ready((net.revoked(), referrals))
         });
     }
 
@@ -195,6 +195,11 @@ impl Net {
         })?;
         self.0.witnesses.changed.notify_waiters();
         Some(referrals)
+    }
+
+    /// The peers that this one has cut off.
+    pub fn revoked(&self) -> BTreeSet<PeerId> {
+        self.0.revoked.lock().keys().copied().collect()
     }
 
     /// Returns once none of `peers` deals with `stolen`, which this peer has cut off.

@@ -321,8 +321,8 @@ impl Peer {
     }
 
     /// As far as this peer has heard.
-    pub fn revoked_peers(&self) -> Vec<PeerId> {
-        self.0.catalog.view().access().revoked().collect()
+    pub fn revoked_peers(&self) -> BTreeSet<PeerId> {
+        self.0.net.revoked()
     }
 
     /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.

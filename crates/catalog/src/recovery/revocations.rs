@@ -96,7 +96,7 @@ impl Recovery {
     ) -> Result<Access, RecoverError> {
         let (mut access, mut valid_at) = (state.common.access.clone(), state.snapshot);
         access.void_invitations();
-        if let Some(own) = self.tokens.latest().filter(|own| own.snapshot > valid_at) {
+        if let Some(own) = self.tokens.for_recovery().filter(|own| own.snapshot > valid_at) {
             access.take_tokens_of(&own.access);
             valid_at = own.snapshot;
         }
