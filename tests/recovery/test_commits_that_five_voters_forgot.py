@@ -55,7 +55,8 @@ def black_out(cluster):
     cluster.restart(*living)
 
 
-@pytest.mark.parametrize("kept, lost, blacks_out, off_early", [(0, [1], False, True), (0, [10, 10, 3], True, True), (4, [6] * 8, False, True), (4, [6] * 8, False, False)],
+@pytest.mark.parametrize("kept, lost, blacks_out, off_early",
+                         [(0, [1], False, True), (0, [10, 10, 3], True, True), (4, [6] * 8, False, True), (4, [6] * 8, False, False)],
                          ids=["pieces", "stripes", "a_tail", "a_tail_with_four_members_off"])
 def test_rows_whose_commit_five_voters_forgot_go_to_the_trash(start_cluster, tmp_path, kept, lost, blacks_out, off_early):
     cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10])
