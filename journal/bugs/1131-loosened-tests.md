@@ -24,18 +24,10 @@
 | Eleven scenarios have cores of their own | **Yes, in its set-up.** Their limits measured other scenarios' use of the CPU. The limits and loads are unchanged | Keep |
 | The judge allows 57P01, and `bad_rows` behind the horizon | **Yes.** Both are documented. The first is allowed only from a peer that was told to stop. The second now needs a row that cannot be kept, or a hold or an upgrade, and tamperings check that | Keep |
 
-**What is left.** Some tests ask less than they once did. **Meanwhile.** None.
+**What is left.** Most of the promise check keeps its files in memory, where a kill hardly falls within a sync. **Meanwhile.** Run it without `--memory`.
 
 **Tests.** It is a fault of the tests.
 
-A second reader went through every test that version 3 changed. These objections still stand:
-
-| test | what it should do |
-| --- | --- |
-| `test_backup_of_an_abandoned_history.py` | Show what is left of 1032 on the golden cluster. It is skipped without version 2's binary |
-| `test_deletion_floods_the_voters.py` | Be shown to fail on 5a180357 in its present form |
-| `test_later_fragments_that_nothing_betrays_cost_no_row` | Demand both folds again. Since the fix of 1020 a race can keep the first stripe unfolded, and the test now goes on with one |
-| `lose_commits` | Keep both orders of the kill |
-
-Four others were met. `test_given_up_rows.py` awaits a search by its calls. `test_insert_without_a_quorum.py` makes all ten pauses. The promise check's `upgrade` opens views that f03f0682 really stored.
+A second reader went through every test that version 3 changed. Its objections were met. `test_deletion_floods_the_voters.py` was shown to fail on 5a180357, with 32 refusals and 1.6 million calls for marks.
+Both folds are demanded again, `lose_commits` has both orders, and a restore of version 2 runs on the golden cluster. `test_given_up_rows.py` awaits a search by its calls. `test_insert_without_a_quorum.py` makes all ten pauses. The promise check's `upgrade` opens views that f03f0682 really stored.
 And the planted bugs of `deletions/late.rs` were run again. One, `late-finds-share-an-age`, was no longer caught: loose pieces had come to wait for silent peers, so the script's first find was late too. It now seals a stripe.
