@@ -28,7 +28,8 @@ impl Peer {
     }
 
     /// Fails unless the catalog still has the producer's fence of this `generation`, and its append of this `sequence`.
-    /// A restore ends this process, so none can come between the check and the caller's commit.
+    /// A restore ends this process, so none can come between the check and the caller's commit. A recovery can, which
+    /// the caller must rule out with [`crate::Envelope::last_recovery`].
     pub async fn check_kept(
         &self,
         permit: Permit,

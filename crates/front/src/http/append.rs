@@ -105,6 +105,8 @@ pub async fn append(
         front.peer.confirm_afresh(permit).await?;
         (recovered_at <= Some(front.peer.recovered_at())).then_some(()).ok_or(Error::Recovered)?;
     }
+    // What `follows` finds holds only until the next recovery.
+    let last_recovery = recovered_at.or(follows.map(|_| front.peer.recovered_at()));
     if let Some(((name, _), earlier)) = producer.as_ref().zip(follows) {
         front.peer.check_kept(permit, (&table.name, table_id), name.clone(), earlier).await?;
     }
@@ -129,7 +131,7 @@ pub async fn append(
             producer,
             generation,
             creates: None,
-            last_recovery: recovered_at,
+            last_recovery,
             sent_after: table_id.is_none().then_some(sent_after),
             ignores_unknown: ignored.all_unknown,
         };
@@ -137,7 +139,11 @@ pub async fn append(
             .deliver(&front, admission, table, sender)
             .await
     });
-    let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
+    let ack = match appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic())) {
+        // That recovery may have kept the earlier append, which a retry will find out.
+        Err(Error::Recovered) if follows.is_some() && recovered_at.is_none() => Err(Error::NoQuorum),
+        outcome => outcome,
+    }?;
     let mut reply = json!({"snapshot": peer.number_of_ack(ack), "rows": ack.rows});
     if ack.expired > 0 {
         reply["expired"] = ack.expired.into();
