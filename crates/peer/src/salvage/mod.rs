@@ -5,7 +5,7 @@
 //! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
-//! - `doubt` and `alarm` have the same done for commits that the voters forgot.
+//! - `doubt`, `memory` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -13,6 +13,7 @@
 mod alarm;
 mod claims;
 mod doubt;
+mod memory;
 mod notes;
 mod plan;
 mod survey;
@@ -109,6 +110,7 @@ impl Peer {
         tokio::spawn(self.clone().end_doubt());
         tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
+        tokio::spawn(vital(self.clone().remember_entries()));
         tokio::spawn(vital(self.clone().keep_definitions()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
