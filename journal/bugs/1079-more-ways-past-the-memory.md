@@ -13,5 +13,7 @@ The same mistake was in three more places. The runs of an append's times took up
 With all that, 13 million times of 32 random bits under zstd still took 260 MiB when the order had four bytes. So Arrow's rows are refused if, with their body or their pieces, they would pass 216 MiB.
 
 **Cost.** A string that many groups share now counts once for each, so such a query has more ranges, and may be `too_large` sooner. So may an Arrow stream or a Parquet file that is near both the limit on bodies and that on rows.
+A writer took about 45% more CPU for appends of 100,000 rows, on a busy machine. That is at most the cost, since code that had not changed was slower in that build too.
+The largest bodies of the test now take their peer to between 139 and 239 MiB.
 
 **Tests.** `tests/overload`, `tests/ranges/test_ranges_of_long_strings.py` and `tests/theft/test_small_holes_in_guards.py`.
