@@ -103,7 +103,7 @@ Of the tests of the peers' notes of periods, one had no successor: that a failed
 ## What is left
 
 - Pieces and fragments of store version 2 have no edition, and some cannot be given one ([bug 1016](bugs/1016-given-up-rows-without-a-definition.md)).
-- Only the peers that are listed in a stripe's cell are searched. A peer that joined in the lost end must be restarted, and the rows of a cell that was founded in the lost end were not tested.
+- Only listed peers are searched. A peer that joined in the lost end must be restarted, and the rows of a cell that was founded in the lost end were not tested.
 - A producer that is forgotten, and then sends the same rows under the same sequence, has one batch id for both appends. If the second is given up unsealed while the first one's pieces are in the log, it is taken for a retry.
 - A table that was in use at the cut, and was dropped and purged in the lost end, still comes back unreadable. The note could tell, but a wrong note would then delete a table in use.
 - If the original table is purged before the members have copied its tails, the copies stay unreadable.

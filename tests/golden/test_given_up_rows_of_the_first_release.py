@@ -63,8 +63,9 @@ def test_rows_without_strings_need_no_note(golden):
     decode(golden)
     eventually(lambda: golden.status()["salvage"]["undecodable_rows"] == 0, "the rows to be decoded")
     ask(golden, "UNDROP TABLE in_flight AS lost")
-    census = lambda table: by_every_route(golden, f"SELECT sequence, count(*) FROM {table} WHERE sequence <= {golden.facts['acknowledged']} GROUP BY 1 ORDER BY 1")
-    assert census("in_flight") + census("lost") == [[sequence + 1, 1] for sequence in range(golden.facts["acknowledged"])]
+    last = golden.facts["acknowledged"]
+    census = lambda table: by_every_route(golden, f"SELECT sequence, count(*) FROM {table} WHERE sequence <= {last} GROUP BY 1 ORDER BY 1")
+    assert census("in_flight") + census("lost") == [[sequence + 1, 1] for sequence in range(last)]
 
 
 def test_upgraded_peers_note_the_labels_and_the_tables_of_their_stripes(golden):

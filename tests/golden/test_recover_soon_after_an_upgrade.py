@@ -1,10 +1,10 @@
 """A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
 import pytest
-from golden_cluster import FIRST_RELEASE, RELEASES, Golden, tended
+from golden_cluster import RELEASES, Golden, tended
 
 from cluster import eventually
 from operator_tools import outcome
-from recovery.lost_end import LostEnd, ask, await_search, by_every_route, given_up
+from recovery.lost_end import LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, keep
 
 STRIPE_ROWS = 3000

@@ -79,6 +79,8 @@ struct Parts {
     intake: upkeep::Intake,
     stopwatch: detector::Stopwatch,
     definitions: salvage::Definitions,
+    /// The peers of other cells that have said that they have rows of this one.
+    strangers: tokio::sync::watch::Sender<std::collections::BTreeSet<net::PeerId>>,
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     ticks: status::Ticks,
@@ -152,6 +154,7 @@ impl Peer {
             intake: Default::default(),
             stopwatch: Default::default(),
             definitions: Default::default(),
+            strangers: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
             ticks: Default::default(),

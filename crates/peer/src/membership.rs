@@ -150,6 +150,11 @@ impl Peer {
                 return Ok((given_up, silent));
             }
         }
+        if kept.is_some()
+            && let given_up @ 1.. = self.unsalvaged_strays_at(view, peer).await
+        {
+            return Ok((given_up, silent));
+        }
         // After a recovery the catalog does not know all that the peer has had, nor in which cells.
         let anywhere = async |count: fn(&StripeCounts) -> usize| match count(&stripes) {
             0 if own.recovered_at().is_some() => {

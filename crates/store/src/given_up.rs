@@ -3,7 +3,7 @@
 //! No symbol is made anew. A piece joins another stripe as it is, and a copy of a fragment is published only if it matches
 //! the encoder's digests, like any other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use host::Priority;
 use layout::{AppendId, Edition, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary};
@@ -50,6 +50,20 @@ impl Store {
     pub fn has_loose_pieces(&self) -> bool {
         let index = self.0.index.lock();
         !index.staged.is_empty() || !index.withheld.is_empty()
+    }
+
+    pub fn groups_of_loose_pieces(&self) -> BTreeSet<GroupId> {
+        let index = self.0.index.lock();
+        index.staged.values().chain(index.withheld.values()).map(|record| record.group).collect()
+    }
+
+    /// For each of these pieces that is here, what reads it from the disk.
+    pub fn readers_of_pieces(
+        &self,
+        appends: &BTreeSet<AppendId>,
+    ) -> Vec<impl FnOnce() -> Option<Staged> + use<>> {
+        let records = self.0.index.lock().records().into_iter().filter(|it| appends.contains(&it.append));
+        records.map(|record| move || record.read().ok()).collect()
     }
 
     /// Undoes every [`Store::withhold`].

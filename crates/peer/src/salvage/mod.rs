@@ -2,6 +2,7 @@
 //!
 //! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
 //! - `survey` adds up what a cell's peers have.
+//! - `abroad` fetches what peers of other cells have.
 //! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
@@ -10,6 +11,7 @@
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
 
+mod abroad;
 mod alarm;
 mod claims;
 mod doubt;
@@ -104,6 +106,7 @@ impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
         self.serve_unmarked();
+        self.serve_strangers();
         self.serve_claims();
         self.serve_doubts();
         tokio::spawn(self.clone().end_doubt());
@@ -120,10 +123,17 @@ impl Peer {
         while let Ok(before) =
             views.wait_for(|view| duty(view, me).is_some()).await.map(|view| duty(&view, me))
         {
+            let mut strangers = self.0.strangers.subscribe();
             let is_done = self.search(&mut unanswered_since).await.unwrap_or(false);
             sleep(FIRST_PAUSE).await;
-            let is_quiet =
-                is_done && timeout(pause, views.wait_for(|view| duty(view, me) != before)).await.is_err();
+            let news = async {
+                tokio::select! {
+                    biased;
+                    _ = views.wait_for(|view| duty(view, me) != before) => {}
+                    _ = strangers.changed() => {}
+                }
+            };
+            let is_quiet = is_done && timeout(pause, news).await.is_err();
             pause = if is_quiet { LONGEST_PAUSE.min(pause * 3) } else { FIRST_PAUSE };
         }
     }
@@ -132,7 +142,13 @@ impl Peer {
     async fn search(&self, unanswered_since: &mut Option<Instant>) -> Option<bool> {
         let view = self.fresh_view().await.ok()?;
         let reported = view.salvage()?.remainder(view.cell());
-        let found = (view.clone(), Arc::new(self.survey_disks(&view).await));
+        let mut survey = self.survey_disks(&view).await;
+        if self.fetch_from_abroad(&view, &mut survey).await {
+            let spent = survey.spent;
+            survey = self.survey_disks(&view).await;
+            survey.spent.extend(spent);
+        }
+        let found = (view.clone(), Arc::new(survey));
         // Members do not list what another searcher has reported meanwhile, so the claims would lack it.
         if self.fresh_view().await.ok()?.salvage()?.last_report(view.cell()) > view.snapshot() {
             return None;

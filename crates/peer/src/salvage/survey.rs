@@ -67,7 +67,7 @@ impl Survey {
 
 /// It is answered by a view that has this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
-struct TakeInventory(CellId, Snapshot);
+pub(super) struct TakeInventory(pub CellId, pub Snapshot);
 
 impl Request for TakeInventory {
     type Reply = Option<Inventory>;
@@ -110,10 +110,29 @@ impl Peer {
         from: PeerId,
         TakeInventory(cell, snapshot): TakeInventory,
     ) -> Option<Inventory> {
-        let view =
-            self.0.catalog.view_at(snapshot, Some(from)).await.ok().filter(|view| view.cell() == cell)?;
-        let until = view.salvage()?.since;
-        Some(self.0.store.inventory(until, move |stripe| view.salvages_after(stripe)).await)
+        let own = self.0.catalog.view_at(snapshot, Some(from)).await.ok()?;
+        if own.cell() != cell && !crate::upkeep::cells_on_disk(&self.0.store).contains(&cell) {
+            return None;
+        }
+        let view = self.0.catalog.cell_view(cell, snapshot).await.ok()?;
+        let (until, same) = (view.salvage()?.since, view.clone());
+        let mut found = self.0.store.inventory(until, move |stripe| same.salvages_after(stripe)).await;
+        if own.cell() != cell {
+            found.pieces.retain(|_, it| view.salvages_piece(it.group, it.born));
+            found.spent.retain(|it| it.stripe.0 == 0 || CellId::of_stripe(it.stripe) == cell);
+        }
+        Some(found)
+    }
+
+    /// How many fragments and pieces a peer has that other cells' searches may still need.
+    pub(crate) async fn unsalvaged_strays_at(&self, view: &View, peer: PeerId) -> usize {
+        let (own, mut count) = (view.peer(peer).map(|it| it.cell), 0);
+        for cell in view.cells().filter(|&cell| Some(cell) != own && view.is_searching(cell)) {
+            let call = timeout(LONGEST_ANSWER, self.0.net.call(peer, TakeInventory(cell, view.snapshot())));
+            let Ok(Ok(found)) = call.await else { return 1 };
+            count += found.map_or(0, |it| it.pieces.len() + it.fragments.len());
+        }
+        count
     }
 
     /// How many fragments and pieces a peer has that the search of its cell may still need. `None` if it cannot tell.
@@ -140,8 +159,10 @@ impl Peer {
     pub(super) async fn definitions_of(&self, view: &View, tables: BTreeSet<TableId>) -> Vec<Definition> {
         let stored = tables.iter().filter_map(|&table| view.stored_table(table).cloned());
         let mut all = Vec::from_iter(stored.map(|table| Definition { snapshot: view.snapshot(), table }));
+        let strangers = self.0.strangers.borrow().clone();
         let voters = self.0.catalog.voters().into_iter().filter(|&voter| view.is_up(voter));
-        let mut answers = self.ask_peers(up_in_cell(view).chain(voters).collect(), TellDefinitions(tables));
+        let mut answers = self
+            .ask_peers(up_in_cell(view).chain(voters).chain(strangers).collect(), TellDefinitions(tables));
         while let Some((_, definitions)) = answers.next().await {
             for new in definitions.into_iter().flatten() {
                 let same = all.iter().find(|known| known.table == new.table).unwrap_or(&new);
@@ -159,7 +180,7 @@ impl Peer {
         self.ask_peers(up_in_cell(view).collect(), request)
     }
 
-    fn ask_peers<R: Request + Clone>(
+    pub(super) fn ask_peers<R: Request + Clone>(
         &self,
         peers: BTreeSet<PeerId>,
         request: R,

@@ -25,7 +25,7 @@ use host::vital;
 use tokio::time::sleep;
 
 pub(crate) use self::intake::Intake;
-pub(crate) use self::strays::cell_of_most;
+pub(crate) use self::strays::{cell_of_most, cells_on_disk};
 use crate::Peer;
 
 const IDLE: Duration = Duration::from_secs(20);

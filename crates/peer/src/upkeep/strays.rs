@@ -32,16 +32,17 @@ pub(crate) fn cell_of_most(store: &Store) -> Option<CellId> {
     cells.chunk_by(CellId::eq).max_by_key(|same| same.len()).map(|same| same[0])
 }
 
+pub(crate) fn cells_on_disk(store: &Store) -> BTreeSet<CellId> {
+    let from = |cell: CellId| store.first_stripe_from(cell.first_stripe()).map(CellId::of_stripe);
+    let of_stripes = successors(from(CellId(0)), |cell| from(CellId(cell.0 + 1)).filter(|next| next > cell));
+    of_stripes.chain(store.groups_of_loose_pieces().into_iter().map(CellId::of_group)).collect()
+}
+
 impl Peer {
     pub(super) async fn return_strays(self) {
         loop {
             sleep(PAUSE).await;
-            let (store, view) = (&self.0.store, self.0.catalog.view());
-            let from = |cell: CellId| store.first_stripe_from(cell.first_stripe()).map(CellId::of_stripe);
-            let mut cells = BTreeSet::from_iter(successors(from(CellId(0)), |cell| {
-                from(CellId(cell.0 + 1)).filter(|next| next > cell)
-            }));
-            cells.extend(store.oldest_staged().into_keys().map(CellId::of_group));
+            let (mut cells, view) = (cells_on_disk(&self.0.store), self.0.catalog.view());
             cells.retain(|&cell| self.is_stranger_in(&view, cell));
             drop(view);
             for cell in cells {
@@ -62,6 +63,7 @@ impl Peer {
         if !self.is_stranger_in(&view, cell) {
             return Ok(());
         }
+        self.announce_strays(&view).await;
         for stripe in self.0.store.stripes() {
             if let Err(error) = self.return_stray(&view, stripe).await {
                 tracing::debug!(%stripe, %error, "a fragment of another cell is kept for now");

@@ -1,0 +1,12 @@
+# 1442. Given-up rows never reached the trash if five holders had changed cells
+
+**Fixed.** A tester of the operator's tools found it. Peers were removed in the lost end, joined the other cell, and took appends there. `recover` put them back. The rows counted as unreadable, and `remove` let their holders go.
+
+**Cause.** A search asked only its own cell's peers, and a drain asked only about the peer's own cell.
+
+**Fix.** A peer that has anything of another cell tells that cell's searcher. Where the cell has under ten holders, the peer copies its slot to one there that has no other slot of those rows (`peer::salvage::abroad`).
+A drain and `remove` wait for every cell's search. Seating such peers in the stripe's group would have saved the copies, but a view has only one cell's groups.
+
+**Cost.** Three requests, which wait until version 3 is active. Such rows are found up to 5 s after the others.
+
+**Tests.** `tests/recovery/test_given_up_rows_across_cells.py`.
