@@ -1,7 +1,12 @@
 """Promise 93: no append waits over 5 s for a zone that is cut off, whichever duties its peers had."""
+import itertools
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+import record_tools
 from cluster import eventually
 from core_tools import attempt
 from installation import Installation
@@ -10,7 +15,6 @@ from known_issues import open_bug
 ZONES, PEERS = 8, 72
 
 
-@open_bug(1088, every_time=False)
 def test_every_writer_goes_round_the_leaders_zone(binary, tmp_path):
     cluster = Installation(binary, tmp_path, PEERS, flags=["--memory-mib", 64, "--stripe-rows", 100])
     cluster.argv[cluster.argv.index("--machines") + 1] = ",".join(f"{machine}=z{n % ZONES}" for n, machine in enumerate(cluster.machines))
@@ -36,3 +40,21 @@ def test_every_writer_goes_round_the_leaders_zone(binary, tmp_path):
             list(writers)
         print(sorted(outcomes)[-10:])
         assert {code for _, code, _ in outcomes} == {"ok"} and max(outcomes)[0] <= 5
+
+
+@open_bug(1088, every_time=False)
+@pytest.mark.own_cores(2)
+def test_no_query_fails_though_the_calm_load_fills_the_cores(binary, tmp_path):
+    cluster, cores = Installation(binary, tmp_path, 24), os.sched_getaffinity(0)
+    cluster.argv[cluster.argv.index("--machines") + 1] = ",".join(f"{machine}=z{n % ZONES}" for n, machine in enumerate(cluster.machines))
+    os.sched_setaffinity(0, {max(cores)})
+    with cluster:
+        os.sched_setaffinity(0, cores)
+        cluster.ask("CREATE TABLE t (a BIGINT, b BIGINT)")
+        cluster.deliver("t", "a,b\n" + "".join(f"{n},{n % 1000}\n" for n in range(1_000_000)))
+        numbers, zone = itertools.count(1), range(0, 24, ZONES)
+        scan = lambda peer: cluster.ask(f"SELECT count(DISTINCT a) FROM t WHERE b <> -{next(numbers)}", peer=peer)
+        load = lambda clients: set(record_tools.outcomes(scan, [1 + n % (ZONES - 1) for n in range(clients)], seconds=4, pause=0))
+        clients = next(clients for clients in (48, 32, 24, 16, 12, 8, 4, 1) if load(clients) == {"ok"})
+        with cluster.while_frozen(*zone):
+            assert load(clients) == {"ok"}
