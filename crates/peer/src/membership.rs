@@ -151,6 +151,11 @@ impl Peer {
             }
         }
         if kept.is_some()
+            && let given_up @ 1.. = self.unsalvaged_strays_at(view, peer).await
+        {
+            return Ok((given_up, silent));
+        }
+        if kept.is_some()
             && let doubtful @ 1.. = self.doubtful_at(peer).await.unwrap_or(1)
         {
             return Ok((doubtful, silent));

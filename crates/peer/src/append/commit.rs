@@ -1,9 +1,10 @@
 //! Asking the catalog to make an append visible, and whether it has done so before.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
-use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
+use layout::{AppendId, GroupId, HOUR, LabelSet, Snapshot, Summary, Table, TableId};
 
 use super::times::Times;
 use super::{Ack, Envelope, Producer, lookup};
@@ -13,6 +14,10 @@ use crate::{Error, Peer};
 const USUAL_LEAD_PARTS: u32 = 4;
 /// No group has this id, so a commit that names it adds no rows.
 pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
+
+/// The producers that have sent this peer a new sequence since the recovery at that snapshot.
+pub(super) type GoneOn = parking_lot::Mutex<BTreeSet<(Snapshot, TableId, String)>>;
+const MOST_GONE_ON: usize = 4096;
 
 /// What a producer is told. `None` if another attempt may succeed.
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
@@ -26,6 +31,7 @@ pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
         Refusal::TableExists => crate::define::name_taken(&table.name),
         Refusal::PlaceLost => Error::Recovered,
         Refusal::Overtaken => Error::Overtaken,
+        Refusal::LabelErased => Error::Overloaded,
         Refusal::Revoked => Error::Unauthorized,
         Refusal::UnknownTable => Error::UnknownTable(table.name.clone()),
         _ => return None,
@@ -44,10 +50,11 @@ impl Peer {
         &self,
         table: &Table,
         commit: Commit,
+        labels: &LabelSet,
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
         let Commit { group, append, born, .. } = commit;
-        match self.propose_by_name(table, commit).await? {
+        match self.propose_by_name(table, commit, labels).await? {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
@@ -69,12 +76,21 @@ impl Peer {
     /// A commit names its table by id, and the table may have come back from the trash under another name than the one
     /// that the rows were sent to. The catalog takes no rows that were born before that, but it does answer from the table's
     /// producers. So such an answer counts only once this peer has seen that the table still had the name.
-    async fn propose_by_name(&self, table: &Table, commit: Commit) -> Result<(Snapshot, Outcome), Error> {
+    async fn propose_by_name(
+        &self,
+        table: &Table,
+        commit: Commit,
+        labels: &LabelSet,
+    ) -> Result<(Snapshot, Outcome), Error> {
         let (catalog, born) = (&self.0.catalog, commit.born);
         if is_renamed(&catalog.view(), table) {
             return Err(Error::UnknownTable(table.name.clone()));
         }
-        let (decided_at, outcome) = catalog.propose(Command::Commit(commit)).await?;
+        let command = match catalog.view().gate().floor >= format::V3 {
+            true => Command::LabelledCommit(commit, labels.clone()),
+            false => Command::Commit(commit),
+        };
+        let (decided_at, outcome) = catalog.propose(command).await?;
         let if_renamed = match outcome {
             Outcome::Committed { snapshot, .. } if snapshot <= born => {
                 Error::UnknownTable(table.name.clone())
@@ -104,7 +120,36 @@ impl Peer {
     ) -> Result<Ack, Error> {
         let commit = Commit { digest, ..self.nowhere(table.id, rows, envelope) };
         self.check_last_recovery(envelope.last_recovery)?;
-        self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
+        self.commit(table, commit, &LabelSet::default(), times).await?.map_err(|_| Error::TooFewPeers)
+    }
+
+    /// A retry has another batch after a recovery, so its pieces would pass for given-up rows at the next. While they cannot be
+    /// disowned, the catalog is asked before any is stored.
+    pub(super) async fn recall_across_recovery(
+        &self,
+        table: &Table,
+        rows: u64,
+        digest: u64,
+        envelope: &Envelope,
+        times: &Times<'_>,
+    ) -> Result<Option<Ack>, Error> {
+        let recovery = self.0.catalog.view().recovered_at().filter(|_| self.0.net.gate().active < format::V3);
+        let key =
+            recovery.zip(envelope.producer.as_ref()).map(|(at, (name, _))| (at, table.id, name.clone()));
+        let Some(key) = key.filter(|key| !self.0.writer.gone_on.lock().contains(key)) else {
+            return Ok(None);
+        };
+        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
+            Err(Error::TooFewPeers) => {
+                let mut gone_on = self.0.writer.gone_on.lock();
+                if gone_on.len() == MOST_GONE_ON {
+                    gone_on.clear();
+                }
+                gone_on.insert(key);
+                Ok(None)
+            }
+            first => first.map(Some),
+        }
     }
 
     /// The first snapshot after the last `recover` that this peer has heard of, or 0.
