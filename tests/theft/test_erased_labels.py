@@ -43,6 +43,8 @@ def test_a_name_leaves_every_file_once_its_rows_are_purged(start_cluster):
         content = json.loads((file := Path(peer["argv"][peer["argv"].index("--config") + 1])).read_text())
         content["peer"]["settings"]["catalog"]["rewrite_ms"] = 1000
         file.write_text(json.dumps(content))
+    for note in cluster.directory.glob("config/cluster-exists-*"):
+        note.unlink()
     subprocess.run([cluster.binary, "found", "--config", cluster.directory / "config/p0.json"], check=True)
     cluster.start()
     log_in(cluster, GONE, 400)
