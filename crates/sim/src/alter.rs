@@ -65,9 +65,9 @@ impl World {
         }
     }
 
-    /// From then on, over half of each cell's peers have run without a stop or a jump, and so counted the time.
+    /// From then on, over half of each cell's peers have had a view without a stop or a jump, and so counted the time.
     fn counted_since(&self) -> Millis {
-        let start = |peer| self.site(peer).process.as_ref().map_or(self.now(), |it| it.started);
+        let start = |peer| self.site(peer).process.as_ref().and_then(|it| it.placed).unwrap_or(self.now());
         let mut starts = Vec::from_iter(self.peers().map(start));
         starts.sort_unstable();
         // A jump is measured with the delay of its tick, so one that is undone leaves a little lead.

@@ -18,7 +18,8 @@ use crate::wires::Port;
 use crate::world::Millis;
 
 pub struct Process {
-    pub started: Millis,
+    /// When it got its first view, and with that a tick from which to count the time.
+    pub placed: Option<Millis>,
     runtime: Runtime,
     peer: Arc<OnceLock<Peer>>,
     machine: Arc<Machine>,
@@ -67,7 +68,7 @@ impl Process {
             let peer = Peer::start(config, host).await.expect("a peer starts on any disk");
             started.get_or_init(|| peer).forked().await;
         });
-        Process { runtime, peer, machine, started: now, clock: now, pauses: 0, powered, life }
+        Process { runtime, peer, machine, placed: None, clock: now, pauses: 0, powered, life }
     }
 
     pub fn has_forked(&self) -> bool {
@@ -84,6 +85,8 @@ impl Process {
                 }
                 sleep(Duration::from_millis(to - from)).await;
             });
+            let has_view = |peer: &Peer| peer.catalog().view().snapshot().0 > 0;
+            self.placed = self.placed.or_else(|| self.peer.get().is_some_and(has_view).then_some(to));
         }
     }
 
