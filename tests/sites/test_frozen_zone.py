@@ -2,11 +2,11 @@
 import itertools
 import os
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import record_tools
 from cluster import eventually
 from core_tools import attempt
 from installation import Installation
@@ -53,8 +53,17 @@ def test_no_query_fails_though_the_calm_load_fills_the_cores(binary, tmp_path):
         cluster.ask("CREATE TABLE t (a BIGINT, b BIGINT)")
         cluster.deliver("t", "a,b\n" + "".join(f"{n},{n % 1000}\n" for n in range(1_000_000)))
         numbers, zone = itertools.count(1), range(0, 24, ZONES)
-        scan = lambda peer: cluster.ask(f"SELECT count(DISTINCT a) FROM t WHERE b <> -{next(numbers)}", peer=peer)
-        load = lambda clients: set(record_tools.outcomes(scan, [1 + n % (ZONES - 1) for n in range(clients)], seconds=4, pause=0))
-        clients = next(clients for clients in (48, 32, 24, 16, 12, 8, 4, 1) if load(clients) == {"ok"})
+        scan = lambda n: attempt(cluster.ask, f"SELECT max(a) FROM t WHERE b % 1009 <> {n}", peer=1 + n % (ZONES - 1))
+
+        def refusals(gap):
+            with ThreadPoolExecutor(256) as pool:
+                replies = [time.sleep(gap) or pool.submit(scan, next(numbers)) for _ in range(int(8 / gap))]
+            return Counter(it.result() for it in replies if isinstance(it.result(), str))
+
+        began = time.monotonic()
+        for n in itertools.islice(numbers, 50):
+            scan(n)
+        each = (time.monotonic() - began) / 50
+        gap = next(each * slack for slack in (1.1, 1.5, 3, 10) if slack == 10 or not refusals(each * slack))
         with cluster.while_frozen(*zone):
-            assert load(clients) == {"ok"}
+            assert not refusals(gap)
