@@ -7,12 +7,12 @@
 **Fix.** Underflow is an error, as there. A cast of a literal with an offset to `TIMESTAMP`, and a qualified name in `USING`, are refused, but not in a view, since stored views must open.
 An `exp` under 1e-28 has every digit. Its series was once given up as too slow, and now runs in 128 bits.
 
-A zone that was given at login goes by three rules (`sql::bind::login_zone`). Instants are followed through subqueries, unions, windows and series.
-- A constant instant's date or time of day, and any instant as a `TIMESTAMP`, are refused unless they are the same as in UTC. Honoured, `ts >= now()::TIMESTAMP` would shift a window over a column that holds UTC.
-- A column or a view stays in UTC.
-- All else is honoured: an instant as text, a constant date or midnight taken as an instant, the length of a day or a month, and the date of a column's instant. To refuse `now() - INTERVAL '7 days'` would fail dashboards twice a year.
+Under a zone that was given at login, an expression that reads an instant's date or time is also bound by that zone's clocks, and is refused unless both readings are the same (`sql::bind::login_zone`). So the zone changes no value.
+To refuse every conversion was weighed, but `date_trunc('month', day)::DATE` and `current_date` at noon are right as they are, and to refuse `now() - INTERVAL '7 days'` would fail dashboards twice a year.
 
-Constants were first told apart by their values alone. In London's winter a local midnight then passed for an instant, so it has a mark.
+**What failed.** A later attempt honoured the zone wherever no column is involved: an instant as text, a constant date beside an instant, the length of a day, and the instants of subqueries and series.
+An independent tester broke it in four ways, and it was undone. What is converted can meet a column later: `ts < least(DATE '2026-01-05', now())` counted 53 rows, where both PostgreSQL and UTC count 48.
+A value such as `coalesce(day, now())` is a local time in some rows and an instant in others. So a statement must honour the zone everywhere or nowhere.
 
 **Why four differences cannot go.** In each, two programs send the same bytes. One follows the released manual and works, and the other expects PostgreSQL. Matching PostgreSQL gives the first another result, and a refusal stops it.
 - `ts >= now()` from JDBC, also in a view, and `ts >= '2027-01-04T09:00+02:00'`. Appends turn offsets into UTC, so PostgreSQL's reading selects other rows than the first program means.
@@ -23,8 +23,8 @@ Constants were first told apart by their values alone. In London's winter a loca
 **Not done.** Keys, extremes and rollups' sheets hold one zero. Two would take new states, and older sheets would then answer otherwise than a scan of the same snapshot.
 A decimal has the scale of its type, so `CASE WHEN a THEN 1.50 ELSE 0 END` is `0.00`. In both cases the numbers are equal.
 
-**Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ. What is honoured there has changed its value, to PostgreSQL's.
+**Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ.
 
-**What is left.** Unlike in PostgreSQL, columns and views are in UTC whatever time zone is given at login, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
+**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives, an instant as text, a date or a midnight taken as an instant, and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 
 **Tests.** `tests/answers/test_admitted_wrong_answers.py`, `tests/times/test_zone_*.py` and `tests/numeric/test_digits_of_logarithms.py`.

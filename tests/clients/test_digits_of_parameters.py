@@ -53,7 +53,8 @@ def test_the_digits_are_those_of_postgresql(cluster, postgres):  # noqa: F811
              for use in ["$1::TEXT", "$1::NUMERIC(18, 7)", "$1::FLOAT8::TEXT", "$1 IN (0.1, -12345.67)", "$1 IN (0.1)", "$1 = 0.1",
                          "$1::REAL::NUMERIC(18, 7)", "CAST($1 AS REAL)::TEXT", "(-$1)::TEXT", "$1 || ''", "concat_ws(' ', $1, 1)", "$1 = '0.1'", "'0.1' < $1",
                          "$1 = ANY('{0.1,5.5}')", "$1 <> ALL('{0.1}')", "$1 IN ('0.1')", "$1 BETWEEN '0' AND '0.1'", "nullif($1, '0.1') IS NULL",
-                         "CASE $1 WHEN '0.1' THEN 1 ELSE 0 END", "$1 IS DISTINCT FROM '0.1'"]]
+                         "CASE $1 WHEN '0.1' THEN 1 ELSE 0 END", "$1 IS DISTINCT FROM '0.1'",
+                         "$1 = ANY(ARRAY[16777217, 2])", "$1 <> ALL(ARRAY[16777217, 2])", "$1 < '2'::REAL ^ '0.1', '2'::REAL ^ '0.1'", "float4($1::INT) = '0'"]]
     times = [(oid, f"2027-01-04 23:59:59.{digits}+02", "$1::TIMESTAMP") for oid in (0, TIMESTAMP) for digits in ["9999999", "0000004", "120000900"]]
     with connect_both(cluster, postgres) as both:
         for oid, value, use in reals + times:

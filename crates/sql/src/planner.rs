@@ -325,7 +325,6 @@ impl Planner {
             session,
             times_with_offsets,
             nesting: Nesting::default(),
-            instants: Default::default(),
         }
     }
 }

@@ -53,8 +53,14 @@ impl Binder<'_> {
         let operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &names, &mut PlannerContext::new())?;
         let schema = leaves.columns_read()?;
-        Nodes { binder: self, scope, typer: self.typer(&schema), leaves: &leaves.found }
-            .all(operations, wanted)
+        Nodes {
+            binder: self,
+            scope,
+            typer: self.typer(&schema),
+            leaves: &leaves.found,
+            instants: Default::default(),
+        }
+        .all(operations, wanted)
     }
 
     /// An expression in a clause that sees one row at a time.

@@ -22,7 +22,6 @@ mod views;
 mod window;
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -54,7 +53,6 @@ pub(crate) struct Binder<'a> {
     /// Among its parameters that have no type.
     pub times_with_offsets: BTreeSet<String>,
     pub nesting: Nesting,
-    pub instants: Rc<login_zone::Instants>,
 }
 
 fn wrong<T>(why: impl Into<String>) -> Result<T> {
@@ -140,7 +138,7 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        Ok(self.noting_instants(type_operator(operator, self.budget)?))
+        type_operator(operator, self.budget)
     }
 
     fn typer<'a>(&'a self, schema: &'a DFSchema) -> Typer<'a> {

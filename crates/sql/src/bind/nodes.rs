@@ -6,7 +6,7 @@ use std::mem::take;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{HashSet, Result, ScalarValue};
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, binary_expr};
 
@@ -33,6 +33,8 @@ pub(super) struct Nodes<'a> {
     pub scope: &'a Scope<'a>,
     pub typer: Typer<'a>,
     pub leaves: &'a BTreeMap<String, Leaf>,
+    /// Kept only under a [zone that was given at login](super::login_zone).
+    pub instants: RefCell<HashSet<Expr>>,
 }
 
 impl Nodes<'_> {
@@ -107,8 +109,7 @@ impl Nodes<'_> {
     }
 
     pub fn operation(&self, node: Expr) -> Result<Expr> {
-        let node = self.fill_operands(self.typer.resolve_operator(node)?)?;
-        self.binder.typed_for_login_zone(node, self.typer.schema)
+        self.typed_for_login_zone(self.fill_operands(self.typer.resolve_operator(node)?)?)
     }
 
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {

@@ -76,10 +76,6 @@ impl Binder<'_> {
         if let Some(decimal) = written.find(|ty| matches!(ty, DataType::Decimal128(..))) {
             arguments.iter_mut().try_for_each(|it| read_literal(it, &decimal))?;
         }
-        let is_by_local_clocks = match self.zoned(schema) {
-            Some(zoned) => zoned.convert_series(&mut arguments)?,
-            None => false,
-        };
         // Any other string is read by the type that it is cast to, which a column would hide.
         let strings: Vec<_> = arguments
             .iter()
@@ -99,11 +95,8 @@ impl Binder<'_> {
             .zip(types)
             .map(|(value, ty)| fold_all(cast(value, ty)).map(unnamed))
             .collect::<Result<_>>()?;
-        let series = self.noting_instants(Series::over(self.project(written, typed)?));
-        let mut value = marked(algebra::columns(&series).remove(0), &ty, kind);
-        if let Some(zoned) = self.zoned(series.schema()).filter(|_| is_by_local_clocks) {
-            value = zoned.instant(value)?;
-        }
+        let series = Series::over(self.project(written, typed)?);
+        let value = marked(algebra::columns(&series).remove(0), &ty, kind);
         let values = self.project(series, vec![unnamed(value)])?;
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
         Ok(Relation::new(values, Some(NAME), vec![column]))

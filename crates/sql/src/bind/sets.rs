@@ -31,12 +31,8 @@ impl Binder<'_> {
         if op != SetOperator::Union {
             return self.match_up(left, op == SetOperator::Intersect, all, right);
         }
-        let union = self.union(vec![left, right])?;
+        let union = union_of_queries(vec![left, right], self.budget)?;
         if all { Ok(union) } else { self.distinct(union) }
-    }
-
-    fn union(&self, queries: Vec<LogicalPlan>) -> Result<LogicalPlan> {
-        Ok(self.noting_instants(union_of_queries(queries, self.budget)?))
     }
 
     /// The nth copy of a row on the left is *matched* if the right has at least n. `INTERSECT` keeps the copies that
@@ -53,7 +49,7 @@ impl Binder<'_> {
             let marked = [outputs(&side), vec![(String::new(), lit(ScalarValue::Boolean(mark)))]].concat();
             self.project(side, marked)
         };
-        let both = self.union(vec![mark(left, None)?, mark(right, Some(true))?])?;
+        let both = union_of_queries(vec![mark(left, None)?, mark(right, Some(true))?], self.budget)?;
         let mut row = algebra::columns(&both);
         let is_right = row.remove(width);
         let left_first = vec![is_right.clone().sort(true, true)];
@@ -83,13 +79,12 @@ impl Binder<'_> {
             let columns = named(
                 columns.map(|((column, field), kind)| marked(column, field.data_type(), kind)).collect(),
             );
-            self.instants.note_values(&constants, &rows);
             return self.project(constants, columns);
         }
         let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
         match rows.into_iter().map(select).collect::<Result<Vec<_>>>()? {
             mut only if only.len() == 1 => Ok(only.remove(0)),
-            several => self.union(several),
+            several => union_of_queries(several, self.budget),
         }
     }
 

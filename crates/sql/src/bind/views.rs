@@ -55,10 +55,8 @@ impl Binder<'_> {
             return Err(SqlError::too_complex().into());
         }
         let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
-        let instants = self.instants.clone();
-        let plan =
-            Binder { nesting, instants, unbound: None, times_with_offsets: Default::default(), ..*self }
-                .text(&view.query)?;
+        let plan = Binder { nesting, unbound: None, times_with_offsets: Default::default(), ..*self }
+            .text(&view.query)?;
         let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name), 0);
         Ok(Relation::new(plan, Some(&view.name), names))
     }

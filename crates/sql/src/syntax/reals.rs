@@ -14,7 +14,13 @@ pub(crate) fn constant_real(expr: &Expr) -> Option<f32> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => constant_real(expr).map(|real| -real),
         Expr::Function(call) if call.name.to_string() == "float4" => {
             let FunctionArguments::List(list) = &call.args else { return None };
-            let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Cast { expr, .. }))] = &list.args[..]
+            let [
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Cast {
+                    expr,
+                    data_type: DataType::DoublePrecision,
+                    ..
+                })),
+            ] = &list.args[..]
             else {
                 return None;
             };
@@ -45,10 +51,21 @@ pub(super) fn respell(expr: &mut Expr) {
         {
             list.iter_mut().for_each(make_real);
         }
+        // Numbers in an array keep their own type.
+        Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => {
+            if let Expr::Array(array) = &mut **right {
+                meet([&mut **left].into_iter().chain(&mut array.elem))
+            }
+        }
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
+            meet([&mut **left, right])
+        }
         Expr::InList { expr: sought, list, .. } => meet([&mut **sought].into_iter().chain(list)),
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
             [&mut **left, right].into_iter().for_each(make_text)
         }
+        // There is no power of `REAL`s.
+        Expr::BinaryOp { op: BinaryOperator::PGExp, .. } => {}
         Expr::BinaryOp { left, right, .. } => meet([&mut **left, right]),
         Expr::Between { expr: value, low, high, .. } if constant_real(value).is_some() => {
             meet([&mut **value, low, high])

@@ -13,9 +13,9 @@ use crate::SqlError;
 pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
     literal(expr)?;
     untyped_operands(expr);
+    reals::respell(expr);
     operator(expr)?;
     function(expr);
-    reals::respell(expr);
     // Last, since the others write casts.
     cast_with_limit(expr)
 }
@@ -123,8 +123,7 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
             if string(left).or(string(right)).is_some() =>
         {
             let (left, right) = (Box::new(take(left)), Box::new(take(right)));
-            let mut same = Expr::BinaryOp { left, op: BinaryOperator::Spaceship, right };
-            reals::respell(&mut same);
+            let same = Expr::BinaryOp { left, op: BinaryOperator::Spaceship, right };
             *expr = match expr {
                 Expr::IsDistinctFrom(..) => Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(same) },
                 _ => same,
