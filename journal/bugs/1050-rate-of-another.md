@@ -1,6 +1,6 @@
 # 1050. A flow got the rate of another sampler, interface, line card or router
 
-**Fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
+**Partly fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
 
 **How it showed.** 1,000 and 10,000 bytes were stored as 1,000,000, and no counter moved.
 
@@ -10,8 +10,11 @@
 Dropping every flow beside an interface's rate was tried, and broke a probe under source id 0 beside another program.
 
 A second router behind a NAT whose very first number is the next of the first router's sends the same bytes as one router that changes its port. It gets the other's rate until their numbers meet, as they do at the first router's next datagram of version 9. No listener can tell those apart.
+Dropping the flows in both cases would stop the exporters that take a new port for each datagram, as RFC 3954 lets them: their rates never come from the port of their flows.
 A tester of the fix found that naming a sampler marked those of that number under all source ids, for good. Now only the nearest is marked, until its exporter restarts. A flow with sampler 0 does not get the rate of sampler 1, as it did in version 2: it is dropped until another flow names that sampler, and is unsampled from then on.
 
 **Cost.** An exporter that changes its port just as a datagram is lost has its flows dropped, and counted, until its next templates and rates. An interface that has no rate, beside one that has, now loses its flows as `no_rate` unless there is a `default_sampling`. The exporters' file has a second record, which version 2 passes over. The exporters may take 1 MiB more.
+
+**What is left.** A router behind a NAT gets another's sampling rate while it has the same source id, and its sequence numbers carry on the other's exactly. **Meanwhile.** Give routers behind one NAT different source ids.
 
 **Tests.** `tests/listeners/test_flows_that_get_anothers_rate.py`, `test_listeners_wrong_values.py`, and `crates/collector/src/parse/tests/exporters.rs`. That tester's cases are in `tests/listeners/test_rates_that_go_on.py`.

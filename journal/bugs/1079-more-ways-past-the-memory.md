@@ -1,6 +1,6 @@
 # 1079. More ways far past `memory_mib`
 
-**Fixed.** An independent tester of overload found them.
+**Partly fixed.** An independent tester of overload found them.
 
 **Cause.** A range was weighed as if all groups were alike. Nothing weighed the states of a look-up table's unmatched rows. The shell padded every row to the longest cell. An ignored key was compared with every column. An append is encoded whole.
 
@@ -10,10 +10,14 @@ The shell pads to 500 characters at most. A body's names are found by a binary s
 Encoding took about 24 bytes for each row besides the row itself, and now takes about 4. It reads columns where they lie (`layout::words`), keeps the rows' order in three bytes each, and codes a lane in hands of 32,768 lines, which wait packed.
 The pieces are the same as before. Sorting a body in parts was rejected, since a retry at a peer of another version must put each row into the same slice.
 The same mistake was in three more places. The runs of an append's times took up to 24 bytes a row. An Arrow column was widened whole. A compressed batch was decompressed whole, and is now taken column by column.
-With all that, 13 million times of 32 random bits under zstd still took 260 MiB when the order had four bytes. So Arrow's rows are refused if, with their body or their pieces, they would pass 216 MiB.
+Refusing the Arrow and Parquet bodies that would still take over 216 MiB was tried, and taken out. A tester showed that it refused files within the documented limits, and the retries of committed appends.
+That tester also found that a heap of strings was kept whole beside its pieces. It is now freed as it is coded.
+What is left is in reading: the library decompresses a column whole, and Parquet's reader hands over all its rows at once. Either is then in memory beside its copy.
 
-**Cost.** A string that many groups share now counts once for each, so such a query has more ranges, and may be `too_large` sooner. So may an Arrow stream or a Parquet file that is near both the limit on bodies and that on rows.
+**Cost.** A string that many groups share now counts once for each, so such a query has more ranges, and may be `too_large` sooner.
 A writer took about 45% more CPU for appends of 100,000 rows, on a busy machine. That is at most the cost, since code that had not changed was slower in that build too.
 The largest bodies of the test now take their peer to between 139 and 239 MiB.
+
+**What is left.** A peer can pass the default `memory_mib` for one append of Parquet or compressed Arrow whose rows take over about 100 MiB. **Meanwhile.** Send less at a time, as `shardcount load` does.
 
 **Tests.** `tests/overload`, `tests/ranges/test_ranges_of_long_strings.py` and `tests/theft/test_small_holes_in_guards.py`.

@@ -25,6 +25,8 @@ pub(crate) struct Heap {
     slices: [Vec<u8>; DATA],
     /// Where each zone's bytes start in each slice.
     starts: Vec<[u32; DATA]>,
+    /// How many of each slice's first bytes are gone.
+    freed: [u32; DATA],
 }
 
 impl Heap {
@@ -38,8 +40,19 @@ impl Heap {
     }
 
     fn bytes(&self, zone: usize, slice: usize) -> &[u8] {
-        let end = self.starts.get(zone + 1).map_or(self.slices[slice].len(), |next| next[slice] as usize);
-        &self.slices[slice][self.starts[zone][slice] as usize..end]
+        let place = |starts: &[u32; DATA]| (starts[slice] - self.freed[slice]) as usize;
+        let end = self.starts.get(zone + 1).map_or(self.slices[slice].len(), place);
+        &self.slices[slice][place(&self.starts[zone])..end]
+    }
+
+    /// By the megabyte, since the rest is moved.
+    fn free_before(&mut self, zone: usize) {
+        for ((bytes, freed), start) in self.slices.iter_mut().zip(&mut self.freed).zip(self.starts[zone]) {
+            if start - *freed >= 1 << 20 {
+                bytes.drain(..(start - std::mem::replace(freed, start)) as usize);
+                bytes.shrink_to_fit();
+            }
+        }
     }
 
     /// Where each zone's words end.
@@ -52,12 +65,13 @@ impl Heap {
     }
 
     /// The lane with these [`Self::ends`], in hands as [`crate::zoning::Zoning::deal`] makes them.
-    pub fn deal(&self, ends: &[u32]) -> impl Iterator<Item = Vec<i64>> {
+    pub fn deal(mut self, ends: &[u32]) -> impl Iterator<Item = Vec<i64>> {
         let start_of = |zone: usize| zone.checked_sub(1).map_or(0, |before| ends[before] as usize);
         (0..start_of(ends.len())).step_by(HAND_LINES).map(move |first| {
             let len = HAND_LINES.min(start_of(ends.len()) - first);
             let mut hand = vec![0; DATA * len];
             let zones = ends.partition_point(|&end| end as usize <= first)..ends.len();
+            self.free_before(zones.start);
             for zone in zones.take_while(|&zone| start_of(zone) < first + len) {
                 for (slice, places) in hand.chunks_mut(len).enumerate() {
                     let words =

@@ -44,7 +44,7 @@ pub fn unreadable(reason: impl Display) -> BodyError {
 }
 
 pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    let Survey { given, rows, dictionary_bytes, held_bytes } = survey(body)?;
+    let Survey { given, rows, held_bytes } = survey(body)?;
     let mut rows = Rows::new(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
     let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
     let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
@@ -72,13 +72,9 @@ pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatc
                     Some(whole) => whole.column(place).clone(),
                     None => read(Some(&[place]))?.column(0).clone(),
                 };
-                let own_bytes =
-                    if whole.is_some() { 0 } else { array.get_buffer_memory_size().min(inflated) };
-                sink.rows.hold_beside(body.len() + dictionary_bytes + own_bytes)?;
                 sink.column = column;
                 sink.copy_in_parts(&array)?;
             }
-            sink.rows.hold_beside(body.len() + dictionary_bytes)?;
             for &column in &header.absent {
                 sink.column = column;
                 sink.extend((0..count).map(|_| None))?;
@@ -86,7 +82,6 @@ pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatc
             sink.first_row += count;
         }
     }
-    rows.hold_pieces_of(body.len())?;
     Ok(rows.finish())
 }
 
@@ -132,7 +127,6 @@ pub fn little_endian<R: Read>(mut input: R) -> Result<Chain<Cursor<Vec<u8>>, R>,
 struct Survey {
     given: SchemaRef,
     rows: usize,
-    dictionary_bytes: usize,
     /// The most that is in memory at once beside the body, after decompression: the dictionaries and one batch.
     held_bytes: usize,
 }
@@ -167,12 +161,7 @@ fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
     let unchecked =
         |field: &Arc<Field>| Field::clone(field).with_data_type(without_string_views(field.data_type()));
     let given: Vec<_> = ipc::convert::fb_to_schema(schema).fields().iter().map(unchecked).collect();
-    Ok(Survey {
-        given: Arc::new(Schema::new(given)),
-        rows,
-        dictionary_bytes: dictionaries,
-        held_bytes: dictionaries + largest,
-    })
+    Ok(Survey { given: Arc::new(Schema::new(given)), rows, held_bytes: dictionaries + largest })
 }
 
 /// The library would check each view's UTF-8, though millions may share one long string.

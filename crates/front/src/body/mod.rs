@@ -34,8 +34,6 @@ pub use reading::{EmptyRows, Epoch, Ignored, Reading};
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// The most that one append's rows may take in memory, however small its body.
 const MAX_DECODED_BYTES: usize = 128 << 20;
-/// The most that rows may take together with their body and what is decompressed of it, or with their pieces. It fits a peer's default memory.
-const MAX_WORKING_BYTES: usize = 216 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -71,8 +69,6 @@ pub enum BodyError {
     Unreadable { format: &'static str, reason: String },
     #[error("the rows take over {} MiB in memory, or are over {MAX_ROWS}; send them in smaller appends", MAX_DECODED_BYTES >> 20)]
     TooLarge,
-    #[error("reading and coding the rows would take over {} MiB; send fewer, or in smaller record batches", MAX_WORKING_BYTES >> 20)]
-    TooLargeToCode,
     /// Only from [`decode_within`].
     #[error("the rows take more memory than was set aside for them")]
     NeedsRoom,

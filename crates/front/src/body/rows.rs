@@ -5,14 +5,12 @@ use std::cell::OnceCell;
 use arrow::array::RecordBatch;
 
 use super::column::{Column, Value};
-use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, MAX_WORKING_BYTES, Place, Reading};
+use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place, Reading};
 
 /// A name from a body is quoted in an error only this far.
 const MAX_QUOTED_CHARS: usize = 64;
 /// About what sorting and dealing a row take.
 const ENCODING_BYTES: usize = 24;
-/// So much of that is taken for all rows at once.
-const ORDER_BYTES: usize = 3;
 /// As many as a spreadsheet has columns.
 const MOST_NAMES: usize = 1 << 14;
 /// Stands for a column where a name is ignored. What is pushed there is dropped.
@@ -30,8 +28,6 @@ pub struct Rows {
     bytes: usize,
     /// See [`super::decode_within`].
     room: usize,
-    /// See [`Self::hold_beside`].
-    beside: usize,
 }
 
 /// How a body's columns, in their order, map to the table's.
@@ -57,7 +53,6 @@ impl Rows {
             rows: 0,
             bytes: 0,
             room,
-            beside: 0,
         }
     }
 
@@ -129,20 +124,6 @@ impl Rows {
         self.charge(rows.saturating_mul(self.row_width))
     }
 
-    /// From now on the body, and what has been decompressed of it, take so many bytes.
-    pub fn hold_beside(&mut self, bytes: usize) -> Result<(), BodyError> {
-        self.beside = bytes;
-        self.charge(0)
-    }
-
-    /// For a body that may be as dense as pieces are. The rows' order and one column's pieces are made before any is freed.
-    pub fn hold_pieces_of(&mut self, body_bytes: usize) -> Result<(), BodyError> {
-        let widths =
-            self.reading.schema.fields().iter().filter_map(|field| field.data_type().primitive_width());
-        let column_bytes = (self.rows * widths.max().unwrap_or(0)).min(body_bytes);
-        self.hold_beside(ORDER_BYTES * self.rows + column_bytes * layout::WIDTH / layout::DATA)
-    }
-
     #[inline(always)]
     pub fn push(&mut self, place: Place, column: usize, value: Value<'_>) -> Result<(), BodyError> {
         let Some(values) = self.columns.get_mut(column) else { return Ok(()) };
@@ -157,8 +138,6 @@ impl Rows {
         self.bytes = self.bytes.saturating_add(bytes);
         if self.bytes > MAX_DECODED_BYTES {
             Err(BodyError::TooLarge)
-        } else if self.bytes + self.beside > MAX_WORKING_BYTES {
-            Err(BodyError::TooLargeToCode)
         } else if self.bytes + self.rows * ENCODING_BYTES > self.room {
             Err(BodyError::NeedsRoom)
         } else {

@@ -284,7 +284,6 @@ impl From<BodyError> for Error {
         match error {
             BodyError::TooLarge
             | BodyError::UnpacksTooLarge
-            | BodyError::TooLargeToCode
             | BodyError::Value { flaw: Flaw::TooLong, .. } => Self::TooLarge(error.to_string()),
             _ => Self::BadRows(error.to_string()),
         }
