@@ -23,7 +23,7 @@ such a peer holds its calls until they have come.
 **A running peer that is cut off or paused** went on for up to 30 s after `revoke` had answered. Now `revoke` asks every peer, and answers once all have heard, or else after 35 s. In a cluster of over 256 peers it always waits.
 A witness also gave any caller the addresses of 16 peers. Now only a caller that it has cleared gets them.
 
-**What is left.** Five or more peers that have all missed a revocation, and hear only each other, still talk to the revoked peer, which could feed them a false catalog. Other stolen peers count among the five. Commands that reach only peers that have missed it trust the thief too. Any such peer tells the thief its load, and whom it knows to be revoked. **Meanwhile.** Take the stolen peer out of the `seeds`, and off the network.
+**What is left.** Five or more peers that have all missed a revocation, and hear only each other, still talk to the revoked peer, which could feed them a false catalog. Other stolen peers count among the five. A command shows the thief its token if most peers that answer it have missed the revocation, or its file has only one or two peers. So does a `bench` that was running. Any such peer tells the thief its load, and whom it knows to be revoked. **Meanwhile.** Take the stolen peer out of the `seeds`, and off the network.
 
 No rule keeps five such peers from the thief. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had
 there been no revocation. It must join those (bug 62), so it joins these. Signed views do not help, since the thief has the signed view from before. Certificates that expire would, but they need right clocks and an authority that is always

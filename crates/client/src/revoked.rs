@@ -55,7 +55,7 @@ impl Lists {
         let ask = |place| futures::FutureExt::map(ask(place), move |body| (place, body));
         let mut replies = stream::iter(asked).map(ask).buffer_unordered(AT_ONCE);
         let mut lists = Lists { heard: BTreeMap::new(), lapse: began + VALID };
-        while (0..ids.len()).any(|place| lists.votes(ids, place).iter().all(|&votes| votes < SURE)) {
+        while (0..ids.len()).any(|place| lists.voices(ids, place).iter().all(|voices| voices.len() < SURE)) {
             let patience = if lists.heard.len() < 2 { PATIENCE_FOR_TWO } else { PATIENCE };
             let Ok(Some((place, body))) = timeout_at(began + patience, replies.next()).await else { break };
             let reply = body.ok().and_then(|body| serde_json::from_slice::<Reply>(&body).ok());
@@ -67,19 +67,25 @@ impl Lists {
         lists
     }
 
-    /// How many others speak for the peer, and how many against it.
-    fn votes(&self, ids: &[String], place: usize) -> [usize; 2] {
-        let others = || self.heard.iter().filter(|&(&witness, _)| witness != place);
-        [false, true]
-            .map(|names_it| others().filter(|(_, list)| list.contains(&ids[place]) == names_it).count())
+    /// The others who speak for the peer, and those against it.
+    fn voices(&self, ids: &[String], place: usize) -> [Vec<usize>; 2] {
+        let others = self.heard.keys().copied().filter(|&witness| witness != place);
+        others.partition(|witness| !self.heard[witness].contains(&ids[place])).into()
     }
 
     pub fn standing(&self, ids: &[String], place: usize) -> Standing {
-        match self.votes(ids, place) {
-            _ if self.heard.len() < 2 => Standing::Doubtful,
-            [ayes, noes] if ayes >= SURE || ayes > noes && noes < 2 => Standing::Sound,
-            [_, noes] if noes >= 2 => Standing::Revoked,
-            _ => Standing::Doubtful,
+        let is_revoked = |&place: &usize| {
+            let [ayes, noes] = self.voices(ids, place);
+            ayes.len() < SURE && noes.len() >= 2
+        };
+        let [ayes, noes] =
+            self.voices(ids, place).map(|voices| voices.iter().filter(|it| !is_revoked(it)).count());
+        if is_revoked(&place) {
+            Standing::Revoked
+        } else if ayes > noes && self.heard.len() >= 2 {
+            Standing::Sound
+        } else {
+            Standing::Doubtful
         }
     }
 
@@ -109,6 +115,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_thief_is_named_past_four_frozen_or_unaware_peers_and_frames_nobody() {
+        let fewest = [FRAMING, KNOWING, KNOWING, None, None, None, None];
+        assert_eq!(standings(&fewest).await, [Standing::Revoked, Standing::Sound]);
         for four in [None, UNAWARE] {
             let replies = [FRAMING, KNOWING, KNOWING, KNOWING, four, four, four, four];
             assert_eq!(standings(&replies).await, [Standing::Revoked, Standing::Sound]);
