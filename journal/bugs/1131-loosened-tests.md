@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | `test_a_query_of_one_day_moves_no_values_of_other_days` forbids hedges (81b3645b) | **No.** It failed since `network_bytes` left out lost hedges, which was a real fault (bug 82) | Restored: it runs with hedges too, under the same limit |
 | `test_repair_during_a_move.py` removes no voter, and starts the emptied ones after `recover` (14beecc8, c6c41c31) | **Yes, in its set-up.** Its loop could run out of peers, and a sound repair could mend the stripe that it needed unreadable. No assertion was dropped, and it now proves that it reaches that state | Keep |
-| `simulate --give-up` sleeps 5 s before its cut (ae7ed676) | **Probably, but it was not shown.** `recover` must refuse without over half of the arbiters, and four replies gave that reason. Nobody looked at the panel | Done: the dice choose the wait, from zero. A refusal is excused only if at most half of a panel can be reached |
+| `simulate --give-up` sleeps 5 s before its cut (ae7ed676) | **Probably, but it was not shown.** `recover` must refuse without over half of the arbiters, and four replies gave that reason. Nobody looked at the panel | Done: in eight more seeds the dice choose the wait, from zero. A refusal is excused only if at most half of a panel can be reached |
 | `test_hops_in_a_row.py` went from the median of 9 under the limit plus 1 to the best of 61 under the limit plus 1.5 (e3d6ef1c, 647f0227, 921d43af) | **In part.** A sudden delay rightly sets off hedges, and a commit during the read rightly costs two hops. That explains two more, and not seven. It now passes if 60 of 61 queries are slow | Restored: the median of 31 must be under the limit plus 3, and the best case stays |
 | `tools/rollout.py` has larger stripes, and lets whole stripes move after a step (47773484, bea41aa9) | **Yes.** It blamed restarts for moves that a run without restarts has too. Any copy during a step, or of part of a stripe, still fails, and it now also sees a rebuild in place | Keep. Its remaining failures are the system's |
 | `test_routing_tables.py` takes the program's pages at the end off the peak (1ffa73b7) | **Yes.** It counted up to 42 MiB of the program's pages as private. But its successor can only err low, so it is not as strict | Done: it also samples `RssAnon` during the queries, against the same 256 MiB |

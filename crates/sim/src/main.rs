@@ -153,7 +153,7 @@ fn run_one(seed: u64, mode: Mode) -> bool {
     } else if mode.deletions {
         world.run(world.play_deletion(seed))
     } else if mode.give_up {
-        world.run(world.play_giving_up())
+        world.run(world.play_giving_up(seed))
     } else {
         world.run(world.play())
     }

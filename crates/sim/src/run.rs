@@ -68,13 +68,14 @@ impl World {
     }
 
     /// In place of [`World::play`], since it needs a cluster in which a quorum of the voters is under half.
-    pub async fn play_giving_up(&self) {
+    pub async fn play_giving_up(&self, seed: u64) {
         let outcome = async {
             self.found().await?;
             self.whole().await?;
-            // The cut may come before the leader has widened the panel beyond the 14 seeds, or while it does.
-            self.sleep(self.dice.scale(5000)).await;
-            Nemesis::new(self).give_up_living_voters().await
+            // An early cut may come before the leader has widened the panel beyond the 14 seeds, or while it does.
+            let is_early = seed % 2 == 1;
+            self.sleep(if is_early { self.dice.scale(5000) } else { 5000 }).await;
+            Nemesis::new(self).give_up_living_voters(is_early).await
         };
         let stuck = outcome.await.err();
         self.history.borrow_mut().stuck = stuck;

@@ -59,7 +59,7 @@ fn no_deletion_takes_rows_that_are_still_needed() {
 
 #[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
-    simulate(0, 8, &["--give-up"]);
+    simulate(0, 16, &["--give-up"]);
 }
 
 #[test]

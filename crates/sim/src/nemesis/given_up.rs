@@ -13,7 +13,7 @@ use crate::wires::Condition;
 impl Nemesis<'_> {
     /// Leaves 9 to 12 voters on the smaller side of a cut, and recovers on the other. They must then say nothing of their
     /// catalog, during the cut or while it heals.
-    pub async fn give_up_living_voters(&self) -> Result<(), String> {
+    pub async fn give_up_living_voters(&self, is_early: bool) -> Result<(), String> {
         let (world, dice) = (self.world, &self.dice);
         self.note_voters(
             &world.eventually("the voters are known", async || world.status(world.any_peer()).await).await?,
@@ -33,7 +33,7 @@ impl Nemesis<'_> {
             resumed = world.eventually("`recover` succeeds", recover).await;
             match resumed {
                 Ok(resumed) => self.ask_the_given_up(&side, resumed).await,
-                Err(_) => is_excused = self.are_half_of_a_panel_at_most(&rest).await,
+                Err(_) => is_excused = is_early && self.are_half_of_a_panel_at_most(&rest).await,
             }
         };
         self.worsen_until(links.collect(), Condition { cuts: 1, delay: 0 }, meanwhile).await;
