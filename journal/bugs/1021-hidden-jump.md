@@ -10,6 +10,7 @@ The usual monotonic clock would not do, since a time server slews that as well.
 
 The first reading was thought to have no fix, but one more clock has been seen by then: that of the machine where `init` ran. `init` now writes its time into the peers' files. A first reading over a day later is a jump, and holds expiry.
 A smaller error hides rows early, but the trash's day keeps them until their time. A bound of 30 minutes, as for other jumps, would hold nearly every real founding.
+A tester found that the real wait since `init` stayed as a lead when the clocks were put right. A return to within a day of `init` now ends all of it.
 
 If that clock is as far ahead too, nothing is left to compare with. Such a cluster, when it gets today's rows, sees the very bytes and clocks of one that is founded next year and gets an archive. The interface has the second expire them.
 Waiting for a row of the present as a witness was rejected for that reason. `dev` and `host` found a cluster on one machine, so its clock stands until others join.

@@ -38,11 +38,12 @@ def test_a_cluster_that_is_founded_a_year_ahead_keeps_todays_rows(found, is_init
     eventually(lambda: count(cluster, "t") == 0, "the confirmed time to count")
 
 
-def test_its_hold_ends_when_the_clocks_are_put_right(found, binary):
+@pytest.mark.parametrize("since_init", ["+0h", "+3h"])
+def test_its_hold_ends_when_the_clocks_are_put_right(found, tmp_path, since_init):
     cluster = found("+365d")
     assert cluster.status()["expiry_held"] == "clocks"
     cluster.kill(*range(14))
-    cluster.binary = str(binary)
+    (tmp_path / "ahead").write_text((tmp_path / "ahead").read_text().replace("+365d", since_init))
     cluster.restart(*range(14))
     eventually(lambda: not cluster.status().get("expiry_held"), "the hold to end")
     assert count(cluster, "t") == 1

@@ -113,6 +113,14 @@ impl Reading {
         };
         let time = expected.max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX));
         let jump = time - expected;
+        // A lead may include the wait between `init` and the founding, which clocks that are put right do not give back.
+        let day = self.micros(TO_FOUND);
+        if jump < 0
+            && self.clock.lead > day
+            && self.planned.is_some_and(|planned| time.saturating_sub(planned) <= day)
+        {
+            return (Some(time), jump.min(-self.clock.lead));
+        }
         // If the clocks that the last tick read have not been set since, that tick was merely slow to arrive.
         let most_delay = if self.is_steady && is_keeper { 2 * USUAL_GAP } else { MOST_DELAY };
         let is_delay = (-self.micros(MOST_DELAY)..=self.micros(most_delay)).contains(&jump);
