@@ -12,4 +12,4 @@
 
 **What is left.** With 9,000 peers, some months of stripes take every voter past the default `memory_mib`. **Meanwhile.** Raise it, or shorten the retention.
 
-**Tests.** None in the suite. `tools/fleet_voters.py` measures it.
+**Tests.** `tests/volumes/test_voters_memory.py`, at a quarter of the size. `tools/fleet_voters.py` measures the whole.
