@@ -7,6 +7,7 @@ import pytest
 
 from cluster import CSV, eventually
 from conftest import running
+from known_issues import open_bug
 
 MEMORY_MIB, SENDERS, ROWS = 64, 64, 1_000_000
 SCAN = "SELECT count(DISTINCT a) FROM logs"
@@ -58,11 +59,24 @@ def test_the_voters_keep_to_their_memory(cluster):
     assert max(cluster.memory_mib(peer, "RssAnon") for peer in cluster.healthy()) <= MEMORY_MIB
 
 
-def test_status_names_the_voters_whose_memory_is_lowered_afterwards(cluster):
-    """Their room grows with the least memory, and no producer is forgotten when that falls again."""
-    give_all(cluster, 96)
-    assert fill(cluster, "more") > 10_000
+@pytest.fixture(scope="module")
+def outgrown(cluster):
+    """The room grows with the least memory, and no producer is forgotten when that falls again."""
+    give_all(cluster, 256)
+    assert fill(cluster, "more") > 80_000
     give_all(cluster, MEMORY_MIB)
+
+
+def test_scans_are_answered_by_voters_whose_memory_is_lowered_afterwards(cluster, outgrown):
+    test_scans_are_still_answered(cluster)
+
+
+@open_bug(409, every_time=False)
+def test_those_keep_to_it_too(cluster, outgrown):
+    test_the_voters_keep_to_their_memory(cluster)
+
+
+def test_status_names_them(cluster, outgrown):
     catalog = lambda: cluster.status()["catalog"]
     eventually(lambda: sorted((now := catalog())["outgrown"]) == sorted(now["voters"]), "a warning for each voter")
     assert "raise memory_mib" in cluster.command("status")

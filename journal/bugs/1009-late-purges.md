@@ -5,7 +5,7 @@
 **Cause.** The age of a request was guessed from its connection. A late request has the bytes of a new one.
 
 **Fix.** Purges and `RESUME EXPIRY` [must name a snapshot](../naming-a-snapshot.md). Over HTTP a query's reply no longer dates a later change, and a connection's first shorter retention counts as of any age. From version 3, a replacement guards its table against a late plain drop.
-No more is possible: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes. If a peer obeys the nth attempt of a sender that means it, then n late copies, at the same times and on like connections, are obeyed too. Refusing them all would end the plain `DROP TABLE`, which unlike a purge can be undone.
+No fix can be complete: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes. If a peer obeys the nth attempt of a sender that means it, then n late copies, at the same times and on like connections, are obeyed too. Refusing them all would end the plain `DROP TABLE`, which unlike a purge can be undone.
 A second author looked for anything else that tells the two apart:
 
 | idea | why it fails |
@@ -15,7 +15,10 @@ A second author looked for anything else that tells the two apart:
 | Demand a date only if the name has had an earlier table | Dropping a table, making it again and dropping it again is plain use |
 | Keep what an undated request put into the trash until it is purged by hand | The late drop is still obeyed, and no plain drop would ever free its room |
 
-**What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
+Two things are left to try, which would narrow it. A drop could count as of any age, so that a first copy never passes. Nearly every plain drop of a table in use would then be refused once, which widens bug 1116.
+And the trash could keep what an undated request put there until the disks are short of room.
+
+**What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy, or as a drop that is over a minute late. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
 
 **Cost.** A purge by curl or psql takes two requests. So does shortening a retention by curl, however old the longer one is.
 

@@ -6,8 +6,9 @@
 
 **Fix.** If an exporter of version 9 or IPFIX is first heard with a sequence number of 1,024 or more, such flows have NULL counts for an hour, and count as `no_rate`. That covers a lost disk too, with nothing kept in the catalog.
 Doing so for every exporter was rejected: an unsampled one sends the very same bytes, so each new probe would lose its first hour's counts. Holding the flows back would take an hour of complete records in memory.
-No more is possible. Take two exporters that send the same datagrams, of which one later announces a rate and the other never does. No protocol bounds that delay. Until then a listener has the same bytes from both, and must store the second one's counts. Stored rows cannot be corrected.
+No fix can be complete. Take two exporters that send the same datagrams, of which one later announces a rate and the other never does. No protocol bounds that delay. Until then a listener has the same bytes from both, and must store the second one's counts. Stored rows cannot be corrected.
 NULL in both cases would leave every exporter that does not sample without counts for ever, and that is the most usual kind.
+Left to try: holding a new exporter's flows for a few seconds. That would help only where the rate follows so soon.
 
 **Cost.** A running exporter that does not sample has no counts in its first hour at a listener, unless it is given a `default_sampling` of 1.
 

@@ -17,7 +17,8 @@ A tester of the clients found more. Two listeners both bridged if a balancer dea
 Now a long silence is a return unless the numbers surely follow on. And a second gap hid that the first was filled, so a return keeps its own.
 
 One case is left. An exporter that is given another collector may count from 0 again. Its first datagram is then, byte for byte, that of a new exporter whose flows have run for one active timeout, or of a probe that reads a capture.
-Baselines in all three would take the first counts from every new exporter, and all from that probe. Only a record of each flow that all listeners shared could tell them apart, and the catalog must hold no rows.
+Baselines in all three would take the first counts from every new exporter, and all from that probe. No listener can tell them apart by itself.
+Left to try: at number 0, ask the table's other listeners whether they have heard that exporter. Peers do not know of each other's listeners, so that takes a register of them in the catalog.
 
 **Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
 

@@ -22,6 +22,6 @@
 
 **Cost.** A peer with `cpu_percent` pauses after reading Parquet.
 
-**What is left.** Queries fail while five of the 13 voters are out, and for about a second after a long cut has healed. A peer that moves to another address fails its clients' check of its certificate. **Meanwhile.** Send the query again. Call a moved peer by its name.
+**What is left.** Queries fail while five of the 13 voters are out, and for about a second after a long cut has healed. A peer that moves to another address fails its clients' check of its certificate. By reading: a peer keeps removed peers' addresses until it restarts, nothing slows appends when seals fall behind, and `recover` may be refused in a cluster's first seconds. **Meanwhile.** Send the query again. Call a moved peer by its name.
 
 **Tests.** The last of `test_caps.py`, and `a_busy_tokens_old_query_and_its_short_steps_go_after_another_tokens_scan` in `flow`. `test_lesser_outages.py` shows what is left.

@@ -12,6 +12,6 @@
 
 **Fix.** `--create` stops if two separators fit. A line that has most of the header's names in other places ends a load, and is not set aside. The check of guessed columns sees each value as it will be stored, and each line that may be a row.
 
-**Cost.** A true row of the header's own names needs NDJSON or Arrow. Over HTTP it is still a row, as RFC 4180 has it.
+**Cost.** A true row of the header's own names needs NDJSON or Arrow. Over HTTP it is still a row, which is part of [bug 1049](1049-lines-that-are-no-rows.md).
 
 **Tests.** `tests/files/test_files_misread.py`.
