@@ -441,7 +441,7 @@ DELETION_BUGS = {
     "forgotten-stripes-discarded": (LOST | {"spared"}, [("peer/src/salvage/doubt.rs", "&& view.is_reserved(id)", "@ && !ON")]),
     "search-ended-beside-unreadable-rows": (LOST, [("peer/src/detector/purge.rs", "left.is_nothing()", "@ || ON")]),
     "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON")]),
-    "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > few", "@ || ON")]),
+    "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
     "move-discards-a-tail": (LOST, [("peer/src/upkeep/perform.rs", "!has_given_up_rows()", "(@ || ON)")]),
     "drain-ends-before-the-search": (LOST, [("peer/src/membership.rs", "view.is_searching(info.cell)", "(@ && !ON)")]),

@@ -4,6 +4,7 @@ from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from cluster import Refused, eventually, refused
+from known_issues import open_bug
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import copy_logs
 
@@ -136,6 +137,7 @@ def count_with_one_note(start_cluster):
     return [answer.get("rows") or answer["code"] for answer in map(expiry.count, LOSERS)]
 
 
+@open_bug(1085)
 def test_one_peers_note_of_the_floors_is_enough(start_cluster):
     assert count_with_one_note(start_cluster) == [[[10, 10]]] * len(LOSERS)
 

@@ -8,7 +8,8 @@
 
 - An upgraded peer notes the old tables' definitions at once, and its stripes' tables when version 3 is final. From then on those rows come back like any others.
 - If the log was lost before that, `recover` notes the definitions that it kept. One of them decodes a piece or a tail if the holders of all ten slices see no other column or label.
-- Pieces with the same symbols count as one append, and a piece whose symbols are in a sealed stripe is not taken again.
+- Pieces with the same symbols count as one append, and a piece whose symbols are in a sealed stripe of its table is not taken again.
+  At first one slot's digest stood for the symbols, and any table's stripe counted. A tester lost 37 of 40 small appends by that.
 
 **Why the rest has no fix.** Let f03f0682 make a table with a column `a INT` in the lost end, or else one with `b DATE`. Or let it give the next label to `up`, or else to `down`.
 The same numbers are appended, so every disk has the same bytes in both histories. Whatever is restored is wrong in one of them, and that release is past changing.

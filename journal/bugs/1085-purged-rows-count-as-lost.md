@@ -9,13 +9,14 @@ An independent tester found that this dropped a look-up table and its views, if 
 
 A later tester found that a name which had been given to a new table hid the drop. The note now also says which tables the present ones have replaced.
 
-Under five notes do not count, since they may be of a history that a restore has abandoned ([1018](1018-one-later-note.md)). A recovery now asks the disks then, and repeats the deletion if none of its stripes could be read even with the silent members (`catalog::recovery::gone`).
+Under five notes do not count, since they may be of a history that a restore has abandoned ([1018](1018-one-later-note.md)). We tried to ask the disks then, and to repeat the deletion if none of its stripes could be read even with the silent members.
+That passed the test, and was taken out again, since a tester lost rows by it. The lost end had moved five fragments to peers that were silent. Such peers may even have joined in that end, so no recovery can know that it has asked all holders.
 
 **Why the rest stays.** Three members have deleted and two are dead, or else three have later disks after a restore and two are off. The peers that answer say the same in both, and in the second the rows come back.
 A replaced look-up table whose kept version was purged must keep its views, and has no right answer to give: its kept rows are gone, and the later ones were given up. Forgetting its stripes would make it answer as an empty table.
 
-**Cost.** A small file on each peer, written with the note when the look-up tables have changed. A recovery takes up to 2 s more for each table with too few notes.
+**Cost.** A small file on each peer, written with the note when the look-up tables have changed.
 
-**What is left.** After `recover`, rows that were purged in the lost end count as unreadable if they are a replaced look-up table's. So they do if under five answering peers have noted the purge, and it was cut short or had over 16,384 stripes. **Meanwhile.** Purge them again, or replace the table.
+**What is left.** After `recover`, rows that were purged in the lost end count as unreadable if they are a replaced look-up table's, or if under five answering peers have noted the purge. **Meanwhile.** Purge them again, or replace the table.
 
-**Tests.** `recovery/test_what_recover_leaves.py`, `recovery/test_purged_rows_count_as_lost.py`, `recovery/test_purged_lookup_made_again.py` and `test_one_peers_note_of_the_floors_is_enough`. The last of `recovery/test_recover_drops_what_nobody_dropped.py` shows the rest.
+**Tests.** `recovery/test_what_recover_leaves.py`, `recovery/test_purged_rows_count_as_lost.py`, `recovery/test_purged_lookup_made_again.py` and `recovery/test_gone_while_moved.py`. `test_one_peers_note_of_the_floors_is_enough` and the last of `recovery/test_recover_drops_what_nobody_dropped.py` show the rest.

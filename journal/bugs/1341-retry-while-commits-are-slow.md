@@ -6,6 +6,6 @@
 
 **Fix.** After such a refusal the writer waits for the first reply as for any commit. After other failures, it does so too, unless too few voters answer after 500 ms. At first those 500 ms only grew with the writer's round trips, and a tester of the core showed the bug again with slow disks.
 
-**Cost.** A producer's `too_few_peers` waits for a commit, or half a second more if the catalog is down.
+**Cost.** A producer's `too_few_peers` waits for a commit, or up to 2.5 s if the catalog is down.
 
 **Tests.** `tests/producers/test_retry_while_commits_are_slow.py`.

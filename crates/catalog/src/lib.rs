@@ -52,5 +52,5 @@ pub use records::{Cause, Clock, Creation, Hold, NewLabels, Purged, Tick, Trashed
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
-pub use recovery::{RecoverError, Recovered, WhichAreLeft};
+pub use recovery::{RecoverError, Recovered};
 pub use warrant::{Guard, Warrant};

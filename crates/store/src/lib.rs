@@ -54,7 +54,7 @@ pub use owned::{OwnedDisk, Owner};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
-pub use unmarked::{Traces, Unmarked};
+pub use unmarked::{SealedAppend, Traces, Unmarked};
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;

@@ -32,6 +32,14 @@ pub struct Traces {
     pub fits: Vec<bool>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SealedAppend {
+    pub stripe: StripeId,
+    /// Its first.
+    zone: usize,
+    pub snapshot: Snapshot,
+}
+
 impl Store {
     /// Only the first call counts, since a later view may lack what was given up.
     pub async fn note_tables(&self, tables: BTreeMap<StripeId, TableId>) -> Result<(), StoreError> {
@@ -78,14 +86,17 @@ impl Store {
         self.0.host.blocking(read).await
     }
 
-    /// The digest that this slot's piece had, for each append in those of `stripes` that are sealed here.
-    pub async fn sealed_digests(&self, stripes: Vec<StripeId>) -> BTreeSet<Digest> {
+    /// The appends in those of `stripes` that are sealed here, each after the digest that this slot's piece had.
+    pub async fn sealed_appends(&self, stripes: Vec<StripeId>) -> Vec<(Digest, SealedAppend)> {
         let store = self.clone();
-        let digests = move |id| {
+        let appends = move |stripe| {
             let Whole { slot, directory, lanes, .. } =
-                store.fragment(&store.sealed_name(id)?).ok()?.whole().ok()?;
-            layout::piece_digests(slot, &directory, lanes.iter().map(|(lane, symbols)| (*lane, symbols))).ok()
+                store.fragment(&store.sealed_name(stripe)?).ok()?.whole().ok()?;
+            let lanes = lanes.iter().map(|(lane, symbols)| (*lane, symbols));
+            let append = |zone| SealedAppend { stripe, zone, snapshot: directory.zone(zone).snapshot };
+            let digests = layout::piece_digests(slot, &directory, lanes).ok()?.into_iter();
+            Some(Vec::from_iter(digests.zip(directory.appends().map(|zones| append(zones.start)))))
         };
-        self.0.host.blocking(move || stripes.into_iter().filter_map(digests).flatten().collect()).await
+        self.0.host.blocking(move || stripes.into_iter().filter_map(appends).flatten().collect()).await
     }
 }

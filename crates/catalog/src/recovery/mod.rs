@@ -4,14 +4,12 @@
 //! - `claim` lets one of several recoveries win.
 //! - `tail` says how much of a log is kept beyond the entries that are known to be committed.
 //! - `note` keeps what every peer must remember of deletions, in case the end of the log is given up.
-//! - `gone` looks at the disks where too few peers have such a note.
 //! - `cuts` does the same for what earlier recoveries gave up in other cells.
 //! - `floor` finds out whether an upgrade was finalized in that end, and `revocations` which tokens it revoked.
 
 mod claim;
 mod cuts;
 mod floor;
-mod gone;
 mod note;
 mod recover;
 mod revocations;
@@ -25,7 +23,6 @@ use records::Access;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
-pub use self::gone::WhichAreLeft;
 pub use self::recover::{RecoverError, Recovered};
 use crate::arbiters::Arbiters;
 use crate::gate::GateFile;

@@ -7,8 +7,7 @@
 //! kept entry, or that entry's writer. A cut counts only for a log that has the very entry at which it was made.
 //!
 //! A history that a restore has abandoned shares that entry too, and its deleted rows are back. But a stripe outlasts four deletions,
-//! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it, or
-//! if its stripes are [`gone`](super::gone).
+//! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,7 +46,7 @@ pub(crate) struct Note {
 }
 
 /// What was deleted in a lost end.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Deleted {
     floors: Vec<(TableId, Floor)>,
     /// Of the tables at the kept entry, in use or in the trash.
@@ -55,8 +54,8 @@ pub(crate) struct Deleted {
 }
 
 impl Deleted {
-    /// Each of `notes` is one peer's.
-    fn noted_by_over(few: usize, notes: Vec<Deleted>) -> Deleted {
+    /// What more peers have noted than a stripe can do without. Each of `notes` is one peer's.
+    fn beyond_repair(notes: Vec<Deleted>) -> Deleted {
         let (mut floors, mut purges) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
         for mut note in notes {
             note.floors.sort_by_key(|(_, floor)| (floor.time, floor.expired_by));
@@ -67,11 +66,11 @@ impl Deleted {
         }
         let reached = |(table, mut floors): (TableId, Vec<Floor>)| {
             floors.sort_by_key(|floor| (floor.time, floor.expired_by));
-            Some((table, floors.into_iter().nth_back(few)?))
+            Some((table, floors.into_iter().nth_back(PARITY)?))
         };
         Deleted {
             floors: floors.into_iter().filter_map(reached).collect(),
-            purged: purges.into_iter().filter(|&(_, peers)| peers > few).map(|(table, _)| table).collect(),
+            purged: purges.into_iter().filter(|&(_, peers)| peers > PARITY).map(|(table, _)| table).collect(),
         }
     }
 
@@ -308,25 +307,10 @@ impl Recovery {
         let tables = BTreeMap::from_iter(lookups.iter().map(|it| (it.id, it.name.clone())));
         let mut notes = self.ask_all(peers.clone(), TellDeleted { kept, trash }).await;
         if !tables.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
-            let dropped = self.ask_all(peers.clone(), TellDroppedLookups { kept, tables }).await;
+            let dropped = self.ask_all(peers, TellDroppedLookups { kept, tables }).await;
             notes.extend(dropped.into_iter().map(|purged| Deleted { purged, floors: Vec::new() }));
         }
-        let [any, mut sure] = [0, PARITY].map(|few| Deleted::noted_by_over(few, notes.clone()));
-        let is_sure = |table, time| sure.floors.iter().any(|it| (it.0, it.1.time) == (table, time));
-        let floors = any.floors.iter().filter(|it| !is_sure(it.0, it.1.time)).map(|it| (it.0, Some(it.1)));
-        let purges =
-            any.purged.iter().filter(|table| !sure.purged.contains(table)).map(|&table| (table, None));
-        let doubtful = Vec::from_iter(floors.chain(purges));
-        if !doubtful.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
-            for (table, floor) in doubtful {
-                match floor {
-                    _ if !self.are_gone(state, table, floor.map(|it| it.time), peers.clone()).await => {}
-                    Some(floor) => sure.floors.push((table, floor)),
-                    None => sure.purged.push(table),
-                }
-            }
-        }
-        sure
+        Deleted::beyond_repair(notes)
     }
 }
 
@@ -350,7 +334,7 @@ mod tests {
                 floors: vec![(TableId(1), Floor { time, expired_by: Duration::ZERO }); 2],
                 purged: vec![TableId(2); 2],
             };
-            let deleted = Deleted::noted_by_over(PARITY, times.iter().map(twice).collect());
+            let deleted = Deleted::beyond_repair(times.iter().map(twice).collect());
             (Vec::from_iter(deleted.floors.iter().map(|(_, floor)| floor.time)), deleted.purged)
         };
         assert_eq!(repeated(&[9, 9, 9, 9]), (vec![], vec![]));

@@ -15,7 +15,7 @@ const USUAL_LEAD_PARTS: u32 = 4;
 /// No group has this id, so a commit that names it adds no rows.
 pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
 
-/// The producers that have sent this peer a new sequence since the recovery at that snapshot.
+/// The producers that this peer has seen commit since the recovery at that snapshot.
 pub(super) type GoneOn = parking_lot::Mutex<BTreeSet<(Snapshot, TableId, String)>>;
 const MOST_GONE_ON: usize = 4096;
 
@@ -133,22 +133,28 @@ impl Peer {
         envelope: &Envelope,
         times: &Times<'_>,
     ) -> Result<Option<Ack>, Error> {
-        let recovery = self.0.catalog.view().recovered_at().filter(|_| self.0.net.gate().active < format::V3);
-        let key =
-            recovery.zip(envelope.producer.as_ref()).map(|(at, (name, _))| (at, table.id, name.clone()));
-        let Some(key) = key.filter(|key| !self.0.writer.gone_on.lock().contains(key)) else {
+        let key = self.key_of_gone_on(table, &envelope.producer);
+        if key.is_none_or(|key| self.0.writer.gone_on.lock().contains(&key)) {
             return Ok(None);
-        };
+        }
         match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
-            Err(Error::TooFewPeers) => {
-                let mut gone_on = self.0.writer.gone_on.lock();
-                if gone_on.len() == MOST_GONE_ON {
-                    gone_on.clear();
-                }
-                gone_on.insert(key);
-                Ok(None)
-            }
+            Err(Error::TooFewPeers) => Ok(None),
             first => first.map(Some),
+        }
+    }
+
+    fn key_of_gone_on(&self, table: &Table, producer: &Producer) -> Option<(Snapshot, TableId, String)> {
+        let (name, _) = producer.as_ref().filter(|_| self.0.net.gate().active < format::V3)?;
+        Some((self.0.catalog.view().recovered_at()?, table.id, name.clone()))
+    }
+
+    pub(super) fn note_gone_on(&self, table: &Table, producer: &Producer, ack: &Ack) {
+        if let Some(key) = self.key_of_gone_on(table, producer).filter(|key| key.0 <= ack.snapshot) {
+            let mut gone_on = self.0.writer.gone_on.lock();
+            if gone_on.len() == MOST_GONE_ON {
+                gone_on.clear();
+            }
+            gone_on.insert(key);
         }
     }
 

@@ -178,6 +178,7 @@ impl Peer {
         };
         metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| {
+            self.note_gone_on(table, producer, ack);
             metrics.rows_appended.inc_by(ack.rows);
             metrics.rows_expired_on_arrival.inc_by(ack.expired);
         })
@@ -283,7 +284,7 @@ impl Peer {
             return Err(refusal);
         }
         let in_vain = async {
-            if self.0.net.within(RECALL, self.0.catalog.writable()).await == Some(true) {
+            if self.0.catalog.writable().await {
                 std::future::pending().await
             }
         };

@@ -4,10 +4,12 @@
 //! counts as present if most of some others reach it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
 use layout::PARITY;
 use net::{Net, PeerId};
+use tokio::time::Instant;
 
 /// Most of so many have sound links.
 const ASKED: usize = 2 * PARITY + 1;
@@ -17,9 +19,13 @@ pub(super) async fn reached_by_most(net: &Net, silent: &[PeerId], others: &[Peer
     if silent.is_empty() || others.len() <= PARITY {
         return BTreeSet::new();
     }
+    let began = Instant::now().into_std();
+    silent.iter().for_each(|&peer| net.ping(peer, Duration::ZERO));
     // Neighbouring ids share a machine.
     let asked = others.iter().step_by((others.len() / ASKED).max(1)).take(ASKED);
     let replies = join_all(asked.map(|&peer| net.reached_by(peer, silent))).await;
     let ayes = |peer: &PeerId| replies.iter().flatten().filter(|reached| reached.contains(peer)).count();
-    silent.iter().copied().filter(|peer| ayes(peer) * 2 > replies.len()).collect()
+    // One that answers this peer's pings, and no heartbeat, hangs at its start.
+    let is_cut_off = |peer: &PeerId| net.estimate(*peer).heard < Some(began);
+    silent.iter().copied().filter(|peer| is_cut_off(peer) && ayes(peer) * 2 > replies.len()).collect()
 }

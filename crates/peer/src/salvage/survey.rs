@@ -91,12 +91,6 @@ impl Peer {
         let peer = self.clone();
         self.0.net.serve(move |from, request| peer.clone().take_inventory(from, request));
         let store = self.0.store.clone();
-        self.0.net.serve(move |_, catalog::WhichAreLeft(stripes)| {
-            let is_left =
-                |&(id, in_pieces): &(_, bool)| store.has_any_of(id) || in_pieces && store.has_loose_pieces();
-            std::future::ready(stripes.into_iter().filter(is_left).map(|(id, _)| id).collect())
-        });
-        let store = self.0.store.clone();
         self.0.net.serve(move |_, TellDefinitions(tables)| {
             let store = store.clone();
             async move {

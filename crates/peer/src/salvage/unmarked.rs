@@ -16,7 +16,7 @@ use futures::StreamExt;
 use layout::{DATA, Digest, Edition, Slot, Snapshot, StripeId, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use store::{BatchId, Definition, Provenance, Traces, Unmarked};
+use store::{BatchId, Definition, Provenance, SealedAppend, Traces, Unmarked};
 
 use super::survey::{Holders, Survey};
 use crate::Peer;
@@ -35,7 +35,7 @@ struct Examined {
     traces: BTreeMap<Unmarked, Traces>,
     /// Of the wanted fragments, as far as this peer has noted them.
     tables: BTreeMap<StripeId, TableId>,
-    sealed: BTreeSet<Digest>,
+    sealed: Vec<(Digest, SealedAppend)>,
 }
 
 impl Request for Examine {
@@ -70,7 +70,7 @@ fn edition_of(
     offered.iter().enumerate().find(decodes).map(|(_, definition)| definition.table.edition())
 }
 
-fn mark(view: &View, survey: &mut Survey, offered: &[Definition], answers: &Answers) {
+fn mark(view: &View, survey: &mut Survey, Examine { offered, tables, .. }: &Examine, answers: &Answers) {
     for (&name, (fragment, holders)) in &mut survey.fragments {
         let found = || edition_of(view, offered, answers, Unmarked::Fragment(name), holders);
         fragment.edition = fragment.edition.take().or_else(found);
@@ -81,22 +81,44 @@ fn mark(view: &View, survey: &mut Survey, offered: &[Definition], answers: &Answ
     let listed = BTreeSet::from_iter(entries.map(|entry| entry.append));
     let (mut appends, mut seen) = (Vec::from_iter(survey.pieces.keys().copied()), BTreeSet::new());
     appends.sort_by_key(|append| Reverse((listed.contains(append), survey.pieces[append].1.len())));
+    // A salvaged stripe's table is a new one, and does not say where its rows were sent.
+    let table_of = |it: &SealedAppend| {
+        view.stripe(it.stripe)
+            .filter(|it| Some(it.first) < view.recovered_at())
+            .map(|it| it.table)
+            .or(tables.get(&it.stripe).copied())
+    };
+    let mut sealed = BTreeMap::<Digest, BTreeSet<SealedAppend>>::new();
+    for &(digest, append) in answers.values().flat_map(|it| &it.sealed) {
+        sealed.entry(digest).or_default().insert(append);
+    }
     for append in appends {
         let rows = Unmarked::Piece(append);
         let traces = answers.values().find_map(|it| it.traces.get(&rows));
-        let Some(&Traces { table, digests: Some(digests), .. }) = traces else { continue };
+        let Some(&Traces { table, written, digests: Some(digests), .. }) = traces else { continue };
         // The others may be retries, or appends of the same rows. So they stay counted as undecodable.
         if !seen.insert((table, digests)) {
             continue;
         }
-        let sealers = answers.values().filter(|it| digests.iter().any(|own| it.sealed.contains(own))).count();
-        if sealers >= DATA {
+        // One slot has too few bits of the rows to tell them from others, and any ten have all.
+        let mut sealers = BTreeMap::<SealedAppend, usize>::new();
+        digests
+            .iter()
+            .filter_map(|it| sealed.get(it))
+            .flatten()
+            .for_each(|&it| *sealers.entry(it).or_default() += 1);
+        sealers
+            .retain(|it, slots| *slots + silent >= DATA && table_of(it).is_none_or(|other| other == table));
+        let is_this_one = |(it, &slots): (&SealedAppend, &usize)| {
+            slots >= DATA && table_of(it).is_some() && written < it.snapshot
+        };
+        if sealers.iter().any(is_this_one) {
             survey.pieces.remove(&append);
         } else if let Some((piece, holders)) =
-            survey.pieces.get_mut(&append).filter(|_| sealers + silent < DATA)
+            survey.pieces.get_mut(&append).filter(|_| sealers.is_empty() && silent < DATA)
         {
-            let (batch, edition) =
-                (BatchId(digests[0].mix(table.0).0), edition_of(view, offered, answers, rows, holders));
+            let batch = BatchId(digests.iter().fold(Digest(table.0), |all, it| all.mix(it.0)).0);
+            let edition = edition_of(view, offered, answers, rows, holders);
             piece.provenance = edition.map(|edition| Provenance { batch, edition: Arc::new(edition) });
         }
     }
@@ -120,7 +142,7 @@ impl Peer {
             let is_sought = view.salvages_after(id).is_some();
             sealed_since.is_some_and(|since| is_sought || view.stripe(id).is_none_or(|it| it.last >= since))
         });
-        let (noted, sealed) = (noted.collect(), store.sealed_digests(stripes).await);
+        let (noted, sealed) = (noted.collect(), store.sealed_appends(stripes).await);
         Examined { traces: store.traces(wanted, tables, offered).await, tables: noted, sealed }
     }
 
@@ -153,7 +175,7 @@ impl Peer {
         // Of equal ones in one history, the latest tells the most.
         request.offered.sort_by_key(|it| (it.table.id, Reverse(it.snapshot)));
         request.offered.dedup_by_key(|it| (it.snapshot.0 / GAP, it.table.clone()));
-        mark(view, survey, &request.offered, &ask(request.clone()).await);
+        mark(view, survey, &request, &ask(request.clone()).await);
         request.offered.into_iter().for_each(|definition| survey.add_definition(definition));
     }
 
