@@ -14,17 +14,17 @@ To refuse every conversion was weighed, but `date_trunc('month', day)::DATE` and
 An independent tester broke it in four ways, and it was undone. What is converted can meet a column later: `ts < least(DATE '2026-01-05', now())` counted 53 rows, where both PostgreSQL and UTC count 48.
 A value such as `coalesce(day, now())` is a local time in some rows and an instant in others. So a statement must honour the zone everywhere or nowhere.
 
-**Why four differences cannot go.** In each, two programs send the same bytes. One follows the released manual and works, and the other expects PostgreSQL. Matching PostgreSQL gives the first another result, and a refusal stops it.
+**Why three differences cannot go.** In each, two programs send the same bytes. One follows the released manual and works, and the other expects PostgreSQL. Matching PostgreSQL gives the first another result, and a refusal stops it.
 - `ts >= now()` from JDBC, also in a view, and `ts >= '2027-01-04T09:00+02:00'`. Appends turn offsets into UTC, so PostgreSQL's reading selects other rows than the first program means.
 - `BEGIN; CREATE TABLE ...; ROLLBACK`, which a pool sends for a program that never commits. To drop the table could also destroy rows that others have had confirmed. The rollback warns.
-- A long string for a `VARCHAR(n)`. No value is changed, and the tables that exist do not have their *n*.
 - A time in nanoseconds, as shippers send it. Rounded, it could leave its hour and day, and a retry would get another digest after an upgrade.
 
-**Not done.** Keys, extremes and rollups' sheets hold one zero. Two would take new states, and older sheets would then answer otherwise than a scan of the same snapshot.
-A decimal has the scale of its type, so `CASE WHEN a THEN 1.50 ELSE 0 END` is `0.00`. In both cases the numbers are equal.
+**Left to try.** New tables could keep the *n* of a `VARCHAR(n)` and refuse longer strings. That takes a new format, and would stop a program that makes its table and relies on the manual.
+Keys, extremes and rollups' sheets hold one zero. Two would take new states, and older sheets would then answer otherwise than a scan of the same snapshot.
+A decimal has the scale of its type, so `CASE WHEN a THEN 1.50 ELSE 0 END` is `0.00`. Such a choice could be held as a `numeric`, which has a scale for each value, but its column would lose its scale. In both cases the numbers are equal.
 
 **Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ.
 
-**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives, an instant as text, a date or a midnight taken as an instant, and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
+**What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives, an instant as text, a date or a midnight taken as an instant, and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, a decimal has its type's scale, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 
 **Tests.** `tests/answers/test_admitted_wrong_answers.py`, `tests/times/test_zone_*.py` and `tests/numeric/test_digits_of_logarithms.py`.
