@@ -17,4 +17,4 @@ Version 2 follows one kind of leap, that of `recover`. A restore looks like a bl
 
 **What is left.** Snapshots and tables' ids that were given out before the upgrade to version 3 was finalized are used again after a restore, for other rows, until it is finalized. **Meanwhile.** Finalize the restored cluster before clients return.
 
-**Tests.** `recovery/test_ids_after_a_restore.py`, and those of `records::numbering`.
+**Tests.** `recovery/test_ids_after_a_restore.py`, `golden/test_restored_backup_of_version_2.py`, and those of `records::numbering`.

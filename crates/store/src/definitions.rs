@@ -27,9 +27,10 @@ impl Store {
     pub async fn keep_definition(&self, new: Definition, recovered_at: Snapshot) -> Result<(), StoreError> {
         let (disk, name) = (self.0.host.disk().clone(), format!("{}-{recovered_at}", new.table.id));
         let keep = move || match DEFINITIONS.read(&*disk, &name) {
-            // The catalog has gone back without a recovery, and given the same numbers to other columns or labels.
+            // The catalog has gone back without a recovery, and lost columns or labels, or given their numbers to others.
             Ok(old)
-                if !old.table.decodes(&new.table.edition()) && !new.table.decodes(&old.table.edition()) =>
+                if !new.table.decodes(&old.table.edition())
+                    && (old.snapshot <= new.snapshot || !old.table.decodes(&new.table.edition())) =>
             {
                 DEFINITIONS.write(&*disk, &format!("{name}-{}", old.snapshot), &old)?;
                 DEFINITIONS.write(&*disk, &name, &new)

@@ -130,7 +130,11 @@ impl<'a> Plan<'a> {
         }
         for (name, appends) in &survey.spent {
             let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
-            let remembered = view.salvages_after(name.id).filter(|_| view.common().salvages_forgotten());
+            // A forgotten stripe that no member had sealed yet left no file, so its id is free, or another stripe's.
+            let is_unknown = !view.has_salvaged(name.id)
+                && view.stripe(name.id).is_none_or(|it| !it.name().is_all_of(name));
+            let remembered = view.salvages_after(name.id).or(is_unknown.then_some(0));
+            let remembered = remembered.filter(|_| view.common().salvages_forgotten());
             appends
                 .iter()
                 .take(remembered.map_or(usize::MAX, |appends| appends as usize))

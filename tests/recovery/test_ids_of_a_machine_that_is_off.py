@@ -1,0 +1,56 @@
+"""After a cluster of `host` is restored from backups, a new machine does not get the ids of one that is off."""
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from cluster import eventually, own_address, program
+from known_issues import open_bug
+
+SECRET = "0123456789abcdef" * 2
+
+
+@pytest.mark.parametrize("with_config", [pytest.param(True, id="whole-directories", marks=open_bug(1084)),
+                                         pytest.param(False, id="control-only-the-peers-dirs")])
+def test_no_two_machines_have_one_id(binary, tmp_path, with_config):
+    addresses, running = [own_address() for _ in range(6)], {}
+    home = lambda machine: tmp_path / f"m{machine}"
+    ids = lambda machine: {peer["id"] for peer in json.loads((home(machine) / "cluster.json").read_text())["peers"]}
+
+    with contextlib.ExitStack() as stack:
+
+        def start(*machines):
+            for machine in machines:
+                (home(machine) / "cluster.json").unlink(missing_ok=True)
+                running[machine] = stack.enter_context(program(
+                    binary, "host", "--dir", home(machine), "--address", addresses[machine], "--seed", f"{addresses[0]}:7399",
+                    "--machines", 4, "--peers", 4, "--join-token", SECRET))
+            eventually(lambda: all((home(machine) / "cluster.json").exists() for machine in machines), "the machines")
+
+        def stop():
+            for process in running.values():
+                os.kill(process.pid, signal.SIGTERM)
+            while running:
+                running.popitem()[1].wait()
+
+        start(0, 1, 2, 3)
+        stop()
+        saved = [home(machine) for machine in range(4)] if with_config else sorted(tmp_path.glob("m?/p*"))
+        for number, folder in enumerate(saved):
+            subprocess.run(["cp", "-a", folder, tmp_path / f"copy{number}"], check=True)
+        start(0, 1, 2, 3, 4)
+
+        stop()
+        for number, folder in enumerate(saved):
+            shutil.rmtree(folder)
+            (tmp_path / f"copy{number}").rename(folder)
+        for folder in home(4).glob("p*"):
+            shutil.rmtree(folder)
+        start(0, 1, 2, 3)  # The later machine is still off.
+        start(5)
+
+        assert not ids(4) & ids(5)
