@@ -302,7 +302,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
-| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
+| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Partly fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
 | [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
 | [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
@@ -322,12 +322,12 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1076](1076-view-on-a-slow-link.md) | A restarted peer on a slow link never gets its view | Fixed |
 | [1077](1077-answers-on-the-io-thread.md) | One statement froze its root, and the shell took it to more peers | Fixed |
 | [1078](1078-means-hoard-buffers.md) | `mode()` of many means takes gigabytes | Fixed |
-| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Fixed |
+| [1079](1079-more-ways-past-the-memory.md) | More ways far past `memory_mib` | Partly fixed |
 | [1080](1080-one-full-disk-fails-queries.md) | One full disk failed large queries | Fixed |
 | [1081](1081-zone-that-cannot-be-lost.md) | Status says that a zone can be lost, and its loss stops the cluster | Fixed |
 | [1082](1082-silent-name-servers.md) | Requests stall for 20 s when name servers go silent | Fixed |
 | [1083](1083-recover-whose-client-hangs-up.md) | The cluster stays down if the client of `recover` hangs up | Fixed |
-| [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Fixed |
+| [1084](1084-restored-founder.md) | A restored founder gives out the ids of a living machine | Partly fixed |
 | [1085](1085-purged-rows-count-as-lost.md) | After `recover`, purged rows count as lost | Partly fixed |
 | [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Fixed |
 | [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Fixed |
@@ -397,6 +397,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1401](1401-old-machine-of-a-moved-peer.md) | The old machine of a moved peer takes its place again | Fixed |
 | [1402](1402-a-spare-set-aside.md) | A spare that is set aside uncovers the file that it stood for | Fixed |
 | [1403](1403-drain-before-the-alarm.md) | A drain ends though its peer has pieces of a forgotten commit | Fixed |
+| [1404](1404-forgotten-rows-that-a-search-missed.md) | A search misses some of the rows that five voters forgot | Fixed |
 | [1421](1421-a-restore-revives-invitations.md) | A restore brought spent invitations back | Fixed |
 | [1440](1440-given-up-rows-on-drained-peers.md) | Given-up rows never reached the trash if five holders counted as drained | Fixed |
 | [1441](1441-ticket-from-before-a-recovery.md) | A ticket from before `recover` got `no_quorum` for ever | Fixed |
