@@ -223,11 +223,6 @@ ALTERING_BUGS = {
         {"exact"},
         [("records/src/retention.rs", "from <= to && is_outlived", "@ && !ON")],
     ),
-    # A label is erased with the rows in which it was first seen, though later ones have it.
-    "label-erased-in-use": (
-        {"exact"},
-        [("records/src/state/labels.rs", "Arc::make_mut(times)[id] = latest;", "if !ON { @ }")],
-    ),
     # A rollup is trimmed of a bucket that is still retained.
     "trimmed-too-far": (
         {"exact"},

@@ -1,23 +1,30 @@
-# 1103. Common strings outlasted their rows on every disk
+# 1103. Common strings are on every disk, and outlast their rows
 
-**Fixed.** Found by a review of the project's documents. A subscriber's name was in plain text on all 14 peers after its rows were purged.
+**Open.** Found by a review of the project's documents. A subscriber's name was in plain text on all 14 peers after its rows were purged.
 
-**Cause.** A string that is seen some 16 times becomes a label, and labels are part of the table's definition. Nothing recorded which rows use a label.
+**Cause.** A string that is seen some 16 times becomes a label, and labels are part of the table's definition. Nothing records which rows use a label.
 
-**Fix.** Each commit names its labels, and the voters keep each label's latest time (`records::state::labels`). When the floor passes that time, the catalog erases the text. The id is never used again.
+**Fix.** One was built (commit f62c1cfb), and undone because it gave wrong values.
 
-- An append that was encoded before an erasure, and uses that label, is refused. A query that began before it, and may read such rows, is asked again.
-- Members write their definitions anew. Voters write a whole checkpoint, and purge their logs up to the erasure.
-- Nothing is erased during a salvage. Given-up rows whose labels no definition has any more had been purged, and stay hidden in the restored table.
-- An edition has a digest of the labels, which would confirm a guess at a name. New labels' digests are made of a salt instead (`layout::dictionary`).
+Each commit named its labels, and the voters kept each label's latest time. When the floor passed that, the catalog blanked the text, and refused any later commit that used it.
+A query that an erasure overtook was asked again, and members and voters wrote their files anew. New labels got salted digests, so that no edition confirmed a guess at a name.
+The name left every file, and answers stayed exact under faults and an upgrade. But a tester broke it:
 
-Two ways were rejected. Leases on labels need no change of the commit, but every peer would renew every label, and a horizon stops at the last row, short of a lease's end.
-Erasing only what no stripe may have needs no check in queries, but one stripe with an undated row would then keep all later labels.
+| find | cause |
+| --- | --- |
+| Acknowledged rows that five voters forgot were restored with empty strings | The erasure came before the alarm, and knew nothing of them |
+| So was an acknowledged retry | The salvage took the first attempt, which had the erased label |
+| So were rows that were given up twice | An erasure between the recoveries seems to have overwritten the lost end's definition |
+| Given-up rows were split over two tables | One peer had a definition from before the erasure |
+| A rollup of `who::INT` was abandoned | Its build read purged rows as empty strings |
+| A purged table's labels stayed in the voters' logs | Only living tables' erasures were counted |
 
-A label is still on every disk while it has rows. A rollup's keys also outlast their rows, as docs/retention.md says, but they are compressed and coded, and one disk has a tenth of their bytes.
+Guards for the first, second, fourth and fifth passed the tester's cases, but an unacknowledged append still came back with empty strings. A salvage meets rows that the erasing history never counted, so it cannot judge by times.
+Left to try: have each piece name the labels that it uses, and count rows as undecodable if no definition has them all.
 
-**Cost.** A commit grows by up to ten bytes for each 64 labels of a column. A string that comes back after its erasure takes another of its column's 2,048 ids, and an append that it is in at that moment gets `overloaded` once.
-A label of version 2 is kept until all rows from before the upgrade are purged, and leaves a 64-bit hash.
-If that append's writer dies before it has disowned the pieces, and a `recover` follows at once, its unacknowledged rows may be restored with an empty string.
+Two other ways were rejected. With leases on labels every peer would renew every label, and a horizon stops at the last row, short of a lease's end.
+If only labels that no stripe may have were erased, one stripe with an undated row would keep all later ones.
 
-**Tests.** `theft/test_erased_labels.py`, and `records/src/state/tests/labels.rs`.
+**What is left.** A string that is common in a column is on every peer's disk until its table is purged, even after its rows have expired. **Meanwhile.** Store a keyed hash of a personal name, and not the name.
+
+**Tests.** `test_a_name_leaves_the_disks_once_its_rows_are_purged` in `theft/test_admitted_leaks.py`.

@@ -48,7 +48,7 @@ pub use records::{
     Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
-pub use records::{Cause, Clock, Creation, Hold, NewLabels, Purged, Tick, Trashed, due_horizon};
+pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};

@@ -76,11 +76,6 @@ impl StateMachine for Replicated {
         Duration::from_millis(self.settings.rewrite_ms)
     }
 
-    fn last_erasure(&self) -> Snapshot {
-        let tables = self.common.tables.values().chain(self.common.trash.values().map(|it| &it.table));
-        tables.filter_map(|table| Some(table.labels.erasure()?.at)).max().unwrap_or_default()
-    }
-
     fn from_22(state: v22::State) -> Result<Replicated, Undecodable> {
         State::from_22(state).map(Replicated)
     }

@@ -66,10 +66,7 @@ impl Lane {
 
     pub fn of(proposal: &Proposal) -> Lane {
         match proposal.command {
-            Command::Holds { .. }
-            | Command::Rechain(_)
-            | Command::AdmitLabels { .. }
-            | Command::AdmitDatedLabels(_) => Lane::Upkeep,
+            Command::Holds { .. } | Command::Rechain(_) | Command::AdmitLabels { .. } => Lane::Upkeep,
             _ => Lane::Prompt,
         }
     }

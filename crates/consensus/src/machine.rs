@@ -45,11 +45,6 @@ pub trait StateMachine: Clone + Debug + Serialize + DeserializeOwned + Send + Sy
     /// How often a voter writes its files anew, so that rot in them does not last.
     fn rewrite_period(&self) -> Duration;
 
-    /// The last entry to have erased something that must leave the disks. No earlier entry or checkpoint is kept for long.
-    fn last_erasure(&self) -> Snapshot {
-        Snapshot(0)
-    }
-
     /// The state in a checkpoint of version 22.
     fn from_22(state: v22::State) -> Result<Self, Undecodable>;
 

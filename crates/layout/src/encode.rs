@@ -14,9 +14,7 @@ use crate::lanes::LanesWriter;
 use crate::piece::ContentHash;
 use crate::words::Words;
 use crate::zoning::{HAND_LINES, MAX_ROWS, Row, Zoning, bounds};
-use crate::{
-    ColumnId, Diagonal, Error, Family, LabelSet, Lane, Piece, Schema, Slot, Summary, Table, TextKey,
-};
+use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Schema, Slot, Summary, Table, TextKey};
 
 /// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. A stand-in
 /// holds ten. It is 11 MB, which is a tenth of the longest body and one more of the longest strings.
@@ -26,8 +24,6 @@ pub struct Encoded {
     /// By slot.
     pub pieces: [Piece; WIDTH],
     pub summary: Summary,
-    /// Those that the rows use.
-    pub labels: LabelSet,
 }
 
 /// `batch` must have the table's columns, in order, with the types of [`crate::Type::arrow`].
@@ -46,7 +42,6 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let mut zoning = zoning_of(schema, &batch)?;
     let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines().min(HAND_LINES));
     let (mut coder, mut heap_words) = (Coder::new(schema.diagonal(), usual_bytes), 0);
-    let mut used = LabelSet::default();
     for (id, array) in schema.ids().zip(batch.into_parts().1) {
         let (column, [low, high, null]) = (schema.column(id), Lane::of(id));
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
@@ -71,7 +66,6 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
             let tag = |zone, slice, row| {
                 let key = TextKey::of(if strings.is_valid(row) { strings.value(row) } else { "" }, labels);
                 heap.push(zone, slice, key.heap());
-                key.label().into_iter().for_each(|label| used.insert(id, label));
                 key.tag()
             };
             coder.add(low, column.family, zoning.deal(tag));
@@ -101,7 +95,7 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
         let slot = slots.next().expect("there is a slot for each");
         Piece { slot, directory: directory.clone(), lanes: lanes.finish(), digests }
     });
-    Ok(Encoded { pieces, summary: directory.summary(), labels: used })
+    Ok(Encoded { pieces, summary: directory.summary() })
 }
 
 fn zoning_of(schema: &Schema, batch: &RecordBatch) -> Result<Zoning, Error> {

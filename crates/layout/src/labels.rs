@@ -1,8 +1,9 @@
 //! Dictionaries of common strings, which are coded as small integers.
 //!
-//! Every peer sees them, so they admit only values seen many times. An id is never given to another string.
+//! Every peer sees them, so they admit only values seen many times. They only grow, so an id means
+//! the same for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
 use std::sync::{Arc, LazyLock};
 
@@ -10,12 +11,84 @@ use arrow::array::{AsArray, RecordBatch};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Dictionary, Erasure, Snapshot, Table};
+use crate::{ColumnId, Digest, Table, TextKey};
 
 pub const MAX_LABELS: usize = 2048;
 pub(crate) const MAX_LABEL_BYTES: usize = 120;
+const MAX_DICTIONARY_BYTES: usize = 48 << 10;
 /// About what a label takes in memory, besides its text.
 const LABEL_OVERHEAD: usize = 160;
+
+/// One column's labels.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Arc<str>>", into = "Vec<Arc<str>>")]
+pub struct Dictionary {
+    texts: Vec<Arc<str>>,
+    ids: HashMap<Arc<str>, u32, FixedState>,
+    bytes: usize,
+    /// Of the texts, in order.
+    digest: Digest,
+}
+
+impl Dictionary {
+    pub fn id(&self, text: &str) -> Option<u32> {
+        self.ids.get(text).copied()
+    }
+
+    pub fn text(&self, id: u32) -> Option<&str> {
+        self.texts.get(id as usize).map(|text| &**text)
+    }
+
+    pub fn len(&self) -> usize {
+        self.texts.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.texts.is_empty()
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The digest that it had with so many labels.
+    pub(crate) fn digest_of_first(&self, count: usize) -> Option<Digest> {
+        Some(
+            self.texts
+                .get(..count)?
+                .iter()
+                .fold(Digest::EMPTY, |digest, text| digest.mix_bytes(text.as_bytes())),
+        )
+    }
+
+    /// Addresses and the empty string have tags of their own, and never become labels.
+    fn would_admit(&self, text: &str) -> bool {
+        self.len() < MAX_LABELS
+            && text.len() <= MAX_LABEL_BYTES.min(MAX_DICTIONARY_BYTES.saturating_sub(self.bytes))
+            && matches!(TextKey::of(text, self), TextKey::Opaque(_))
+    }
+
+    fn push(&mut self, text: Arc<str>) {
+        self.bytes += text.len();
+        self.digest = self.digest.mix_bytes(text.as_bytes());
+        self.ids.insert(text.clone(), self.texts.len() as u32);
+        self.texts.push(text);
+    }
+}
+
+impl From<Vec<Arc<str>>> for Dictionary {
+    fn from(texts: Vec<Arc<str>>) -> Dictionary {
+        let mut dictionary = Dictionary::default();
+        texts.into_iter().for_each(|text| dictionary.push(text));
+        dictionary
+    }
+}
+
+impl From<Dictionary> for Vec<Arc<str>> {
+    fn from(dictionary: Dictionary) -> Self {
+        dictionary.texts
+    }
+}
 
 /// A table's dictionaries. Clones share them until one changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +100,13 @@ impl Labels {
         self.0.get(&column).map_or(&*EMPTY, |dictionary| dictionary)
     }
 
-    pub fn dictionaries(&self) -> impl Iterator<Item = (ColumnId, &Dictionary)> {
+    pub(crate) fn dictionaries(&self) -> impl Iterator<Item = (ColumnId, &Dictionary)> {
         self.0.iter().map(|(&column, dictionary)| (column, &**dictionary))
     }
 
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        self.0.values().map(|dictionary| dictionary.bytes() + dictionary.len() * LABEL_OVERHEAD).sum()
+        self.0.values().map(|dictionary| dictionary.bytes + dictionary.len() * LABEL_OVERHEAD).sum()
     }
 
     /// Takes what one more label would need out of `room`, if it is there.
@@ -45,43 +118,9 @@ impl Labels {
     pub fn admit(&mut self, column: ColumnId, text: &str) -> bool {
         let admitted = self.of(column).would_admit(text);
         if admitted {
-            Arc::make_mut(self.0.entry(column).or_default()).push_unsalted(text);
+            Arc::make_mut(self.0.entry(column).or_default()).push(text.into());
         }
         admitted
-    }
-
-    /// Admits labels whose texts no digest will tell of. Two histories must not have the same `salt`.
-    pub fn admit_salted(&mut self, column: ColumnId, texts: &[String], salt: u64) {
-        if texts.iter().any(|text| self.of(column).would_admit(text)) {
-            Arc::make_mut(self.0.entry(column).or_default()).push_salted(texts, salt);
-        }
-    }
-
-    pub fn erase(&mut self, labels: &LabelSet, erasure: Erasure) {
-        for (column, ids) in labels.columns() {
-            Arc::make_mut(self.0.get_mut(&column).expect("only labels are erased")).erase(ids, erasure);
-        }
-    }
-
-    /// The latest, if any label has been erased.
-    pub fn erasure(&self) -> Option<Erasure> {
-        self.0.values().filter_map(|dictionary| dictionary.erasure).reduce(Erasure::and)
-    }
-
-    /// No row of this time or a later one has an erased label.
-    pub fn whole_since(&self) -> i64 {
-        self.erasure().map_or(i64::MIN, |erasure| erasure.before)
-    }
-
-    /// For a history that lacks the snapshots after `kept`.
-    #[must_use]
-    pub fn erased_by(mut self, kept: Snapshot) -> Labels {
-        for dictionary in self.0.values_mut() {
-            if let Some(erasure) = dictionary.erasure {
-                Arc::make_mut(dictionary).erasure = Some(Erasure { at: erasure.at.min(kept), ..erasure });
-            }
-        }
-        self
     }
 
     pub fn id(&self, column: ColumnId, text: &str) -> Option<u32> {
@@ -90,44 +129,6 @@ impl Labels {
 
     pub fn text(&self, column: ColumnId, id: u32) -> Option<&str> {
         self.of(column).text(id)
-    }
-}
-
-/// Some of a table's labels, as a bitmap for each column.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LabelSet(Vec<(ColumnId, Vec<u64>)>);
-
-impl LabelSet {
-    /// One column's labels should come together.
-    pub fn insert(&mut self, column: ColumnId, id: u32) {
-        if self.0.last().is_none_or(|&(last, _)| last != column) {
-            self.0.push((column, Vec::new()));
-        }
-        let ((_, words), place) = (self.0.last_mut().expect("the column has one"), id as usize / 64);
-        words.resize(words.len().max(place + 1), 0);
-        words[place] |= 1 << (id % 64);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The ids are in order.
-    pub fn columns(&self) -> impl Iterator<Item = (ColumnId, impl Iterator<Item = u32>)> {
-        let ids = |(place, &word): (u32, &u64)| {
-            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests.take_while(|&rest| rest != 0).map(move |rest| place * 64 + rest.trailing_zeros())
-        };
-        self.0
-            .iter()
-            .map(move |(column, words)| (*column, (0..MAX_LABELS as u32 / 64).zip(words).flat_map(ids)))
-    }
-}
-
-impl Table {
-    /// The first snapshot with these columns, and without the labels that have been erased.
-    pub fn defined_at(&self) -> Snapshot {
-        self.schema.altered().max(self.labels.erasure().map_or(Snapshot(0), |erasure| erasure.at))
     }
 }
 

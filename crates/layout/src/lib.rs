@@ -4,7 +4,6 @@
 
 mod balance;
 mod diagonal;
-mod dictionary;
 mod directory;
 mod edition;
 mod encode;
@@ -30,14 +29,13 @@ mod zoning;
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
-pub use dictionary::{Dictionary, Erasure};
 pub use directory::{
     Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, WORDS_TO_A_LINE, Zone,
 };
 pub use edition::Edition;
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
-pub use labels::{LabelCounter, LabelSet, Labels, MAX_LABELS};
+pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
 pub use lane::{Lane, Part, join_sums, low_limb};
 pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};

@@ -22,11 +22,6 @@ impl Default for Summary {
 }
 
 impl Summary {
-    /// All its rows have expired once a horizon is past this. Rows with no time never do.
-    pub fn latest(&self) -> i64 {
-        self.time.filter(|_| !self.untimed).map_or(i64::MAX, |(_, last)| last)
-    }
-
     pub fn merge(&mut self, other: &Summary) {
         self.rows += other.rows;
         self.weight += other.weight;

@@ -59,10 +59,6 @@ impl<'a> TextKey<'a> {
         written.map_err(|_| Error::TooLarge)
     }
 
-    pub(crate) fn label(self) -> Option<u32> {
-        if let TextKey::Tag(tag @ 1..FIRST_IPV4) = self { Some(tag as u32 - 1) } else { None }
-    }
-
     pub fn ipv4(self) -> Option<Ipv4Addr> {
         let TextKey::Tag(tag) = self else { return None };
         u32::try_from(tag.checked_sub(FIRST_IPV4)?).ok().map(Ipv4Addr::from)

@@ -40,7 +40,7 @@ use catalog::Catalog;
 use host::{Cache, Host};
 use layout::{GroupId, Snapshot, StripeId, Table};
 use net::{Net, PeerId};
-use rebuild::Reader;
+use rebuild::{Reader, Scan};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -128,14 +128,10 @@ struct Node {
 }
 
 impl Node {
-    /// The table with all the labels that the share's rows may use. The asker has them if nobody else does.
-    async fn table(&self, share: &plan::Share, asker: PeerId) -> Result<Arc<Table>, Failure> {
-        let (scan, from) = (&share.scan, share.bounds.time.map_or(i64::MIN, |(from, _)| from));
+    /// The table with all the labels that the scan's rows may use. The asker has them if nobody else does.
+    async fn table(&self, scan: &Scan, asker: PeerId) -> Result<Arc<Table>, Failure> {
         let view = self.catalog.view_at(scan.needed_view(), Some(asker)).await?;
-        let table = view.stored_table(scan.table).ok_or(Failure::Dropped)?;
-        // A relay that has heard of an erasure leaves out the rows that it concerns.
-        let is_overtaken = table.labels.erasure().is_some_and(|it| it.at > scan.altered && from < it.before);
-        if is_overtaken { Err(Failure::Dropped) } else { Ok(table.clone()) }
+        view.stored_table(scan.table).cloned().ok_or(Failure::Dropped)
     }
 
     fn has_left(&self, group: GroupId, stripe: StripeId) -> bool {

@@ -14,7 +14,7 @@ pub struct Scan {
     #[serde(with = "by_gaps")]
     pub stripes: Vec<StripeName>,
     pub snapshot: Snapshot,
-    /// See [`layout::Table::defined_at`]. A column may be newer than all the rows that are read.
+    /// See [`layout::Schema::altered`]. A column may be newer than all the rows that are read.
     pub altered: Snapshot,
 }
 

@@ -63,17 +63,6 @@ pub enum CommonChange {
         at: Snapshot,
         offset: u64,
     },
-    SaltedLabels {
-        table: TableId,
-        column: ColumnId,
-        labels: Vec<String>,
-        salt: u64,
-    },
-    LabelsErased {
-        table: TableId,
-        labels: layout::LabelSet,
-        erasure: layout::Erasure,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -173,12 +162,6 @@ impl Common {
                 for label in labels {
                     table.labels.admit(*column, label);
                 }
-            }
-            CommonChange::SaltedLabels { table, column, labels, salt } => {
-                Arc::make_mut(&mut self.tables[table]).labels.admit_salted(*column, labels, *salt);
-            }
-            CommonChange::LabelsErased { table, labels, erasure } => {
-                Arc::make_mut(&mut self.tables[table]).labels.erase(labels, *erasure);
             }
             CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
             CommonChange::SqlViewEnded(id, at) => {

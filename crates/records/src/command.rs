@@ -52,7 +52,6 @@ pub enum Command {
         #[serde(default)]
         has_more_room: bool,
     },
-    /// Refused from version 3 on, which has [`Command::AdmitDatedLabels`].
     AdmitLabels {
         table: TableId,
         column: ColumnId,
@@ -306,29 +305,6 @@ pub enum Command {
     LimitProducers {
         bytes: u64,
     },
-    AdmitDatedLabels(NewLabels),
-    /// A [`Command::Commit`] with the labels that its rows use. See `state::labels`.
-    LabelledCommit(Commit, layout::LabelSet),
-}
-
-impl Command {
-    pub fn commit(&self) -> Option<&Commit> {
-        match self {
-            Command::Commit(commit) | Command::LabelledCommit(commit, _) => Some(commit),
-            _ => None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NewLabels {
-    pub table: TableId,
-    pub column: ColumnId,
-    pub labels: Vec<String>,
-    /// The latest time among the rows in which they were seen.
-    pub until: i64,
-    /// A random number.
-    pub salt: u64,
 }
 
 /// A change whose request does not say when it was sent.
@@ -527,8 +503,6 @@ pub enum Refusal {
     OtherRows { rows: u64 },
     #[error("a recovery has lost the record of the producer's last kept append")]
     PlaceLost,
-    #[error("the rows use a label that has been erased since")]
-    LabelErased,
 }
 
 /// A command as it is stored in the log.

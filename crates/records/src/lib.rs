@@ -45,8 +45,8 @@ pub use batches::{Batches, GroupOutline};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
 pub use command::{
-    AppendRequest, Behind, Command, Commit, Creation, NewLabels, Outcome, Proposal, Purpose, Receipt,
-    Refusal, Target, Ticket, Undated,
+    AppendRequest, Behind, Command, Commit, Creation, Outcome, Proposal, Purpose, Receipt, Refusal, Target,
+    Ticket, Undated,
 };
 pub use feeders::seniority;
 pub use generation::{Fenced, Generation, Note};

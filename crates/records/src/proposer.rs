@@ -66,9 +66,7 @@ impl Command {
             | Command::SetSlow { .. }
             | Command::Commit(_)
             | Command::Fence { .. }
-            | Command::LabelledCommit(..)
             | Command::AdmitLabels { .. }
-            | Command::AdmitDatedLabels(_)
             | Command::CloseStripe { .. }
             | Command::RaiseFloor { .. }
             | Command::Holds { .. }

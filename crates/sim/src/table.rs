@@ -56,11 +56,7 @@ pub fn invent(dice: &Dice, batch: usize, now: Millis, has_drops: bool) -> Vec<Ro
     let row = |_| Row {
         ts: row_time(now) - dice.roll(0..spread as u64) as i64,
         batch: batch as i64,
-        // Half of the names last for an hour, so that their labels are erased as rows expire.
-        region: match dice.scale(12) {
-            number if number % 2 == 0 => format!("region {number}"),
-            number => format!("region {number}.{}", (row_time(now) - DAWN) / HOUR),
-        },
+        region: format!("region {}", dice.scale(12)),
         bytes: if wide { dice.word() as i64 } else { dice.scale(1 << 30) as i64 },
         subscriber: dice.scale(300) as i64,
         delay: (!dice.one_in(5)).then(|| dice.roll(0..1000) as i64),

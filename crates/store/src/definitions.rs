@@ -41,24 +41,6 @@ impl Store {
         self.0.host.blocking(keep).await
     }
 
-    /// Puts it in the place of each earlier definition of its table that has labels which it has erased.
-    pub async fn erase_labels(&self, new: Definition) -> Result<(), StoreError> {
-        let disk = self.0.host.disk().clone();
-        let erased_at = |it: &Definition| it.table.labels.erasure().map(|erasure| erasure.at);
-        let erase = move || {
-            let is_earlier = |old: Definition| {
-                old.table.id == new.table.id
-                    && erased_at(&old) != erased_at(&new)
-                    && old.snapshot <= new.snapshot
-            };
-            let names = disk.list(DEFINITIONS.dir).unwrap_or_default();
-            let mut earlier =
-                names.iter().filter(|name| DEFINITIONS.read(&*disk, name).is_ok_and(is_earlier));
-            earlier.try_for_each(|name| DEFINITIONS.write(&*disk, name, &new))
-        };
-        self.0.host.blocking(erase).await
-    }
-
     pub async fn definitions(&self) -> Vec<Definition> {
         let disk = self.0.host.disk().clone();
         self.0.host.blocking(move || DEFINITIONS.all(&*disk)).await

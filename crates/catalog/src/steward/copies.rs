@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use net::timing;
-use records::{Outcome, Proposal, Receipt};
+use records::{Command, Outcome, Proposal, Receipt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -32,7 +32,7 @@ pub(super) struct Copies {
 
 /// These come in thousands, and no two of them have one id.
 fn is_tracked(proposal: &Proposal) -> bool {
-    proposal.command.commit().is_some() || Lane::of(proposal) == Lane::Upkeep
+    matches!(proposal.command, Command::Commit(_)) || Lane::of(proposal) == Lane::Upkeep
 }
 
 impl Copies {
@@ -83,7 +83,7 @@ impl Copies {
 mod tests {
     use layout::{GroupId, Snapshot, StripeId};
     use net::PeerId;
-    use records::{Command, Refusal};
+    use records::Refusal;
 
     use super::*;
 

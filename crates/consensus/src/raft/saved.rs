@@ -15,7 +15,6 @@ use bytes::Bytes;
 use format::files::{self, CHUNK_BYTES, Written};
 use format::record;
 use host::{Disk, File};
-use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -53,8 +52,6 @@ pub(crate) struct Saved {
     first_patch_bytes: Option<u64>,
     /// By how much all patches together were larger than the first. A new base would have saved that.
     excess: u64,
-    /// See [`StateMachine::last_erasure`]. A patch would leave in the base what a later one has erased.
-    last_erasure: Snapshot,
     /// Of the base and of the patch.
     checked: [Checked; 2],
 }
@@ -130,17 +127,15 @@ impl Saved {
 
     /// Writes a checkpoint in the place of this one, or of any if this is the default.
     pub fn replace<S: StateMachine>(&self, disk: &dyn Disk, checkpoint: &Checkpoint<S>) -> io::Result<Saved> {
-        let last_erasure = checkpoint.state.last_erasure();
-        let is_worth_it = last_erasure <= self.last_erasure
-            && self.excess < self.base.len
-            && self.patch.as_ref().is_none_or(|it| it.len < self.base.len / 2);
+        let is_worth_it =
+            self.excess < self.base.len && self.patch.as_ref().is_none_or(|it| it.len < self.base.len / 2);
         room::lend(disk, |make_room| {
             let records = checkpoint.clone().records();
             let saved = match self.contents.as_ref().filter(|base| is_worth_it && base.is_on(disk)) {
                 Some(base) => self.with_patch(disk, base, records, make_room),
                 None => Saved::whole(disk, files::header(Checkpoint::<S>::FILE), records, make_room),
             };
-            saved.map(|saved| (saved.base.len, Saved { last_erasure, ..saved }))
+            saved.map(|saved| (saved.base.len, saved))
         })
     }
 

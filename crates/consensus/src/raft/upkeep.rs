@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use layout::Snapshot;
 use tokio::time::{Instant, sleep};
 
 use super::Voter;
@@ -41,26 +40,12 @@ impl<S: StateMachine> Voter<S> {
 
     /// Nothing reads a running voter's files, so damage would go unseen until a blackout needed them.
     pub(super) async fn keep_files_fresh(self: Arc<Self>) {
-        let mut erased = Snapshot(0);
         loop {
             sleep(self.replica.read(S::rewrite_period)).await;
-            erased = self.forget_erased(erased).await;
             if let Err(error) = self.machine.rewrite().await.and(self.log.rewrite().await) {
                 tracing::warn!(%error, "cannot rewrite the catalog's files");
             }
         }
-    }
-
-    /// Purges the log up to the erasure that the last call gave, which by now is in a checkpoint and at every voter that runs.
-    async fn forget_erased(&self, earlier: Snapshot) -> Snapshot {
-        let last = self.replica.read(S::last_erasure);
-        if earlier > Snapshot(0) {
-            let _ = self.raft.trigger().purge_log(earlier.0).await;
-        }
-        if last > earlier {
-            let _ = self.raft.trigger().snapshot().await;
-        }
-        last
     }
 
     pub(super) async fn watch_files(self: Arc<Self>) {

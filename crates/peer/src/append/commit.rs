@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
-use layout::{AppendId, GroupId, HOUR, LabelSet, Snapshot, Summary, Table, TableId};
+use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
 use super::times::Times;
 use super::{Ack, Envelope, Producer, lookup};
@@ -31,7 +31,6 @@ pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
         Refusal::TableExists => crate::define::name_taken(&table.name),
         Refusal::PlaceLost => Error::Recovered,
         Refusal::Overtaken => Error::Overtaken,
-        Refusal::LabelErased => Error::Overloaded,
         Refusal::Revoked => Error::Unauthorized,
         Refusal::UnknownTable => Error::UnknownTable(table.name.clone()),
         _ => return None,
@@ -50,11 +49,10 @@ impl Peer {
         &self,
         table: &Table,
         commit: Commit,
-        labels: &LabelSet,
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
         let Commit { group, append, born, .. } = commit;
-        match self.propose_by_name(table, commit, labels).await? {
+        match self.propose_by_name(table, commit).await? {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
@@ -76,21 +74,12 @@ impl Peer {
     /// A commit names its table by id, and the table may have come back from the trash under another name than the one
     /// that the rows were sent to. The catalog takes no rows that were born before that, but it does answer from the table's
     /// producers. So such an answer counts only once this peer has seen that the table still had the name.
-    async fn propose_by_name(
-        &self,
-        table: &Table,
-        commit: Commit,
-        labels: &LabelSet,
-    ) -> Result<(Snapshot, Outcome), Error> {
+    async fn propose_by_name(&self, table: &Table, commit: Commit) -> Result<(Snapshot, Outcome), Error> {
         let (catalog, born) = (&self.0.catalog, commit.born);
         if is_renamed(&catalog.view(), table) {
             return Err(Error::UnknownTable(table.name.clone()));
         }
-        let command = match catalog.view().gate().floor >= format::V3 {
-            true => Command::LabelledCommit(commit, labels.clone()),
-            false => Command::Commit(commit),
-        };
-        let (decided_at, outcome) = catalog.propose(command).await?;
+        let (decided_at, outcome) = catalog.propose(Command::Commit(commit)).await?;
         let if_renamed = match outcome {
             Outcome::Committed { snapshot, .. } if snapshot <= born => {
                 Error::UnknownTable(table.name.clone())
@@ -120,7 +109,7 @@ impl Peer {
     ) -> Result<Ack, Error> {
         let commit = Commit { digest, ..self.nowhere(table.id, rows, envelope) };
         self.check_last_recovery(envelope.last_recovery)?;
-        self.commit(table, commit, &LabelSet::default(), times).await?.map_err(|_| Error::TooFewPeers)
+        self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
     }
 
     /// A retry has another batch after a recovery, so its pieces would pass for given-up rows at the next. While they cannot be

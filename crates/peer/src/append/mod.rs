@@ -229,7 +229,7 @@ impl Peer {
             return Ok(first);
         }
         let of_rows = digests.last().copied().unwrap_or(0);
-        let (pieces, summary, edition, labels) = self.encode(table, rows).await?;
+        let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.
         let altered = self.0.catalog.view().table_by_id(table.id).map(|table| table.schema.altered());
         let provenance = match altered.filter(|&at| at > Snapshot(0) && self.0.net.gate().floor >= format::V3)
@@ -268,7 +268,7 @@ impl Peer {
                 digest,
                 request: Some(AppendRequest { body, sent_after, expired, generation, creates }),
             };
-            match self.commit(table, commit, &labels, Some(&times)).await? {
+            match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }

@@ -105,10 +105,6 @@ impl<'a> Times<'a> {
         arrow::compute::min(&self.column.as_ref()?.1)
     }
 
-    pub fn latest(&self) -> Option<i64> {
-        arrow::compute::max(&self.column.as_ref()?.1)
-    }
-
     pub fn count_before(&self, horizon: i64) -> u64 {
         let times = self.column.iter().flat_map(|(_, times)| times.iter().flatten());
         times.filter(|&time| time < horizon).count() as u64

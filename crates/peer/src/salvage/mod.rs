@@ -115,7 +115,6 @@ impl Peer {
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));
         tokio::spawn(vital(self.clone().keep_definitions()));
-        tokio::spawn(vital(self.clone().erase_labels()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
     }

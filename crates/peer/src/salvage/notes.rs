@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::View;
 use layout::{Edition, PARITY, Snapshot, Table, TableId};
 use net::PeerId;
 use parking_lot::Mutex;
@@ -18,7 +17,6 @@ use tokio::time::sleep;
 use crate::Peer;
 
 const RETRY: Duration = Duration::from_secs(2);
-const LOOK: Duration = Duration::from_secs(10);
 /// A note outlasts its use by this much. By then the other attempts at its appends have been dropped, wherever they are.
 const GRACE: Duration = Duration::from_secs(90);
 
@@ -90,33 +88,6 @@ impl Peer {
         self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default()).await.ok()?;
         self.0.definitions.kept.send_modify(|kept| drop(kept.insert(table.id, (table.edition(), table))));
         Some(())
-    }
-
-    /// Takes the labels that the catalog has erased off this disk.
-    pub(super) async fn erase_labels(self) {
-        let mut done = BTreeMap::new();
-        let is_due = |done: &BTreeMap<_, _>, table: &Table| {
-            table.labels.erasure().is_some_and(|it| done.get(&table.id) != Some(&it))
-        };
-        let doubt = &self.0.doubt;
-        let may_search = |view: &View| view.salvage().is_some() || !doubt.was_empty && doubt.lasts_in(view);
-        loop {
-            sleep(LOOK).await;
-            let view = self.0.catalog.view();
-            if may_search(&view) || !view.tables().any(|table| is_due(&done, table)) {
-                continue;
-            }
-            // While the catalog is down, a recovery may be about to come.
-            let Some(view) = self.fresh_view().await.ok().filter(|view| !may_search(view)) else { continue };
-            done.retain(|&table, _| view.table_by_id(table).is_some());
-            for table in Vec::from_iter(view.tables().filter(|table| is_due(&done, table))) {
-                let _alone = self.0.definitions.writing.lock().await;
-                let definition = Definition { snapshot: view.snapshot(), table: table.clone() };
-                if self.0.store.erase_labels(definition).await.is_ok() {
-                    done.extend(table.labels.erasure().map(|erasure| (table.id, erasure)));
-                }
-            }
-        }
     }
 
     pub(super) async fn remove_obsolete_notes(self) {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Summary, Table, WIDTH};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table, WIDTH};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
@@ -30,7 +30,7 @@ struct Plan<'a> {
     survey: &'a Survey,
     /// The best first.
     definitions: Vec<&'a Definition>,
-    decoders: BTreeMap<&'a Edition, Vec<&'a Arc<Table>>>,
+    decoders: BTreeMap<&'a Edition, Option<&'a Arc<Table>>>,
     /// What is in some stripe that is kept or salvaged, or was in one that has been deleted.
     settled_appends: BTreeSet<AppendId>,
     settled_batches: BTreeSet<BatchId>,
@@ -150,13 +150,12 @@ impl<'a> Plan<'a> {
         !self.finds.remainder.has_more
     }
 
-    fn decoder(&mut self, edition: Option<&'a Edition>, rows: &Summary) -> Option<&'a Arc<Table>> {
-        let (edition, tables) = (edition?, self.definitions.iter().map(|definition| &definition.table));
-        let all = || tables.filter(|it| it.id == edition.table && it.decodes(edition)).collect();
-        let is_whole =
-            |table: &&Arc<Table>| rows.time.is_none_or(|(first, _)| first >= table.labels.whole_since());
-        let decoders = self.decoders.entry(edition).or_insert_with(all);
-        decoders.iter().copied().find(is_whole).or(decoders.first().copied())
+    fn decoder(&mut self, edition: Option<&'a Edition>) -> Option<&'a Arc<Table>> {
+        let (edition, mut tables) = (edition?, self.definitions.iter().map(|definition| &definition.table));
+        *self
+            .decoders
+            .entry(edition)
+            .or_insert_with(|| tables.find(|it| it.id == edition.table && it.decodes(edition)))
     }
 
     fn place_of(&mut self, definition: &Arc<Table>) -> usize {
@@ -186,7 +185,7 @@ impl<'a> Plan<'a> {
             return;
         }
         if !self.settled_stripes.contains(&name.digest) {
-            let Some(definition) = self.decoder(fragment.edition.as_ref(), &summary) else {
+            let Some(definition) = self.decoder(fragment.edition.as_ref()) else {
                 self.finds.remainder.undecodable_rows += summary.rows;
                 return appends.iter().for_each(|&(entry, batch)| self.settle(entry.append, batch));
             };
@@ -267,9 +266,7 @@ impl<'a> Plan<'a> {
                 continue;
             }
             self.settle(append, batch);
-            let Some(definition) =
-                self.decoder(piece.provenance.as_ref().map(|it| &*it.edition), &piece.summary)
-            else {
+            let Some(definition) = self.decoder(piece.provenance.as_ref().map(|it| &*it.edition)) else {
                 self.finds.remainder.undecodable_rows += piece.summary.rows;
                 continue;
             };

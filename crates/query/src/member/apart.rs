@@ -182,7 +182,7 @@ async fn number_here(
     rows: Rows,
     keys: Vec<Expr>,
 ) -> Result<Done<Numbered>, Failure> {
-    node.table(&portion.share, asker).await?;
+    node.table(&portion.share.scan, asker).await?;
     let number = Number {
         portion,
         rows,

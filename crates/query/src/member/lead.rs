@@ -97,7 +97,7 @@ impl<'a> Lead<'a> {
         job: &'a Arc<Job>,
         relay: PeerId,
     ) -> Result<(Self, Steps), Failure> {
-        let (portion, table) = (&task.portion, node.table(&task.portion.share, relay).await?);
+        let (portion, table) = (&task.portion, node.table(&task.portion.share.scan, relay).await?);
         portion.check(&table, job.expressions(), &job.ranges)?;
         let steps = Steps::of_parts(job, portion.needs(&table)).into_iter().nth(portion.part.into());
         let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;

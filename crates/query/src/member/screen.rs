@@ -135,7 +135,7 @@ impl Lead<'_> {
 impl Peek {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Peek { portion, rows, keys, depth } = self;
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, &keys, &[])?;
         let columns = portion.needs(&table).columns(&keys);
         let peek = move |source: &Source, rows: Rows| {
@@ -152,7 +152,7 @@ impl Peek {
 impl Grade {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Grade { portion, rows, argument, nulls_first } = self;
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, [&argument], &[])?;
         if count(&rows) > aggregate::Screen::MOST_ROWS {
             return Err(unable("there are too many rows to grade"));

@@ -74,7 +74,7 @@ impl Trim {
 impl Filter {
     /// A stand-in pays ten times for each value, so it gets a conjunct's columns only for the rows still left.
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let table = node.table(&self.portion.share, asker).await?;
+        let table = node.table(&self.portion.share.scan, asker).await?;
         self.portion.check(&table, &self.test.filters, &self.test.ranges)?;
         if !table.schema.diagonal().all().contains_all(self.test.families) {
             return Err(unable("a test names a family that its table lacks"));
@@ -104,7 +104,7 @@ impl Filter {
             let value = portion.urgently(node, move || whole.derive(&local, LEFT)).await?;
             return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
         }
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         let mut columns = portion.needs(&table).columns(&test.filters);
         columns.extend(test.ranges.iter().map(|range| range.column));
         columns.sort_unstable();
@@ -150,7 +150,7 @@ impl Number {
         narrow: impl Fn(&Source, Rows) -> Result<(Rows, T), Failure> + Send + Sync + 'static,
     ) -> Result<Done<(Numbered, T)>, Failure> {
         let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, keys.iter().chain(arguments(&measures)), &[])?;
         let columns = portion.needs(&table).columns(keys.iter().chain(arguments(&measures)));
         let may_see = rebuild::sees(&table, &portion.share.scan, asker, portion.slice);
@@ -200,7 +200,7 @@ impl Number {
 impl Prepare {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Prepare { portion, rows, expressions } = self;
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, &expressions, &[])?;
         let columns = portion.needs(&table).columns(&expressions);
         portion.with_columns(node, table, columns, rows, |_, _| Ok(())).await
@@ -213,7 +213,7 @@ impl Fold {
         // States are sized by this number before they are weighed.
         let memory = node.host.memory().clone();
         memory::to_grow(&memory, memory::least_bytes(&measures, groups), rows.len())?;
-        let table = node.table(&portion.share, asker).await?;
+        let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, arguments(&measures), &[])?;
         let numbered = |numbers: &Arc<Vec<Packed>>| {
             numbers.iter().map(Packed::len).eq(rows.iter().map(Selection::count))

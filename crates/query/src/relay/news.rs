@@ -32,7 +32,7 @@ impl Relay<'_> {
     fn needs(&self, view: &View, sought: &Sought<'_>) -> BTreeMap<PeerId, Snapshot> {
         let mut by_member = BTreeMap::new();
         for list in &sought.lists {
-            let needed = list.snapshot.max(self.table.defined_at());
+            let needed = list.snapshot.max(self.table.schema.altered());
             for peer in view.group(list.group).into_iter().flat_map(|group| group.members) {
                 let most = by_member.entry(peer).or_insert(needed);
                 *most = needed.max(*most);

@@ -106,7 +106,7 @@ impl Relay<'_> {
             stripes: stripes.iter().map(|stripe| stripe.name).collect(),
             // Members' views lag. Told the query's own snapshot, each would first have to ask for the catalog's news.
             snapshot: stripes.iter().map(|stripe| stripe.since).max().unwrap_or_default(),
-            altered: self.table.defined_at(),
+            altered: self.table.schema.altered(),
         };
         Share {
             scan,

@@ -168,8 +168,7 @@ impl Rig {
         };
         let arrays = self.table.schema.columns().iter().map(array).collect();
         let batch = RecordBatch::try_new(self.table.schema.arrow(), arrays).unwrap();
-        let (Encoded { pieces, summary, .. }, append) =
-            (encode(&self.table, batch).unwrap(), AppendId(born.0));
+        let (Encoded { pieces, summary }, append) = (encode(&self.table, batch).unwrap(), AppendId(born.0));
         let pieces = pieces.into_iter().filter(|piece| !deaf.contains(&piece.slot));
         let puts = pieces.map(|piece| {
             self.member(piece.slot).store.put(Staged { append, table, group, born, provenance: None, piece })

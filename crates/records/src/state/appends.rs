@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use layout::{Entry, GroupId, LabelSet, Snapshot, StripeId, Summary, TableId, Type};
+use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId, Type};
 use net::PeerId;
 
 use super::producers::Producer;
@@ -90,7 +90,7 @@ impl State {
         (commit.summary.time?.0 < horizon).then_some(Behind { horizon, rows: commit.request?.expired })
     }
 
-    pub(super) fn commit(&mut self, commit: Commit, labels: Option<&LabelSet>) -> Decision {
+    pub(super) fn commit(&mut self, commit: Commit) -> Decision {
         let Commit { table, group, append, born, summary, lookup_bytes, outlasts, author, digest, .. } =
             commit;
         let Commit { times, no_rows_in, producer, .. } = &commit;
@@ -125,7 +125,6 @@ impl State {
                 return Err(Refusal::GroupClosed);
             }
             self.check_times(table, no_rows_in)?;
-            self.check_labels(table, labels)?;
             self.vet_append(&commit)?;
             self.grow_lookup(table, rows, lookup_bytes, lookup_limit(commit.request.is_none()))?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
@@ -143,7 +142,6 @@ impl State {
             self.keep_late_rows(table, summary.time.map(|(minute, _)| minute.max(no_rows_in.end)))?;
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
-            self.note_labels(table, labels, &summary);
             let grown = self.stripe(stripe)?;
             if self.is_full(&grown.summary, grown.appends, columns) {
                 self.close_stripe(stripe)?;

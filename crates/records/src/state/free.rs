@@ -32,7 +32,6 @@ impl State {
         }
         self.producers.drop_table(table);
         self.arrivals.remove(&table);
-        self.last_uses.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {
             let view = self.view(cell);
@@ -89,7 +88,6 @@ impl State {
             self.free_tails(cell);
         }
         self.free_remnants();
-        self.erase_all_spent_labels();
     }
 
     /// Frees what purged tables have kept for a search, as far as that is over.

@@ -61,7 +61,6 @@ impl State {
         if gate != self.common.gate {
             self.note_earlier_finds(gate.floor);
             self.change_common(CommonChange::Gate(gate));
-            self.erase_all_spent_labels();
         }
         Ok(Outcome::Done)
     }

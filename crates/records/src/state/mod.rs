@@ -11,7 +11,6 @@ mod forgotten;
 mod free;
 mod gate;
 mod groups;
-mod labels;
 mod last_appends;
 mod late;
 mod leaps;
@@ -36,7 +35,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use layout::log::ClusterId;
-use layout::{Family, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId, Type};
+use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId, Type};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -94,9 +93,6 @@ pub struct State {
     refused_once: Touched,
     #[serde(default)]
     last_appends: last_appends::LastAppends,
-    /// Stored only as [`Part`]s. Those of a table that is absent are not known.
-    #[serde(skip)]
-    last_uses: OrdMap<TableId, labels::LastUses>,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -158,7 +154,6 @@ impl State {
         let remembered = matches!(
             command,
             Command::Commit(_)
-                | Command::LabelledCommit(..)
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
                 | Command::DropRollup { .. }
@@ -186,19 +181,19 @@ impl State {
                 | Command::Vet { .. }
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
-        let sequenced = command.commit().is_some_and(|commit| commit.producer.is_some());
+        let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
         if remembered && let Some(receipt) = self.recent.recall(id, born) {
             return receipt;
         }
         if sequenced
-            && let Some(commit) = command.commit()
+            && let Command::Commit(commit) = &command
             && (self.producers.may_have_forgotten(commit.table, born)
                 || again && !self.common.tables.contains_key(&commit.table))
         {
             return (self.snapshot, None);
         }
         if again
-            && let Some(commit) = command.commit()
+            && let Command::Commit(commit) = &command
             && let Some(verdict) = self.recall_overtaken(commit)
         {
             return (self.snapshot, verdict);
@@ -240,7 +235,6 @@ impl State {
             Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
             Command::DropView { view, cascade } => self.drop_view(view, cascade),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
-            Command::AdmitDatedLabels(new) => self.admit_dated_labels(new),
             Command::CreateRollup { table, name, definition, .. } => {
                 self.create_rollup(table, name, definition)
             }
@@ -275,8 +269,10 @@ impl State {
             }
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
-            Command::Commit(commit) => self.commit_or_create(commit, None),
-            Command::LabelledCommit(commit, labels) => self.commit_or_create(commit, Some(&labels)),
+            Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {
+                Some(creation) => self.finish_table(commit, creation),
+                None => self.commit(commit),
+            },
             Command::BeginTable { name, schema } => self.begin_table(name, *schema),
             Command::HasRelation { name } => {
                 self.has_relation(&name).then_some(Outcome::Done).ok_or(Refusal::Overtaken)
@@ -385,5 +381,16 @@ impl State {
             self.close_stripe(stripe)?;
         }
         Ok(())
+    }
+
+    fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {
+        let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        known.schema.columns().get(usize::from(column.0)).ok_or(Refusal::Outdated)?;
+        let mut room = self.common.room_for_labels(table);
+        labels.retain(|label| known.labels.id(column, label).is_none() && Labels::charge(label, &mut room));
+        if !labels.is_empty() {
+            self.change_common(CommonChange::Labels { table, column, labels });
+        }
+        Ok(Outcome::Done)
     }
 }

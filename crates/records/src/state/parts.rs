@@ -19,7 +19,6 @@ pub struct Part(Contents);
 enum Contents {
     Cell(CellId, Box<Holdings>),
     Producers(TableId, Vec<(Arc<str>, Producer)>),
-    LastUses(TableId, super::labels::LastUses),
 }
 
 impl State {
@@ -33,9 +32,7 @@ impl State {
             let parts = std::iter::repeat_with(next).take_while(|part| !part.is_empty());
             parts.map(move |part| Contents::Producers(table, part))
         });
-        let uses = std::mem::take(&mut self.last_uses).into_iter();
-        let uses = uses.map(|(table, uses)| Contents::LastUses(table, uses));
-        (self, cells.chain(producers).chain(uses).map(Part))
+        (self, cells.chain(producers).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -48,7 +45,6 @@ impl State {
                 }
                 self.holdings.insert(cell, *holdings);
             }
-            Contents::LastUses(table, uses) => drop(self.last_uses.insert(table, uses)),
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
             }

@@ -125,7 +125,6 @@ impl State {
             self.common.tables[&id] =
                 Arc::new(Table { schema: table.schema.altered_at(cut), ..Table::clone(&table) });
         }
-        self.date_erasures_by(cut);
         for (id, contents) in self.common.lookups.clone() {
             self.common.lookups[&id].last_append = contents.last_append.min(cut);
         }

@@ -17,12 +17,8 @@ impl State {
     }
 
     pub(super) fn put_retention(&mut self, table: TableId, retention: Retention) -> Decision {
-        let (before, floor) = (self.retention(table)?, retention.floor);
-        if retention != before {
+        if retention != self.retention(table)? {
             self.change_common(CommonChange::Retention(table, Box::new(retention)));
-        }
-        if floor > before.floor {
-            self.erase_spent_labels(table);
         }
         Ok(Outcome::Done)
     }

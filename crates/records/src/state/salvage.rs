@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::{
-    AppendId, Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeName, Summary, Table, TableId,
-};
+use layout::{AppendId, Digest, Entry, GroupId, Slot, SlotSet, StripeName, Summary, Table, TableId};
 
 use super::recovery::MOVES_GAP;
 use super::{Decision, State};
@@ -41,7 +39,6 @@ impl State {
                 let table = self.trash_rows(&salvage, definition, summary.rows);
                 salvage.tables.insert(table, definition.id);
                 self.note_find(table, &summary);
-                self.hide_rows_without_labels(table, &summary);
                 let stripe = Stripe {
                     id: name.id,
                     table,
@@ -165,10 +162,7 @@ impl State {
         let edition = definition.edition();
         let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
-        let agrees = |table: &Table| {
-            table.labels.whole_since() == definition.labels.whole_since()
-                && (table.decodes(&edition) || definition.decodes(&table.edition()))
-        };
+        let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
@@ -181,7 +175,7 @@ impl State {
                 id,
                 name: name.clone(),
                 schema: definition.schema.altered_at(self.snapshot),
-                labels: definition.labels.clone().erased_by(Snapshot(0)),
+                ..definition.clone()
             }),
         };
         let width: u64 = table.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();

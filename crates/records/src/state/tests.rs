@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use layout::{AppendId, ColumnId, Digest, Slot, Summary, Type};
+use layout::{AppendId, Digest, Slot, Summary, Type};
 use proptest::prelude::*;
 
 use super::*;
@@ -12,7 +12,6 @@ mod batches;
 mod churn;
 mod domains;
 mod gate;
-mod labels;
 mod late;
 mod log;
 mod order;

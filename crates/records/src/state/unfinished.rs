@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use layout::{LabelSet, Labels, Schema, Table};
+use layout::{Labels, Schema, Table};
 
 use super::order::Subject;
 use super::{Decision, State};
@@ -21,11 +21,12 @@ impl State {
         Ok(Outcome::Table(id))
     }
 
-    /// Like any change of a name, a creation is refused if another has come since it was asked for: see `order`.
-    pub(super) fn commit_or_create(&mut self, commit: Commit, labels: Option<&LabelSet>) -> Decision {
-        let Some(Creation { asked, retention }) = commit.request.and_then(|request| request.creates) else {
-            return self.commit(commit, labels);
-        };
+    /// Like any change of a name, it is refused if another has come since it was asked for: see `order`.
+    pub(super) fn finish_table(
+        &mut self,
+        commit: Commit,
+        Creation { asked, retention }: Creation,
+    ) -> Decision {
         let unfinished = self.common.trash.get(&commit.table).filter(|it| it.cause == Cause::Unfinished);
         let (id, name) = (commit.table, unfinished.ok_or(Refusal::Overtaken)?.table.name.clone());
         let mut finished = self.clone();
@@ -39,7 +40,7 @@ impl State {
         if retention.is_some() {
             finished.set_retention(id, retention, true)?;
         }
-        let outcome = finished.commit(commit, labels)?;
+        let outcome = finished.commit(commit)?;
         *self = finished;
         Ok(outcome)
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use catalog::{Command, NewLabels};
+use catalog::Command;
 use futures::future::join_all;
 use layout::{ColumnId, LabelCounter, Labels, Table, TableId};
 use parking_lot::Mutex;
@@ -12,7 +12,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Peer;
-use crate::append::times::Times;
 
 /// A batch this large waits for its labels, since its symbols can never be changed.
 const WAITING_ROWS: usize = 1000;
@@ -61,10 +60,9 @@ impl Peer {
         if !common.is_empty()
             && let Ok(place) = admitter.proposals.clone().try_acquire_owned()
         {
-            let until = Times::of(table, rows).latest().unwrap_or(i64::MAX);
             let (peer, table) = (self.clone(), table.id);
             let admitted = tokio::spawn(async move {
-                peer.admit(table, &common, until).await;
+                peer.admit(table, &common).await;
                 drop(place);
             });
             if rows.num_rows() >= WAITING_ROWS {
@@ -74,21 +72,10 @@ impl Peer {
         newest()
     }
 
-    async fn admit(&self, table: TableId, common: &[(ColumnId, String)], until: i64) {
+    async fn admit(&self, table: TableId, common: &[(ColumnId, String)]) {
         let proposals = common.chunk_by(|a, b| a.0 == b.0).map(|column| {
             let labels = column.iter().take(layout::MAX_LABELS).map(|(_, text)| text.clone()).collect();
-            let column = column[0].0;
-            self.0.catalog.propose(if self.0.catalog.view().gate().floor >= format::V3 {
-                Command::AdmitDatedLabels(NewLabels {
-                    table,
-                    column,
-                    labels,
-                    until,
-                    salt: self.0.host.random(),
-                })
-            } else {
-                Command::AdmitLabels { table, column, labels }
-            })
+            self.0.catalog.propose(Command::AdmitLabels { table, column: column[0].0, labels })
         });
         if let Some(admitted) = join_all(proposals).await.into_iter().flatten().map(|(at, _)| at).max() {
             _ = self.0.catalog.view_at(admitted, None).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use host::Priority;
-use layout::{Edition, LabelSet, Summary, Table, WIDTH};
+use layout::{Edition, Summary, Table, WIDTH};
 use store::{BatchId, Parcel, Provenance};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,12 +22,11 @@ impl Peer {
         &self,
         table: &Arc<Table>,
         rows: RecordBatch,
-    ) -> Result<([Parcel; WIDTH], Summary, Edition, LabelSet), Error> {
+    ) -> Result<([Parcel; WIDTH], Summary, Edition), Error> {
         let labelled = self.with_labels_for(table, &rows).await;
         let encode = move |rows| {
-            layout::encode(&labelled, rows).map(|encoded| {
-                (Parcel::all(encoded.pieces), encoded.summary, labelled.edition(), encoded.labels)
-            })
+            layout::encode(&labelled, rows)
+                .map(|encoded| (Parcel::all(encoded.pieces), encoded.summary, labelled.edition()))
         };
         self.work_on(rows, encode).await.map_err(|error| match error {
             layout::Error::TooLarge | layout::Error::TooManyHours => {

@@ -7,7 +7,7 @@ const PERIOD: Duration = Duration::from_secs(60);
 const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);
 
 impl Script {
-    pub(super) fn retaining() -> Script {
+    fn retaining() -> Script {
         let mut script = Script::small(14);
         script.run(Command::SetRetention { table: script.table, period: Some(PERIOD), restores: true });
         script
@@ -21,7 +21,7 @@ impl Script {
         self.stripe().id
     }
 
-    pub(super) fn expire(&mut self, horizon: i64) -> Outcome {
+    fn expire(&mut self, horizon: i64) -> Outcome {
         self.run(Command::Expire {
             table: self.table,
             period: PERIOD,
@@ -30,7 +30,7 @@ impl Script {
         })
     }
 
-    pub(super) fn delete(&mut self, floor: i64, stripes: &[StripeId]) -> Outcome {
+    fn delete(&mut self, floor: i64, stripes: &[StripeId]) -> Outcome {
         self.run(Command::DeleteExpired {
             table: self.table,
             floor,
