@@ -7,9 +7,10 @@
 **Fix.** From version 3 on, a fold keeps 39 bits. A spare bit of each volume says which width it has, so no stored type changed. A random leap of the ids was rejected: a cell has too few to leap far at every start.
 Stripes that version 2 folded get their bits back once the upgrade is finalized. One peer of each cell asks the members for their names, and proposes those on which ten agree. The leader asks again, since a false name would make a stripe unreadable (`peer::upkeep::widen`).
 It cannot be done sooner, since version 2 has no room for the names and no message to ask for them.
+A second reader saw that this version still made such folds itself until then. It now proposes none before the upgrade is finalized.
 
-**Cost.** Four more bytes for each folded stripe, which about doubles their memory. After each start, the first peer of a cell reads through its view's volumes once, some 50,000 stripes a second.
+**Cost.** Until then each stripe that is new, or has been moved, takes 360 bytes of the catalog. Four more bytes for each folded stripe, which about doubles their memory. After each start, the first peer of a cell reads through its view's volumes once, some 50,000 stripes a second.
 
-**What is left.** Until the upgrade to version 3 is finalized, and each cell has logged that no stripe is left to get a wider name, a disk from a history that a restore abandoned can pass for an old stripe. **Meanwhile.** Finalize, or empty the directory of every peer that a restore leaves out.
+**What is left.** Until the upgrade to version 3 is finalized, and each cell has logged that no stripe is left to get a wider name, a disk from a history that a restore abandoned can pass for a stripe that version 2 folded. **Meanwhile.** Finalize, or empty the directory of every peer that a restore leaves out.
 
-**Tests.** `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.
+**Tests.** `golden/test_folding_old_stripes.py`, `golden/test_restored_backup_of_version_2.py`, `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

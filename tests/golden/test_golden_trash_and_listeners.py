@@ -45,7 +45,11 @@ def test_old_snapshots_give_their_old_answers(golden, keys):
 def test_the_trash_the_zones_and_the_volumes_are_as_they_were_left(golden):
     eventually(lambda: golden.trash() == golden.facts["trash"], "both cells to report their trash")
     assert golden.zones() == golden.facts["zones"]
-    assert all(golden.metric(peer, "folded_stripes") for peer in golden.members)
+    # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again once the upgrade is final.
+    [calm] = [cell for cell in golden.facts["cells"] if golden.facts["draining"] not in cell]
+    assert all(golden.metric(peer, "folded_stripes") >= golden.facts["folded"][str(peer)] > 0 for peer in calm)
+    if golden.request("/v1/upgrade")["floor"] >= 3:
+        eventually(lambda: all(golden.metric(peer, "folded_stripes") for peer in golden.members), "both cells to have folded stripes")
 
 
 def test_the_append_that_was_in_flight_is_stored_once(golden):

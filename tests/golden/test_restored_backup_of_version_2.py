@@ -63,7 +63,6 @@ def test_a_later_snapshot_gets_no_second_meaning(golden, was_finalized):
     assert reply.get("error") or reply["rows"] == [[100]]
 
 
-@open_bug(1032, every_time=False)
 def test_one_disk_of_the_abandoned_history_changes_no_answer_before_finalize(golden):
     writer = golden.members[0]
 
