@@ -11,7 +11,7 @@ The sum may be off by what the rounding of its terms explains.
 In `load`, a last line needs only a word such as `All` that no other row has. A tester broke a first form, which took such a word in any line: rows named `rx_packets_total` were refused. It needs no label at all if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros, in a series that does not double.
 A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NULLs. So `load` stops at one, and takes `--empty-rows`. Skipping it by default was rejected, since that would lose the data frame's rows.
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
-A tester of the clients found that a footer hid the totals above it, and that the last row of each append was taken for the file's. Lines without numbers now do not count, and the loader looks ahead in a file.
+A tester of the clients found that a footer hid the totals above it, and that the last row of each append was taken for the file's. A line with only a first field of text now does not count, and the loader looks ahead in a file.
 It does not wait for a pipe, where any append may therefore be the last.
 
 No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so over HTTP `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.

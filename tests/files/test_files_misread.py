@@ -54,3 +54,22 @@ def test_totals_above_a_footer(cluster, tmp_path, below):
 
 def test_a_second_header_in_another_order_ends_a_load_of_text(cluster, tmp_path):
     assert not load(cluster, tmp_path, "site VARCHAR, app VARCHAR", "site,app\nOslo,web\napp,site\nmail,Bergen\n")[1]
+
+
+@pytest.mark.parametrize("text", ['site,"a|b",n\nx,1|2,3\ny,3|4,5\n', 'site;port;"price, EUR"\nOslo;1;9,5\nBergen;2;10,25\n',
+                                  'site,ab,n\nx,1|2,3\ny,3|4,5\n'], ids=["bar", "comma", "control"])
+def test_quotes_settle_the_separator(cluster, tmp_path, text):
+    assert load(cluster, tmp_path, None, text)[1]
+
+
+@pytest.mark.parametrize("second", ["date,host", pytest.param("day,site", id="control")])
+def test_a_second_header_that_begins_with_other_names(cluster, tmp_path, second):
+    text = f"day,site,rx,tx,e\nm,a,1,200,0\n{second},tx,rx,e\nt,b,400,3,0\n"
+    table, is_loaded = load(cluster, tmp_path, "day VARCHAR, site VARCHAR, rx INT, tx INT, e INT", text, "--bad-rows", tmp_path / "bad.csv")
+    assert not is_loaded or cluster.rows(f"SELECT sum(rx) FROM {table}") == [[4]]
+
+
+@pytest.mark.parametrize("last", [",,,reset", pytest.param("5,1,1,reset", id="control")])
+def test_a_last_row_without_numbers(cluster, tmp_path, last):
+    text = f"id,port,bytes,note\n1,80,64,\n2,443,64,\n3,22,64,\n4,53,192,\n{last}\n"
+    assert load(cluster, tmp_path, "id INT, port INT, bytes BIGINT, note VARCHAR", text)[1]

@@ -3,8 +3,6 @@
 //! A line above the header is passed over only if it can be neither a row nor a header. Otherwise the first line counts
 //! as the header, and is refused if it is none.
 
-use std::collections::BTreeSet;
-
 use arrow::datatypes::Schema;
 
 use super::fields::{Field, Reader, filled};
@@ -79,24 +77,9 @@ impl Layout {
         Ok(Self { title_lines, separator, names, padded })
     }
 
-    /// Whether most of the fields are this header's names, and not all in their places.
-    pub(super) fn is_rearranged_in(&self, fields: &[Field]) -> bool {
-        let place = |text: &str| self.names.iter().position(|name| is_name(text, name));
-        let named = || filled(fields).filter_map(|(at, text)| Some((at, place(text)?)));
-        // The first test spares the rows of a wide table a search for each field.
-        filled(fields).take(2).any(|(_, text)| place(text).is_some())
-            && named().any(|(at, place)| at != place)
-            && 2 * BTreeSet::from_iter(named().map(|(_, place)| place)).len() > self.names.len()
-    }
-
     pub fn is_padded(&self, position: usize) -> bool {
         self.padded.get(position) == Some(&true)
     }
-}
-
-pub(super) fn is_name(field: &str, name: &str) -> bool {
-    let is_wrapping = |it: char| it.is_whitespace() || matches!(it, '"' | '\u{feff}');
-    field.trim_matches(is_wrapping).eq_ignore_ascii_case(name.trim_matches(is_wrapping))
 }
 
 fn find(text: &str, table: Option<&Schema>) -> Option<Found> {
@@ -143,7 +126,7 @@ fn by_names(line: &Reader, table: Option<&Schema>) -> Option<u8> {
 }
 
 fn by_width(line: &Reader) -> impl Iterator<Item = u8> {
-    SEPARATORS.into_iter().filter(|&separator| {
+    let fitting = Vec::from_iter(SEPARATORS.into_iter().filter(|&separator| {
         let mut reader = line.clone();
         let names = fields(&mut reader, separator);
         while reader.end_line() {}
@@ -151,7 +134,12 @@ fn by_width(line: &Reader) -> impl Iterator<Item = u8> {
         // If only the rows end in a separator, the first of them must not be taken for the header.
         filled(&names).count() > 1
             && next.get(names.len()..).is_some_and(|more| filled(more).next().is_none())
-    })
+    }));
+    let splits_quotes = move |&separator: &u8| {
+        filled(&fields(&mut line.clone(), separator)).any(|(_, name)| name.contains('"'))
+    };
+    let all_do = fitting.iter().all(splits_quotes);
+    fitting.into_iter().filter(move |separator| all_do || !splits_quotes(separator))
 }
 
 fn best_separator(score: impl Fn(u8) -> usize) -> u8 {

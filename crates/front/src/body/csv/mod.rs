@@ -6,6 +6,7 @@
 
 mod fields;
 mod layout;
+mod names;
 pub mod part;
 mod records;
 mod saved;

@@ -1,7 +1,8 @@
 //! The records below a header, and which of them look like something other than a row.
 
 use super::fields::{Field, Reader, filled};
-use super::layout::{Layout, is_name};
+use super::layout::Layout;
+use super::names::Names;
 use super::{TOO_FEW, TOO_MANY};
 use crate::body::Flaw;
 
@@ -128,10 +129,9 @@ pub(super) fn is_label_of_totals(text: &str) -> bool {
 pub fn may_have_odd_lines(text: &str) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
     let is_empty = |line: &str| line.chars().all(|it| matches!(it, ',' | '"') || it.is_whitespace());
-    let names = Vec::from_iter(header.split(','));
-    let has_a_name =
-        |line: &str| line.split(',').take(2).any(|field| names.iter().any(|name| is_name(field, name)));
-    rows.lines().skip(1).any(|line| is_empty(line) || has_a_name(line)) || may_end_with_totals(rows)
+    let names = Names::new(header.split(','));
+    rows.lines().skip(1).any(|line| is_empty(line) || names.may_be_in(line.split(',')))
+        || may_end_with_totals(rows)
 }
 
 pub fn may_end_with_totals(text: &str) -> bool {

@@ -10,6 +10,7 @@ use std::fmt;
 use arrow::array::RecordBatch;
 
 use super::fields::filled;
+use super::names::Names;
 use super::sums::{Sums, is_labelled};
 use super::{Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats};
 use crate::body::column::Value;
@@ -103,6 +104,7 @@ pub fn decode(
     // It takes a pass over the body, which only a value with two readings or a label of totals needs.
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
     let has_totals = file.is_some_and(|file| file.sums.has_totals());
+    let names = Names::new(layout.names.iter().map(String::as_str));
     let first_unclear = Cell::new(None);
     for record in body.records() {
         let has_label = is_labelled(&record, kinds);
@@ -111,7 +113,7 @@ pub fn decode(
         let Record { line, fields, shape } = record;
         let place = Place::Line(line);
         // It is no bad row that could be set aside, since the rows below it would be misread.
-        if file.is_some() && layout.is_rearranged_in(&fields) {
+        if file.is_some() && names.are_rearranged_in(filled(&fields)) {
             let reason =
                 "it has a second header with the columns in another order; load each part by itself".into();
             return Err(BodyError::Unreadable { format: "CSV", reason });

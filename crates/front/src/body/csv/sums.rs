@@ -113,7 +113,7 @@ impl Sums {
         if record.shape == Shape::Row {
             let (line, has_form) = (numbers(record, kinds), has_form_of_totals(record, kinds));
             // It may be a footer.
-            if line.iter().all(|number| number.terms == 0) {
+            if line.iter().all(|number| number.terms == 0) && filled(&record.fields).all(|(at, _)| at == 0) {
                 self.hints += usize::from(has_form && has_hint(record));
                 return;
             }
