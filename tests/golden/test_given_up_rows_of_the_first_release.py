@@ -8,6 +8,7 @@ from capture_cluster import events
 from golden_cluster import FIRST_RELEASE, Golden, tended
 
 from cluster import eventually
+from installation import within
 from known_issues import open_bug
 from recovery.lost_end import ask, await_search, by_every_route, given_up
 
@@ -100,13 +101,13 @@ def test_no_lost_label_gets_the_text_of_a_later_one(golden):
     lose_the_end(golden, BEFORE_THE_LABELS)
     golden.deliver("events_logged", "site,note\n" + "".join(f"later {n},later {n}\n" * 20 for n in range(50)))
     golden.deliver("events_logged", "site,note\nlater 1,later 1\n")
-    decode(golden)
-    assert "events_logged" not in dict(given_up(golden))
+    upgrade(golden, "activate")
+    assert not within(8, lambda: "events_logged" in dict(given_up(golden)))
     assert golden.status()["salvage"]["undecodable_rows"] > 0
 
 
 @open_bug(1016)
 def test_rows_come_back_whose_table_only_the_lost_entries_had(golden):
     lose_the_end(golden, BEFORE_THE_LABELS)
-    decode(golden)
-    assert "in_flight" in dict(given_up(golden))
+    upgrade(golden, "activate")
+    assert within(8, lambda: "in_flight" in dict(given_up(golden)))

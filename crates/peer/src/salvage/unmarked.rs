@@ -182,10 +182,20 @@ impl Peer {
     /// For a recovery that goes back to before the upgrade. What fails is tried again at the next start.
     pub(super) async fn note_unmarked(self) -> Option<()> {
         let mut views = self.0.catalog.watch();
-        let view = views.wait_for(|view| view.peer(self.id()).is_some()).await.ok()?.clone();
+        let has_old_table = |view: &Arc<View>| {
+            let mut oldest = view.tables().take(1).chain(view.trash().take(1).map(|it| &it.table));
+            oldest.any(|it| it.schema.is_of_first_release())
+        };
+        drop(views.wait_for(has_old_table).await.ok()?);
+        // The first view after a blackout may be that of a checkpoint.
+        let view = loop {
+            match self.fresh_view().await {
+                Ok(view) => break view,
+                Err(_) => tokio::time::sleep(net::timing::ANSWER).await,
+            }
+        };
         let stored = view.tables().chain(view.trash().map(|it| &it.table));
         let old = BTreeSet::from_iter(stored.filter(|it| it.schema.is_of_first_release()).map(|it| it.id));
-        old.first()?;
         old.iter().for_each(|&table| self.0.definitions.want_at(table, (view.snapshot(), self.id())));
         drop(view);
         let view = views.wait_for(|view| view.gate().floor >= V3).await.ok()?.clone();
