@@ -15,9 +15,11 @@
 The same numbers are appended, so every disk has the same bytes in both histories. Whatever is restored is wrong in one of them, and that release is past changing.
 The same holds for the table of a stripe that began and was sealed in the lost end, and for two appends of the same rows against one and its retry.
 
+**Not tried.** Without a note, rows with strings also stay counted while a holder of one of their slices is silent. A stand-in could rebuild that slice and look at its labels.
+
 **Cost.** The first append with a new label or column waits for those five to have a view and the note. One small file on each upgraded peer, and a request that waits for version 3.
 A retry that f03f0682 encoded with other labels than its first attempt has other symbols, and comes back as one more append that got no answer.
 
-**What is left.** If the log's end is lost before an upgrade from f03f0682 is final, `recover` cannot restore those rows of that version whose table, columns or labels only that end had. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
+**What is left.** If the log's end is lost before an upgrade from f03f0682 is final, `recover` cannot restore those rows of that version whose table, columns or labels only that end had, nor those with strings while one of their holders is away. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
 
 **Tests.** `test_an_append_is_acknowledged_only_once_its_labels_are_noted`, and `tests/golden/test_given_up_rows_of_the_first_release.py`, whose last test shows what is left.

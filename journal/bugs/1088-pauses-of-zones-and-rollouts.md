@@ -12,6 +12,6 @@ The 13 and 17 fragments that were copied after two steps look like evening out, 
 
 **Cost.** While commits take over half a second, each feeder and voter asks one voter twice a second.
 
-**What is left.** If the usual load fills the peers' cores, queries fail during a rollout or a zone's outage. **Meanwhile.** Send fewer queries for that time.
+**What is left.** If the usual load fills the peers' cores, queries fail during a rollout or a zone's outage. A few fragments may be copied after one. **Meanwhile.** Send fewer queries for that time.
 
 **Tests.** `simulate --zones` now has six writers, and checks each append's time. `tests/sites/test_frozen_zone.py` does the same on 72 real peers, where the pause never showed. Its second test tries what is left, on 24 peers that share a core, and has not shown it yet.

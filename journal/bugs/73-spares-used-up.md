@@ -12,6 +12,8 @@ The first version, 7b9bd3a3, lost fragments and was taken out for a while: see [
 
 **Why the groups cannot be folded too.** Two stripes can share a group only if each member has the same slot in both. After enough outages the stripes of a small cell have given its peers different slots, so folding them takes second slots.
 For three to eight families, no two slots are blind to the same family in all ten slices, so a peer that kept a secret copy could complete records from any two. That price is paid where data is at risk. For folding it would be paid by nearly every peer, to save time.
+No better choice of peers avoids that. When outages overlap, the only peer that has had no slot of some stripe may have another slot in the home. It must then be used, since a second slot is only a last resort.
+We tried to have the last resort prefer peers that keep a stripe fit for its home, and then also to give slots back as soon as their owners return. Five runs each left 2 to 14 groups and 2 to 16, against 12 to 16 before. Neither ended it, so neither was kept.
 There are never more groups than stripes, and they go as their rows expire.
 
 **Cost.** That weaker guard against a peer which records what it is sent. A new command, which waits until version 3 is finalized. Such slots of a stripe are repaired one after another.
