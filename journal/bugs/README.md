@@ -337,7 +337,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Fixed |
 | [1102](1102-token-sent-to-a-revoked-peer.md) | Commands sent an administrator's token to a revoked peer | Fixed |
-| [1103](1103-labels-outlast-their-rows.md) | Common strings outlasted their rows on every disk | Fixed |
+| [1103](1103-labels-outlast-their-rows.md) | Common strings are on every disk, and outlast their rows | Open |
 | [1104](1104-raw-records-past-the-guard.md) | A cast or `+ 0` gets raw records past the guard | Partly fixed |
 | [1105](1105-smaller-holes.md) | Smaller holes | Partly fixed |
 | [1110](1110-functions-of-version-1.md) | Six functions of version 1 are gone, and its views that use them do not open | Fixed |
