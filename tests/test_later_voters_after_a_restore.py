@@ -121,7 +121,7 @@ def test_a_peer_that_was_paused_or_knew_of_a_recovery_does_not_stop_the_cluster(
     restore.check_that_it_works_on(1)
 
 
-@pytest.mark.parametrize("gone, stay_off", [(0, False), (5, False), pytest.param(0, True, marks=open_bug(334, every_time=False))], ids=["by_themselves", "by_recover", "those_go_off_again"])
+@pytest.mark.parametrize("gone, stay_off", [(0, False), (5, False), pytest.param(0, True, marks=open_bug(334, every_time=False, raises=AssertionError))], ids=["by_themselves", "by_recover", "those_go_off_again"])
 def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone, stay_off):
     everyone = range(20)
     cluster = with_lasting_voters(start_cluster(peers=20, flags=["--grace-seconds", 900]))
@@ -166,4 +166,5 @@ def test_the_living_voters_keep_their_history_against_five_late_ones(start_clust
     eventually(lambda: all(map(cluster.listens, cluster.healthy())), "all peers")
     if gone:
         cluster.command("recover", "--accept-loss", "--peer", cluster.peers[first[0]]["http"])
-    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer") == [[10]]
+    if (rows := eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer")) != [[10]]:
+        pytest.fail(f"a wrong answer, which no mark excuses: {rows}")

@@ -12,8 +12,8 @@ They also leap when an upgrade from version 2 is finalized, so no number that ve
 
 **Attacked.** A second tester found that a ticket from an abandoned `recover` lay in the future, and was taken for a fresh one. Any ticket from the future is now refused, and so is a `recovered_at` that a restore has undone.
 
-**Why the rest has no fix.** Until `finalize`, any peer may go back to version 2's binary, which shows clients the places in the log. So a number must be its place, and only the log could leap.
-Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry. [A leap of our own](../restores.md) destroyed the catalog.
+**Left to try.** Until `finalize`, any peer may go back to version 2's binary, which shows clients the places in the log. So a number must be its place, and only the log could leap.
+Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry. That has not been built. [A leap of our own](../restores.md) destroyed the catalog.
 
 **What is left.** Snapshots and tables' ids that were given out before the upgrade to version 3 was finalized are used again after a restore, for other rows, until it is finalized. **Meanwhile.** Finalize the restored cluster before clients return.
 

@@ -1,6 +1,6 @@
 # 1400. One voter from an undone `recover` overthrows the restored catalog
 
-**Fixed.** Found by a developer, with a new test for [334](334-later-voters-after-a-restore.md). `recover` was run after a backup, and all peers but one voter were then put back. That voter started in a later blackout.
+**Partly fixed.** Found by a developer, with a new test for [334](334-later-voters-after-a-restore.md). `recover` was run after a backup, and all peers but one voter were then put back. That voter started in a later blackout.
 All others copied its log. The rows since the restore were gone, and the table was unreadable.
 
 **Cause.** A recovery's log ranks above all earlier ones, and knows no entry from before it. So it contradicted nobody, which is how [333](333-late-voter-after-a-restore.md) tells a fork.
@@ -9,7 +9,10 @@ All others copied its log. The rows since the restore were gone, and the table w
 With nine, and earlier logs that are enough to go on from, the late voter sets its log aside (`consensus::seat::abandoned`).
 A paused peer then answered from its view of the undone recovery, for the same reason. It now starts afresh before it goes back to the earlier voters.
 A paused voter could also win an election as it woke, and send its checkpoint over all logs. A follower now leaves Raft rather than take a checkpoint that does not continue its own log, so such a leader commits nothing.
+A tester then killed the peer that ran `recover` while its new log named only itself. A peer with such a log now asks the caller's leader first, as any other does.
 
 **Cost.** If five to eight voters go back to disks from before a recovery, it takes `recover` again.
 
-**Tests.** The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.
+**What is left.** A peer that was stopped during a `recover`, and left out of a later restore, takes the cluster back to that recovery if it starts in a blackout or wakes from a pause. The rows since the restore go to the trash. **Meanwhile.** Empty the directory of every peer that a restore leaves out.
+
+**Tests.** `recovery/test_interrupted_recover_then_restore.py`. The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

@@ -12,10 +12,10 @@ from operator_tools import outcome
 from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
 
-def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None, off_early=True, members_remember=False):
+def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None, off_early=True, notes_get=None):
     """Five voters get back an older `catalog/`. Four are off during the append, and four after the blackout. Every piece is sound.
 
-    The members' notes of the last entry are not synced, so as a rule the blackout takes them too.
+    The members' notes of the last entry get so many seconds before the blackout. By default they are lost, so that the alarm comes late.
     """
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
     cluster.ask("CREATE TABLE t (a INT, b VARCHAR)")
@@ -31,9 +31,9 @@ def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None, off_
             shutil.copytree(catalog(peer), shelf / str(peer))
     for rows in lost:
         cluster.deliver("t", "a,b\n" + "2,lost\n" * rows, peer=mindful[0])
-    time.sleep(3 if members_remember else 0)
+    time.sleep(notes_get or 0)
     cluster.kill(*cluster.healthy())
-    for note in () if members_remember else cluster.directory.glob("*/recovery/last-heard"):
+    for note in () if notes_get is not None else cluster.directory.glob("*/recovery/last-heard"):
         note.unlink()
     for peer in forgetful:
         shutil.rmtree(catalog(peer))
@@ -130,9 +130,9 @@ def test_no_drain_ends_before_the_alarm_while_its_peer_has_their_pieces(start_cl
     assert within(40, lambda: given_up(cluster) == [("t", 1)])
 
 
-@pytest.mark.parametrize("members_remember", [True, pytest.param(False, marks=open_bug(1020, every_time=False))])
-def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path, members_remember):
+@pytest.mark.parametrize("seconds", [3, pytest.param(0, marks=open_bug(1020, every_time=False))])
+def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path, seconds):
     cluster = start_cluster(peers=22, flags=PATIENT)
     forget = lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead]
-    lose_commits(cluster, tmp_path, meanwhile=forget, members_remember=members_remember)
+    lose_commits(cluster, tmp_path, meanwhile=forget, notes_get=seconds)
     assert within(20, lambda: given_up(cluster) == [("t", 1)])

@@ -69,7 +69,10 @@ impl Catalog {
         let seat_config = SeatConfig {
             domain: config.domain.clone(),
             voter_grace: Duration::from_millis(config.settings.voter_grace_ms),
-            going_back: Box::new(move |roster| own_views.check_recovery_against(roster)),
+            remembers_recovery_after: Box::new(move |index| {
+                own_views.view().recovered_at() > Some(Snapshot(index))
+            }),
+            start_afresh: views.forked.clone(),
         };
         let (seat, orders) = Seat::new(link.clone(), seat_config);
         let tokens = Arc::new(TokenFile::open(host, views.clone()).await?);

@@ -198,7 +198,7 @@ async fn note_once_formed(peer: Peer, note: PathBuf) {
     peer.found_its_cluster().await;
     let write = move || File::create(note)?.sync_all();
     if let Err(error) = peer.host().blocking(write).await {
-        tracing::debug!(%error, "cannot note beside this peer's file that the cluster exists");
+        tracing::warn!(%error, "cannot note beside this peer's file that the cluster exists");
     }
 }
 

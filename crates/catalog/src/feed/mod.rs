@@ -147,7 +147,7 @@ impl Feed {
                     let feeders = self.routes.feeders();
                     self.routes.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
-                    self.views.absorb(cell, update, &self.link.net);
+                    self.views.absorb(cell, update, &self.link);
                     self.views.halt_if_forked().await;
                     if is_news {
                         self.rest(!feeders.is_empty()).await;

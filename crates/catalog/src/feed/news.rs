@@ -83,7 +83,7 @@ impl Feed {
     pub(super) async fn take_news(self: Arc<Self>, _: PeerId, news: News) -> Option<Snapshot> {
         if (news.since..news.to).contains(&self.views.view().snapshot()) {
             let update: Update = postcard::from_bytes(&news.update).ok()?;
-            self.views.absorb(news.cell, update, &self.link.net);
+            self.views.absorb(news.cell, update, &self.link);
             *self.told.lock() = Some(Instant::now());
         }
         Some(self.views.view().snapshot())

@@ -25,13 +25,6 @@ impl Views {
         self.check_unforked()
     }
 
-    /// A view knows no entry from before its last recovery, so none would show that a restore has undone the recovery.
-    pub fn check_recovery_against(&self, roster: u64) {
-        if self.view().recovered_at().is_some_and(|at| at.0 > roster) {
-            self.forked.cancel();
-        }
-    }
-
     pub async fn halt_if_forked(&self) {
         if self.forked.is_cancelled() {
             std::future::pending().await

@@ -85,7 +85,13 @@ impl Views {
     }
 
     /// Updates may overlap, since several can be on their way at once. `cell` is the one that was asked about.
-    pub fn absorb(&self, cell: CellId, update: Update, net: &Net) {
+    pub fn absorb(&self, cell: CellId, update: Update, link: &consensus::Link) {
+        if let Update::Whole(view) = &update
+            && view.recovered_at().is_some_and(|at| link.shuns_recovery(at.0))
+        {
+            return;
+        }
+        let net = &link.net;
         let mut history = self.history.lock();
         let old = self.view();
         if self.forked.is_cancelled() || old.forks_from(&update) {

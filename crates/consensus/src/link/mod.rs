@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::roster::Unchecked;
-pub(crate) use self::roster::is_later_commit;
 pub use self::roster::{GAP, Roster};
 
 /// One process's end of the calls. It knows who the voters are, and nothing of what they keep.
@@ -57,8 +56,10 @@ impl Link {
     /// Reads the saved roster.
     pub async fn open(host: Host, net: Net) -> io::Result<Arc<Link>> {
         let (disk, process) = (host.disk().clone(), Process(host.random()));
-        let saved = host.blocking(move || Roster::load(&*disk)).await?;
-        let (stop, roster, saved_roster, unchecked, shunned, informant) = Default::default();
+        let load = move || Roster::load(&*disk).map(|saved| (saved, Roster::take_shunned(&*disk)));
+        let (saved, shunned) = host.blocking(load).await?;
+        let shunned = shunned.map(|lost| (Arc::new(lost), Instant::now())).into();
+        let (stop, roster, saved_roster, unchecked, informant) = Default::default();
         let link = Link { host, net, process, stop, roster, saved_roster, unchecked, shunned, informant };
         saved.into_iter().for_each(|roster| link.hear(Arc::new(roster)));
         Ok(Arc::new(link))

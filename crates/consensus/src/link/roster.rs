@@ -21,6 +21,8 @@ use crate::VOTERS;
 
 /// Every peer writes this file as it starts, so its version keeps earlier programs out of a directory that was upgraded.
 const FILE: Kind<Roster> = Kind { name: "roster", version: 23, upgrade: v22::carried::<v22::Roster, _> };
+/// Carries a lost roster across the restart that it causes.
+const SHUNNED: Kind<Roster> = Kind::first("shunned", 23);
 /// Time for all peers to give up a lost roster. It ends, so that a wrong verdict only makes news late.
 const SHUNNED_FOR: Duration = Duration::from_secs(60);
 /// How far a recovery leaps ahead. More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
@@ -39,6 +41,20 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// Whether it is the first of a recovery, which begins a new span of indexes. No log need have that yet.
+    pub(crate) fn is_claim(&self) -> bool {
+        self.index.is_multiple_of(GAP)
+    }
+
+    /// Has the next process shun it.
+    pub(crate) fn note_shunned(&self, disk: &dyn Disk) -> io::Result<()> {
+        files::replace(disk, SHUNNED, [self]).map(drop)
+    }
+
+    pub(super) fn take_shunned(disk: &dyn Disk) -> Option<Roster> {
+        files::read(disk, SHUNNED).ok()?.pop().filter(|_| files::remove(disk, SHUNNED.name).is_ok())
+    }
+
     pub(crate) fn is_same(&self, other: &Roster) -> bool {
         (self.index, &self.voters, &self.members) == (other.index, &other.voters, &other.members)
     }
@@ -54,11 +70,6 @@ pub(crate) struct Unchecked {
     pub roster: watch::Sender<Option<u64>>,
     /// The last peer that called with an older roster than this peer's.
     pub caller: watch::Sender<Option<PeerId>>,
-}
-
-/// A recovery's first roster begins a new span of indexes. It is a claim, which no log need have yet.
-pub(crate) fn is_later_commit(index: u64, than: u64) -> bool {
-    index > than && !index.is_multiple_of(GAP)
 }
 
 impl Link {
@@ -125,10 +136,15 @@ impl Link {
         self.shunned.lock().clone().filter(|(_, since)| since.elapsed() < SHUNNED_FOR).map(|(lost, _)| lost)
     }
 
+    /// Whether this peer has lately gone back to before the recovery at this index.
+    pub fn shuns_recovery(&self, at: u64) -> bool {
+        self.shunned().is_some() && self.roster().is_none_or(|known| known.index < at)
+    }
+
     /// Returns once a caller whose roster has this index may be told of this peer's (see `seat::outlived`).
     pub(crate) async fn hold_back_news(&self, from: PeerId, theirs: u64) {
         let Unchecked { roster, caller } = &self.unchecked;
-        if let Some(known) = self.roster().filter(|known| is_later_commit(known.index, theirs)) {
+        if let Some(known) = self.roster().filter(|known| known.index > theirs) {
             caller.send_replace(Some(from));
             let _ = roster.subscribe().wait_for(|&saved| saved != Some(known.index)).await;
         }
@@ -171,13 +187,7 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(FILE);
+        format::shape::check(SHUNNED);
         format::shape::check_upgrade::<v22::Roster, _>(v22::VERSION, FILE);
-    }
-
-    #[test]
-    fn the_claim_of_a_recovery_is_never_held_back() {
-        assert!(is_later_commit(9, 0) && is_later_commit(GAP + 9, GAP) && is_later_commit(2 * GAP + 9, 9));
-        assert!(!is_later_commit(9, 9) && !is_later_commit(0, 9));
-        assert!(!is_later_commit(GAP, GAP - 1) && !is_later_commit(2 * GAP, 9));
     }
 }

@@ -26,6 +26,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use self::fetch::Copies;
 use self::rejoin::{Permit, Waiting};
@@ -59,8 +60,9 @@ pub struct SeatConfig {
     pub domain: String,
     /// A silent voter is waited for at least this long.
     pub voter_grace: Duration,
-    /// Is told the index of an earlier roster, just before this peer goes back to that (see `outlived`).
-    pub going_back: Box<dyn Fn(u64) + Send + Sync>,
+    /// Whether the process does, for this index. It can then go back to an earlier roster only by a restart.
+    pub remembers_recovery_after: Box<dyn Fn(u64) -> bool + Send + Sync>,
+    pub start_afresh: CancellationToken,
 }
 
 /// Every peer has one, whether or not it votes now.

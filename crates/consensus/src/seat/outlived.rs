@@ -8,7 +8,8 @@
 //! - If it has spread, the voter with the best log finds the proof by a survey (see `abandoned`).
 //! - A peer that keeps calling with an older roster is asked whether it has gone back.
 //!
-//! Left out: the claim of a `recover`, which overrules voters that can commit.
+//! Left out: the claim of a `recover`, which overrules voters that can commit. Only a peer with that recovery's log knows that the
+//! claim was complete, and so that the arbiters would have stopped them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,8 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Owner, Seat};
-use crate::link::is_later_commit;
-use crate::{RETRY, Roster, StateMachine};
+use crate::{GAP, RETRY, Roster, StateMachine};
 
 /// Time for an election, and less than voters wait for one that is silent.
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
@@ -51,7 +51,9 @@ impl Request for WentBack {
 impl<S: StateMachine> Seat<S> {
     /// Comes after the disk has been read, and before any call is answered.
     pub(super) fn doubt_rosters(self: &Arc<Self>) {
-        if let Some(roster) = self.link.roster() {
+        let is_in_own_log =
+            |it: &Roster| self.standing().ledger.is_some_and(|own| own.last.index >= it.index);
+        if let Some(roster) = self.link.roster().filter(|it| !it.is_claim() || is_in_own_log(it)) {
             self.link.unchecked.roster.send_replace(Some(roster.index));
             self.link.spawn(self.clone().check_saved_roster(roster));
         }
@@ -79,6 +81,7 @@ impl<S: StateMachine> Seat<S> {
             if std::mem::replace(&mut told, known.clone()) == known
                 && self.link.net.gate().active >= format::V3
                 && let Some((caller, known)) = caller.zip(known)
+                && !known.is_claim()
                 && let Ok(Some(living)) =
                     self.link.within(timing::ANSWER, self.link.call(caller, WentBack(known.clone()))).await
             {
@@ -90,13 +93,23 @@ impl<S: StateMachine> Seat<S> {
     }
 
     pub(super) async fn go_back(&self, lost: &Arc<Roster>, living: Arc<Roster>) {
+        if self.link.roster().as_ref() != Some(lost) {
+            return;
+        }
         // While this peer has the lost roster, it takes no seat in the living catalog.
         if let Ok(Some(own)) = self.own_image().await
-            && own.committed_roster().is_same(lost)
+            && (own.committed_roster().is_same(lost)
+                || (living.index / GAP + 1..=lost.index / GAP).contains(&(own.last().index / GAP)))
         {
             self.give_up_log(&own).await;
         }
-        (self.config.going_back)(living.index);
+        if (self.config.remembers_recovery_after)(living.index) {
+            let (disk, lost) = (self.link.host.disk().clone(), lost.clone());
+            if let Err(error) = self.link.host.blocking(move || lost.note_shunned(&*disk)).await {
+                tracing::warn!(%error, "cannot note which list of voters is lost");
+            }
+            self.config.start_afresh.cancel();
+        }
         if self.link.go_back(lost, living) {
             tracing::warn!(lost.index, "going back from a list of voters that the catalog has lost");
             self.raise_alarm_at(lost.index);
@@ -140,7 +153,7 @@ impl<S: StateMachine> Seat<S> {
         from: PeerId,
         index: u64,
     ) -> Option<Option<bool>> {
-        let lacks_it = || self.link.roster().is_some_and(|own| is_later_commit(index, own.index));
+        let lacks_it = || self.link.roster().is_some_and(|own| index > own.index);
         if !lacks_it() {
             return self.voter()?.leads().then_some(Some(false));
         }

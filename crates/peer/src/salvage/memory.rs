@@ -1,12 +1,13 @@
 //! Remembering, beside the rows, the last entry of the catalog that this peer has heard of.
 //!
 //! The voters' logs may all have gone back while the members still have the rows. A peer that starts therefore raises the alarm
-//! if the catalog lacks that entry. The file is never synced: one that is old or torn only remembers less.
+//! if the catalog lacks that entry. The file is synced only when this peer's stripes have changed. One that is old or torn only remembers less.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::View;
 use format::{Kind, files};
 use host::{Disk, File};
 use layout::Snapshot;
@@ -44,22 +45,28 @@ impl Peer {
             self.check_remembered(entry).await;
             self.0.doubt.unchecked.lock().take();
         }
-        let (mut views, mut noted) = (self.0.catalog.watch(), None);
+        let (mut views, mut noted) = (self.0.catalog.watch(), Arc::<View>::default());
         let mut open: Option<Arc<dyn File>> = None;
         loop {
-            let news = views.wait_for(|view| view.gate().floor >= format::V3 && view.last() != noted);
-            let Ok(Some(last)) = news.await.map(|view| view.last()) else { return };
+            let news = views.wait_for(|view| view.gate().floor >= format::V3 && view.last() != noted.last());
+            let Ok(view) = news.await.map(|view| view.clone()) else { return };
+            let Some(last) = view.last() else { return };
             // The entry of before may be all that shows a loss.
             if self.has_reported_losses() {
                 let (disk, file) = (self.0.host.disk().clone(), open.take());
+                let is_own = |id| view.stripe(id).is_some_and(|it| self.slot_in(&view, it.group).is_some());
+                let syncs = file.is_none() || view.stripes_changed_since(&noted).into_iter().any(is_own);
                 let write = move || {
-                    let file = file.map_or_else(|| disk.create(FILE.name), Ok)?;
+                    let create =
+                        || disk.create(FILE.name).and_then(|file| disk.sync_dir("recovery").map(|()| file));
+                    let file = file.map_or_else(create, Ok)?;
                     let mut bytes = files::header(FILE);
                     files::push_record(&mut bytes, &last);
-                    file.write_at(&bytes, 0).map(|()| file)
+                    file.write_at(&bytes, 0)?;
+                    if syncs { file.sync().map(|()| file) } else { Ok(file) }
                 };
                 match self.0.host.blocking(write).await {
-                    Ok(file) => (open, noted) = (Some(file), Some(last)),
+                    Ok(file) => (open, noted) = (Some(file), view),
                     Err(error) => tracing::debug!(%error, "cannot note the catalog's last entry"),
                 }
             }

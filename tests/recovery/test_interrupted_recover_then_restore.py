@@ -1,0 +1,57 @@
+"""The peer that runs `recover` crashes in it. The others go back to a backup and work on. It starts again."""
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import eventually, program
+from known_issues import open_bug
+
+ALL, ROWS = range(16), "k,v\n" + "a,1\n" * 10
+
+
+@pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, every_time=False, raises=AssertionError)),
+                                     pytest.param("with_its_new_log_into_a_blackout", marks=open_bug(1400, every_time=False, raises=pytest.fail.Exception)),
+                                     "control_after_the_command"])
+def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
+    cluster = start_cluster(peers=16, flags=["--grace-seconds", 900])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    cluster.ask("CREATE TABLE t (k VARCHAR, v BIGINT)")
+    cluster.deliver("t", ROWS)
+    voters = [int(name[1:]) for name in cluster.status()["catalog"]["voters"]]
+    cluster.kill(*ALL)
+    for peer in ALL:
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+
+    late, lost = voters[2], voters[-5:]
+    for peer in lost:
+        shutil.rmtree(directory(peer))
+    cluster.restart(*ALL, wait=False)
+    eventually(lambda: all(map(cluster.listens, ALL)), "all peers")
+    file = directory(late) / "catalog" / ("roster" if crashes == "with_its_claim" else "checkpoint")
+    time.sleep(2)
+    before = file.read_bytes()
+    with program(cluster.binary, "recover", "--accept-loss", "--cluster", cluster.directory, "--peer", cluster.peers[late]["http"]) as command:
+        if crashes.startswith("control"):
+            assert command.wait() == 0
+        eventually(lambda: file.read_bytes() != before, "the recovery to begin", every=0.0002)
+        time.sleep(0.05 if crashes.startswith("with_its_new_log") else 0)
+        cluster.kill(late)
+
+    restored = cluster.healthy()
+    cluster.kill(*restored)
+    for peer in restored:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    cluster.restart(*restored)
+    for _ in range(5):
+        cluster.deliver("t", ROWS)
+    cluster.ask("CREATE TABLE since (a INT, b INT)")
+    assert cluster.rows("SELECT count(*) FROM t") == [[60]]
+
+    cluster.kill(*restored if crashes.endswith("blackout") else ())
+    cluster.restart(*cluster.dead, wait=False)
+    time.sleep(20)
+    if (rows := eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer")) != [[60]]:
+        pytest.fail(f"a wrong answer, which no mark excuses: {rows}")
