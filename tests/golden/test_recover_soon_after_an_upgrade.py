@@ -2,7 +2,7 @@
 import pytest
 from golden_cluster import RELEASES, Golden, tended
 
-from cluster import eventually
+from cluster import eventually, refused
 from operator_tools import outcome
 from recovery.lost_end import LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, keep
@@ -64,6 +64,11 @@ def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery
         ask(golden, "CREATE TABLE t (k INT, v INT)")
         first, end = send(1), LostEnd(golden)
         end.recover()
+        golden.await_serving()
+        cell = next(cell for cell in golden.facts["cells"] if golden.members[-1] in cell)
+        golden.kill(*(off := golden.most_dispensable(4, [peer for peer in cell if peer != golden.members[-1]])))
+        assert refused(golden.append, "t", "k,v\n2,1\n", producer="p", sequence=2, peer=golden.members[-1]).code == "too_few_peers"
+        golden.launch(*off)
         golden.await_serving()
         assert send(1) == first
         send(2)

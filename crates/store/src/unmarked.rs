@@ -36,7 +36,7 @@ pub struct Traces {
 pub struct SealedAppend {
     pub stripe: StripeId,
     /// Its first.
-    zone: usize,
+    pub zone: usize,
     pub snapshot: Snapshot,
 }
 

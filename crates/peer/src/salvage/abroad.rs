@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::View;
+use catalog::{CellId, View};
 use futures::StreamExt;
 use futures::future::join_all;
 use host::Priority;
@@ -15,7 +15,7 @@ use layout::{AppendId, DATA, Slot, Snapshot, StripeName};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{BatchId, Staged, Whole};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::searcher;
 use super::survey::{Holders, Survey, TakeInventory};
@@ -120,6 +120,37 @@ fn copies(view: &View, home: &Survey, abroad: &Survey) -> BTreeMap<(PeerId, Peer
         }
     }
     loads
+}
+
+/// The peers of this cell that have something of another, whose search has not reported or lacks holders.
+fn needed_abroad(view: &View, survey: &Survey) -> BTreeSet<PeerId> {
+    let pieces = survey.pieces.values().map(|(piece, holders)| (CellId::of_group(piece.group), holders));
+    let fragments = survey.fragments.iter().map(|(name, (_, holders))| (CellId::of_stripe(name.id), holders));
+    let lacks =
+        |cell| view.salvage().and_then(|it| it.remainder(cell)).is_none_or(|left| left.unreadable_rows > 0);
+    let needy = view
+        .cells()
+        .filter(|&cell| cell != view.cell() && view.peers_of(cell).any(|it| it.up) && lacks(cell));
+    let needy = Vec::from_iter(needy);
+    pieces
+        .chain(fragments)
+        .filter(|(cell, _)| needy.contains(cell))
+        .flat_map(|it| it.1.keys().copied())
+        .collect()
+}
+
+/// Since when each stranger has kept its own cell searching, so that no purge ends the salvage before its rows are copied.
+#[derive(Default)]
+pub(super) struct Holds(BTreeMap<PeerId, Instant>);
+
+impl Holds {
+    /// The other cell may lack rows that were never whole, so a hold ends once the copies have had their time.
+    pub fn lasts(&mut self, view: &View, survey: &Survey) -> bool {
+        let (needed, can_copy) = (needed_abroad(view, survey), view.gate().active >= format::V3);
+        self.0.retain(|peer, _| can_copy && needed.contains(peer));
+        needed.into_iter().for_each(|peer| _ = self.0.entry(peer).or_insert_with(Instant::now));
+        self.0.values().any(|since| since.elapsed() < LONGEST_COPY)
+    }
 }
 
 impl Peer {

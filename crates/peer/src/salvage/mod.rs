@@ -122,12 +122,12 @@ impl Peer {
 
     async fn search_when_on_duty(self) {
         let (mut views, me, mut pause) = (self.0.catalog.watch(), self.id(), FIRST_PAUSE);
-        let mut unanswered_since = None;
+        let (mut unanswered_since, mut holds) = (None, abroad::Holds::default());
         while let Ok(before) =
             views.wait_for(|view| duty(view, me).is_some()).await.map(|view| duty(&view, me))
         {
             let mut strangers = self.0.strangers.subscribe();
-            let is_done = self.search(&mut unanswered_since).await.unwrap_or(false);
+            let is_done = self.search(&mut unanswered_since, &mut holds).await.unwrap_or(false);
             sleep(FIRST_PAUSE).await;
             let news = async {
                 tokio::select! {
@@ -142,7 +142,11 @@ impl Peer {
     }
 
     /// Returns whether the catalog has all that the peers who answered can give.
-    async fn search(&self, unanswered_since: &mut Option<Instant>) -> Option<bool> {
+    async fn search(
+        &self,
+        unanswered_since: &mut Option<Instant>,
+        holds: &mut abroad::Holds,
+    ) -> Option<bool> {
         let view = self.fresh_view().await.ok()?;
         let reported = view.salvage()?.remainder(view.cell());
         let mut survey = self.survey_disks(&view).await;
@@ -167,9 +171,11 @@ impl Peer {
         elsewhere.extend(loose.iter().filter(|_| !all_answered));
         let is_sure = all_answered && other_cells_in_the_dark(&view).is_empty();
         self.0.claims.send_modify(|claims| elsewhere = claims.decide(&loose, &elsewhere));
-        let finds = host
+        let is_held = holds.lasts(&view, &found.1);
+        let mut finds = host
             .compute(Priority::Background, move || plan::finds(&found.0, &found.1, elsewhere, is_sure))
             .await;
+        finds.remainder.has_more |= is_held;
         let remainder = finds.remainder;
         // A search that missed some peers knows less than an earlier one that missed none.
         let stays_done = remainder.silent_peers > 0 && reported.is_some_and(|it| it.is_searched());

@@ -110,7 +110,12 @@ impl Peer {
         }
         let view = self.0.catalog.cell_view(cell, snapshot).await.ok()?;
         let (until, same) = (view.salvage()?.since, view.clone());
-        let mut found = self.0.store.inventory(until, move |stripe| same.salvages_after(stripe)).await;
+        // Its own cell's search lasts while it has rows that another cell lacks.
+        let is_own = own.cell() == cell;
+        let kept = move |stripe| {
+            same.salvages_after(stripe).or((is_own && CellId::of_stripe(stripe) != cell).then_some(0))
+        };
+        let mut found = self.0.store.inventory(until, kept).await;
         if own.cell() != cell {
             found.pieces.retain(|_, it| view.salvages_piece(it.group, it.born));
             found.spent.retain(|it| it.stripe.0 == 0 || CellId::of_stripe(it.stripe) == cell);
@@ -133,7 +138,10 @@ impl Peer {
     pub(crate) async fn unsalvaged_at(&self, view: &View, peer: PeerId) -> Option<usize> {
         let call = self.0.net.call(peer, TakeInventory(view.cell(), view.snapshot()));
         let Inventory { pieces, fragments, .. } = timeout(LONGEST_ANSWER, call).await.ok()?.ok()??;
-        Some(fragments.len() + pieces.values().filter(|it| view.salvages_piece(it.group, it.born)).count())
+        Some(
+            fragments.iter().filter(|it| CellId::of_stripe(it.name.id) == view.cell()).count()
+                + pieces.values().filter(|it| view.salvages_piece(it.group, it.born)).count(),
+        )
     }
 
     pub(super) async fn survey_disks(&self, view: &View) -> Survey {

@@ -215,3 +215,50 @@ impl Peer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use layout::{AppendId, GroupId, Schema, Table, Type};
+    use store::FoundPiece;
+
+    use super::*;
+
+    /// The batches of two pieces of table 1 that differ only in their last five slots. The first one's rows are sealed in that table.
+    fn batches(sealed_in: Option<u64>) -> Vec<Option<BatchId>> {
+        let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
+        let schema = Schema::new(columns.into(), None, Vec::new()).unwrap();
+        let table = Arc::new(Table { id: TableId(1), name: "t".into(), schema, labels: Default::default() });
+        let digests =
+            |n: u64| std::array::from_fn(|slot| Digest(slot as u64 + if slot < 9 { 0 } else { 100 * n }));
+        let (mut survey, mut answers, born) = (Survey::default(), Answers::new(), Snapshot(1));
+        let holders = Holders::from_iter(Slot::all().map(|slot| (PeerId(slot.0.into()), slot)));
+        for (&peer, slot) in &holders {
+            let traces =
+                |n| Traces { table: table.id, written: born, digests: Some(digests(n)), fits: vec![true] };
+            let traces = [1, 2].map(|n| (Unmarked::Piece(AppendId(n)), traces(n))).into();
+            let place = SealedAppend { stripe: StripeId(1), zone: 0, snapshot: Snapshot(2) };
+            let sealed = vec![(digests(1)[usize::from(slot.0)], place)];
+            answers.insert(peer, Examined { traces, tables: BTreeMap::new(), sealed });
+        }
+        let piece = FoundPiece {
+            slot: Slot(0),
+            group: GroupId(1),
+            born,
+            provenance: None,
+            summary: Default::default(),
+        };
+        survey.pieces = [1, 2].map(|n| (AppendId(n), (piece.clone(), holders.clone()))).into();
+        let tables = sealed_in.map(|table| (StripeId(1), TableId(table))).into_iter().collect();
+        let request =
+            Examine { tables, offered: vec![Definition { snapshot: born, table }], ..Examine::default() };
+        mark(&View::default(), &mut survey, &request, &answers);
+        survey.pieces.into_values().map(|(piece, _)| Some(piece.provenance?.batch)).collect()
+    }
+
+    #[test]
+    fn a_piece_is_a_copy_only_by_all_its_symbols_and_its_table() {
+        assert!(matches!(batches(Some(2))[..], [Some(first), Some(second)] if first != second));
+        assert!(matches!(batches(Some(1))[..], [Some(_)]));
+        assert!(matches!(batches(None)[..], [None, Some(_)]));
+    }
+}
