@@ -7,6 +7,7 @@
 **Fix.** The members of five slots acknowledge only once the note is synced. The rows of f03f0682 get their editions in the search (`peer::salvage::unmarked`):
 
 - An upgraded peer notes the old tables' definitions at once, and its stripes' tables when version 3 is final. From then on those rows come back like any others.
+  It goes by a fresh view. By their first views, which were of a checkpoint, 28 of 32 peers noted only four of nine tables.
 - If the log was lost before that, `recover` notes the definitions that it kept. One of them decodes a piece or a tail if the holders of all ten slices see no other column or label.
 - Pieces with the same symbols count as one append, and a piece whose symbols are in a sealed stripe of its table is not taken again.
   At first one slot's digest stood for the symbols, and any table's stripe counted. A tester lost 37 of 40 small appends by that.
