@@ -9,7 +9,7 @@ Each promise that had been weakened since f03f0682 is whole again, or is broken 
 
 | promise | how it had been weakened | now |
 | --- | --- | --- |
-| 84 | A retry may be restored twice | Mended, as bug 1058 |
+| 84 | A retry may be restored twice | Bugs 1058 and 1219 |
 | 27 | Reads multiply after a blackout | Mended |
 | 23 | A half-cut peer holds a query | Mended, as bug 1087 |
 | 165 | A slow machine slows every query | Bug 1218 |

@@ -3,7 +3,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from forced import metric
+from forced import NEW, metric
 from keepsakes import Keepsakes
 from nemesis import Nemesis
 from restoring import scenario
@@ -13,7 +13,7 @@ from audit.cluster import request
 from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
-OLD, NEW = 2, 3
+OLD = NEW - 1
 NEW_FILE = "scrub/bookmark"
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
 NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
