@@ -375,6 +375,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
 | [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
 | [1218](1218-a-slow-machine-sets-the-p99.md) | A peer that is short of CPU slows every scan | Open |
+| [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Open |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
@@ -393,7 +394,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
 | [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
 | [1380](1380-wide-decimals-guessed.md) | `load --create` made a decimal column that could not hold its file's values | Fixed |
-| [1400](1400-late-voter-of-an-undone-recovery.md) | One voter from an undone `recover` overthrows the restored catalog | Fixed |
+| [1400](1400-late-voter-of-an-undone-recovery.md) | One voter from an undone `recover` overthrows the restored catalog | Partly fixed |
 | [1401](1401-old-machine-of-a-moved-peer.md) | The old machine of a moved peer takes its place again | Fixed |
 | [1402](1402-a-spare-set-aside.md) | A spare that is set aside uncovers the file that it stood for | Fixed |
 | [1403](1403-drain-before-the-alarm.md) | A drain ends though its peer has pieces of a forgotten commit | Fixed |
