@@ -13,6 +13,9 @@ A tester then killed the peer that ran `recover` while its new log named only it
 
 **Cost.** If five to eight voters go back to disks from before a recovery, it takes `recover` again.
 
-**What is left.** A peer that was stopped during a `recover`, and left out of a later restore, takes the cluster back to that recovery if it starts in a blackout or wakes from a pause. The rows since the restore go to the trash. **Meanwhile.** Empty the directory of every peer that a restore leaves out.
+**Left to try.** When the paused leader of the undone recovery woke, queries got `range_unavailable` in two of three runs, and still did after 80 s. In those runs there were 19 restarts among the 19 peers, so its view had probably reached all.
+They probably dropped the later pieces by that view; this has not been traced. A peer should take a view of a new recovery only once a quorum of that recovery's voters has answered a read.
+
+**What is left.** A peer that was stopped during a `recover`, and left out of a later restore, takes the cluster back to that recovery if it starts in a blackout or wakes from a pause. The rows since the restore go to the trash. If the leader of a finished `recover` is paused throughout such a restore, those rows can be lost. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
 
 **Tests.** `recovery/test_interrupted_recover_then_restore.py`. The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

@@ -12,13 +12,13 @@ A late peer's panel of arbiters no longer holds up a round, and does not count a
 The first fix only kept the list from spreading, by asking a leader at the start, and then deleted the peer's `catalog/`. It missed blackouts, paused peers, several late peers and a `recover` since the backup.
 Its argument was that the same disks arise if the cluster was put back only just now. They do, but to go on is right then too. The deletion had to go: every voter that had caught the list would have deleted its log.
 
-**Attacked.** The paused leader of an undone `recover` spread its view, and peers restarted for it again and again, forgetting the lost list each time. They now note that list across the restart, and take no view of that recovery. The next run had 12 restarts in place of hundreds, but queries still failed after 40 s. That has not been traced.
+**Attacked.** The paused leader of an undone `recover` spread its view, and peers restarted for it again and again, forgetting the lost list each time. They now note that list across the restart, and take no view of that recovery. The loop is gone, but [rows can be lost](1400-late-voter-of-an-undone-recovery.md).
 
 **What could not be mended.** A claim of `recover` with no log looks like one that is under way, and an arbiter must never take that back. Version 2 has no request by which to follow a peer back. And say that five voters of the later list are silent, and there is no leader. Four others may have lagged, and the rest have bad disks. Then no promise is broken yet, and the silent have the only log with all commits.
 Those who answer have the same disks as after a restore in which the silent were switched off for good. To go on would lose acknowledged rows in the first case, so they wait in both.
 
 **Cost.** A list that has spread stops requests for a second or two, or for 10 s more if one of its voters is silent. After a start, news of a finished `recover` can be late by one round of calls, or by 8 s at most. One new request.
 
-**What is left.** A peer that was left out of a restore can stop the cluster in a blackout or after a pause, if five of the voters that it knew are off, nine of them had no vote at the backup, or the backup is of version 2. So does one that was stopped in the first moments of a `recover`, or was paused while it led the catalog after one. **Meanwhile.** Empty its directory before it starts. Afterwards, start those voters on empty directories, or else run `recover`.
+**What is left.** A peer that was left out of a restore can stop the cluster in a blackout or after a pause, if five of the voters that it knew are off, nine of them had no vote at the backup, or the backup is of version 2. So does one that was stopped in the first moments of a `recover`. **Meanwhile.** Empty its directory before it starts. Afterwards, start those voters on empty directories, or else run `recover`.
 
 **Tests.** `test_late_voter_after_a_restore.py`, whose case `to_voters_chosen_beyond_its_log` failed every time, and `test_later_voters_after_a_restore.py`.
