@@ -22,6 +22,7 @@ def test_old_stripes_are_folded_and_give_their_old_answers(binary, tmp_path, rel
         golden.await_serving()
         golden.check_answers()
         assert not within(5, lambda: any(map(folded, golden.members))), "before finalize, a fold keeps one byte of a name"
+        assert not any(map(folded, golden.members))
         for step in "activate", "finalize":
             eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", json.dumps({"version": 3})), step)
         eventually(lambda: all(map(folded, golden.members)), "both cells to fold stripes")

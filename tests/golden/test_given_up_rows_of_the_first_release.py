@@ -102,7 +102,10 @@ def test_no_lost_label_gets_the_text_of_a_later_one(golden):
     golden.deliver("events_logged", "site,note\n" + "".join(f"later {n},later {n}\n" * 20 for n in range(50)))
     golden.deliver("events_logged", "site,note\nlater 1,later 1\n")
     upgrade(golden, "activate")
+    has_searched = lambda peer: 'request="peer.examine_unmarked"' in golden.request("/metrics", peer=peer)
+    eventually(lambda: sum(map(has_searched, golden.healthy())), "a search that looks at the unmarked rows")
     assert not within(8, lambda: "events_logged" in dict(given_up(golden)))
+    assert "events_logged" not in dict(given_up(golden))
     assert golden.status()["salvage"]["undecodable_rows"] > 0
 
 
