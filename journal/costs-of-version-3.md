@@ -46,3 +46,32 @@ Old to new, by the median of each commit's three runs:
 Run 2 had the worst p99. Its slowest append took 6.8 s, and it refused 0.011% of append attempts (the others: 0.000%). Run 4 had the slowest query, and run 6 the worst median append (56.4 ms). No stripe was unreadable in any run.
 
 Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Runs 1, 5 and 6 had two peer deaths, the others one; a fault hit the catalog's leader only in runs 1 and 5. The cause of the added CPU time was not looked for.
+
+## What a third group of fixes cost
+
+The same method: `./shardcount bench --rough --rows 20M --queries 400 2>/dev/null`, release builds, on a fresh 32-core AMD EPYC virtual machine on a shared host. The old commit (14b5a88c) and the new (0068cedd) ran in turn, three times each, with no warm-up. All 2,400 answers were checked.
+
+| Run | Commit | p99 (ms) | Median (ms) | Slowest (ms) | CPU seconds | Wrong / failed | Wall (s) | Wait for host CPUs (s) | Seed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 84.4 | 16.7 | 775.1 | 858 | 0 / 0 | 97.2 | 1 | 58401316 |
+| 2 | new | 117.5 | 17.3 | 513.7 | 911 | 0 / 0 | 100.8 | 1 | 3303091720 |
+| 3 | old | 106.9 | 18.2 | 184.9 | 878 | 0 / 0 | 89.9 | 3 | 389270266 |
+| 4 | new | 113.8 | 18.4 | 188.1 | 952 | 0 / 0 | 99.1 | 4 | 3461533782 |
+| 5 | old | 91.5 | 19.8 | 467.3 | 926 | 0 / 0 | 94.0 | 10 | 2010583976 |
+| 6 | new | 107.0 | 18.9 | 260.6 | 950 | 0 / 0 | 97.0 | 12 | 2465029379 |
+
+Old to new, by the median of each commit's three runs:
+- p99: 91.5 to 113.8 ms (+24%), **above** the old range (84.4 to 106.9), as is every new run, one by only 0.1 ms.
+- Median latency: 18.2 to 18.4 ms (+1%), **within** the old range (16.7 to 19.8).
+- Slowest query: 467.3 to 260.6 ms, **within** the old range (184.9 to 775.1).
+- CPU seconds: 878 to 950 (+8%), **above** the old range (858 to 926); one new run lies within it. In the timed part the peers used 6.9 to 7.5 cores (old: 6.7 to 7.7).
+- Wall time: 94.0 to 99.1 s (+5%), **above** the old range (89.9 to 97.2); one new run lies within it. The timed part, whose queries come at random moments, went from 72.3 to 76.6 s, which adds to both wall and CPU time.
+- Appends: the median wait went from 41.7 to 41.6 ms and the slowest from 4.1 to 2.6 s, both **within** the old range. Their p99 went from 191.7 to 162.5 ms, below the old range (171.0 to 234.5), but too little to count as a gain.
+- Loading by small appends: 502,000 to 423,000 rows a second (-16%), **below** the old range (458,000 to 504,000); one new run lies within it.
+- The largest peer's private memory in the timed part: 130 to 170 MiB (+31%), **above** the old range (123 to 138), as is every new run.
+- Disk bytes a CSV byte, at the end: 0.622 to 0.641 (+3%), **above** the old range (0.610 to 0.637); one new run lies within it.
+- Degraded stripes: the longest spell went from 22 to 39 s (old range: 20 to 25), and the most degraded in it from 50 to 137 (old range: 40 to 91), both **above** the old range in every new run.
+
+Run 2 had the worst p99, and its stripes, degraded from 25 s, were not yet repaired at 76 s. Run 1 had the slowest query, and runs 1 and 2 the slowest appends (5.4 s each). Run 3 had the worst append p99 (234.5 ms), run 4 the slowest loading by small appends (399,000 rows a second), and run 6 the worst median append (43.1 ms). Every run refused 0.000% of append attempts, and none reported an unreadable stripe.
+
+Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Runs 1, 5 and 6 had two peer deaths, the others one; a death emptied a disk in all but run 4, and faults hit the catalog's leader only in runs 3 (once) and 6 (twice). The causes of the worse figures were not looked for.

@@ -65,6 +65,10 @@ def with_control(play: Callable[[Nemesis], None], is_upgraded: bool) -> Callable
         if is_upgraded:
             finalize(n)
             check_forcing(n)
+            n.kill(n.everyone())
+            n.mend(repaired=True)
+            n.wipe(n.some(4))
+            n.must_serve()
 
     forced.__doc__ = "The same, with every stripe folded, small appends posted, and each top-k screened."
     return forced
