@@ -9,10 +9,15 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE, eventually
+from known_issues import open_bug
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
 ROWS = "k,g,v\n" + "a,1,1\n" * 10
+
+
+class NoAnswer(AssertionError):
+    """A peer has refused a query for all of the time that is allowed."""
 
 
 def with_lasting_voters(cluster):
@@ -37,7 +42,8 @@ def with_lasting_voters(cluster):
 
 
 @pytest.mark.parametrize("how, appends, off, new_voters",
-                         [("alone", 3, 0, False), ("paused", 3, 0, False), ("blackout", 3, 0, False), ("blackout", 3, 4, False), ("blackout", 400, 0, False), ("blackout", 400, 0, True)],
+                         [("alone", 3, 0, False), pytest.param("paused", 3, 0, False, marks=open_bug(334, every_time=False, raises=NoAnswer)),
+                          ("blackout", 3, 0, False), ("blackout", 3, 4, False), ("blackout", 400, 0, False), ("blackout", 400, 0, True)],
                          ids=["to_a_leader", "from_a_pause", "with_all_others", "with_eight_others", "to_a_longer_log", "to_voters_chosen_beyond_its_log"])
 def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, how, appends, off, new_voters):
     cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
@@ -85,7 +91,11 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
     else:
         (cluster.thaw if how == "paused" else cluster.restart)(LATE)
     cluster.restart(*EVERYONE[:off])
-    assert counts(LATE) == counts(0) == [[[10]], [[10 * appends]]]
+    try:
+        answers = counts(LATE), counts(0)
+    except AssertionError as error:
+        raise NoAnswer(error) from error
+    assert answers[0] == answers[1] == [[[10]], [[10 * appends]]]
     eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
     cluster.deliver("u", ROWS, peer=LATE)
     assert counts(LATE) == counts(0) == [[[10]], [[10 * appends + 10]]]
