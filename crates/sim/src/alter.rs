@@ -65,14 +65,12 @@ impl World {
         }
     }
 
-    /// From then on, over half of each cell's peers have had a view without a stop or a jump, and so counted the time.
+    /// From then on, all peers have counted the time. Most would not do, since a detector goes by those that answer it.
     fn counted_since(&self) -> Millis {
         let start = |peer| self.site(peer).process.as_ref().and_then(|it| it.placed).unwrap_or(self.now());
-        let mut starts = Vec::from_iter(self.peers().map(start));
-        starts.sort_unstable();
         // A jump is measured with the delay of its tick, so one that is undone leaves a little lead.
         let last_jump = self.history.borrow().wrong_clocks.last().map_or(0, |span| span.end);
-        starts[starts.len() - layout::WIDTH / 2].max(last_jump)
+        self.peers().map(start).fold(last_jump, Millis::max)
     }
 
     /// Nothing may be left of the table, in the catalog or on any disk.
@@ -99,7 +97,7 @@ impl World {
             let lead = status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE);
             match self.counted_since() {
                 since if lead > since => {
-                    Err(format!("expiry lags by {lead} ms, but most peers have run since {since}"))
+                    Err(format!("expiry lags by {lead} ms, but all peers have run since {since}"))
                 }
                 _ => Ok(lead),
             }
