@@ -9,6 +9,8 @@ use serde_json::Value;
 use crate::connect::{Connect, block_on};
 
 const POLL: Duration = Duration::from_secs(1);
+/// A hand-over that has not moved for so many polls is explained. That takes the status, which calls every peer.
+const POLLS_TO_EXPLAIN: u64 = 5;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -66,7 +68,7 @@ pub fn remove(target: Target) -> anyhow::Result<()> {
 }
 
 async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
-    let mut shown = Seats::default();
+    let (mut shown, mut unchanged) = (Seats::default(), 0);
     loop {
         let seats: Seats = serde_json::from_value(send(client, id, "drain").await?)?;
         if seats == Seats::default() {
@@ -84,7 +86,32 @@ async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
             let vote = if seats.votes { ", and a vote in the catalog" } else { "" };
             eprintln!("{id} still has a seat in {} stripes of {} groups{vote}", seats.stripes, seats.groups);
         }
+        unchanged = if is_news { 0 } else { unchanged + 1 };
+        if unchanged == POLLS_TO_EXPLAIN
+            && seats.groups == 0
+            && seats.stripes > 0
+            && let Ok(status) = client.status().await
+        {
+            explain_wait(id, &status);
+        }
         tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Names the waits that only the operator can end.
+fn explain_wait(id: &str, status: &Value) {
+    if status["peers"]["down"].as_array().is_some_and(|down| !down.is_empty()) {
+        eprintln!(
+            "It may be waiting for the peers that are down. Start them, or remove those that are gone for good"
+        );
+    }
+    let count = |key: &str| status["salvage"][key].as_u64().unwrap_or(0);
+    if let rows @ 1.. = count("unreadable_rows") + count("undecodable_rows") {
+        eprintln!(
+            "{rows} given-up rows cannot be restored yet, and {id} stays while it has any given-up rows. \
+             Start every peer that still has its disk. If that does not help, restore what you need from the trash, \
+             and then run PURGE TRASH, which deletes those rows and all of the trash for good"
+        );
     }
 }
 
