@@ -35,14 +35,20 @@ async fn own_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Response {
 }
 
 /// Apart from a peer's own, since it calls every peer.
-async fn cluster_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
-    Ok(prometheus(front.peer.status().await?.metrics()))
+async fn cluster_metrics(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+) -> Result<Response, Refusal> {
+    let status = front.peer.status().await?;
+    front.peer.confirm(permit)?;
+    Ok(prometheus(status.metrics()))
 }
 
 /// A fleet's is a megabyte, so it is written out off the I/O thread.
 async fn map(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Response, Refusal> {
     permit.require(Role::Read)?;
     let map = front.peer.map().await?;
+    front.peer.confirm(permit)?;
     Ok(front.host.compute(Priority::Urgent, move || Json(map).into_response()).await)
 }
 
