@@ -4,9 +4,9 @@
 
 **Cause.** A row that arrives behind the horizon must have its day in the trash, and a table's floor cannot pass over it.
 
-**Fix.** None. Each way that was thought through trades a refused append for something worse:
+**Fix.** None. Each way trades a refused append for something worse. Only the first was built:
 
-- Letting full disks purge the late row brings 1004 back.
+- Letting full disks purge the late row brings 1004 back. With that the test passed, but the late row was gone within half a minute, and a retention of 30 days did not bring it back. It was undone.
 - Freeing only the stripes after it leaves a hole in time. A longer retention brings rows back by moving one bound, so it would either stop at the hole, which loses the late row all the same, or show those rows of the hole that share stripes with others.
 - Refusing such rows on arrival would fail senders with a backlog on every day on which the disks are not full.
 

@@ -10,6 +10,7 @@ sees through casts that lose nothing, and through `AT TIME ZONE`. Those two refu
 **Sparse parity cannot be mended by placement.** Take two families, A and B, each with ten data slots and four parity slots among the same 14. If their parity slots are the same four, each of those has both
 values of a lone row. If not, some slot stores B's parity and A's data of some row. When that row's B is the only one in its line that is not NULL, the parity is that value, scaled. So while a line has ten rows, every
 placement gives some disk a record. A third family closes the gap only if it is secret, so the same holds for a time and two values, to the minute.
+One other placement was built, and undone: two families one slot apart, and not seven. The test of a mostly NULL column passed with it. But four disks then showed both values of a lone row, which none does without it.
 
 **Another format could mend it, and none was built.** With two families only slices 3 to 6 share a disk with the other family's parity. Lines of six rows that left those empty would give no disk a record, for a fifth more disk.
 Or a line's NULLs could be stored as random symbols that add up to zero, which sums survive, at the price of a full word for each NULL. But that rows fill a line from slice 0, and that a NULL is 0, is

@@ -29,7 +29,8 @@ Two dealings that need nothing from the catalog were tried in a model of the sea
 | 28, 4 | 4 | 85% | 0% | 100% |
 | 56, 8 | 4 | 58% | 0% | 100% |
 
-The first mends small cells and breaks larger ones, and a cell grows. Under the second, one replaced member changes the blind family of a third of the other outsiders in a cell of 20, which breaks invariant 1. Neither was built.
+The first mends small cells and breaks larger ones, and a cell grows. Under the second, one replaced member changes the blind family of a third of the other outsiders in a cell of 20, which breaks invariant 1. It was not built.
+The first was built, in `rebuild::sight`, and undone. `test_one_frozen_peer_of_twenty_fails_no_query` passed with it. But on 28 peers with four families and four dead, `sum(c1 * c2 * c3)` got `too_few_peers`, and without the change it is answered.
 To refuse more families than a fifth of the cell would leave 14 peers only two, and help no table that exists. To let any peer see all families, as for an expression that names them all, would weaken invariant 1 just when peers are out.
 
 `test_four_losses_and_wide_keys.py`, `test_keys_and_measures_need_no_peer_that_may_see_them_all` and `outsiders_are_blind_to_the_families_evenly` show what is fixed.
