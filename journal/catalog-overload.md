@@ -59,7 +59,7 @@ At 40,000 a second (`cells`) they are 87 and 148 ms. That benchmark's last step,
 84 whole peers also loaded 8 million rows into stripes of 2,000, twice before and three times after, and gave no wrong answer. They took 0.35 to 0.80 million rows a second before and 0.34 to 1.01 after. The median query that followed took
 0.7 to 3.5 s before and 0.8 to 11.9 after, with refusals in the slowest run of each. The machine was busy, and runs differ too much to compare.
 
-**Left.** The windows are fixed, so commits fall behind 3,600 a second if entries take over a second for long. Nothing slows appends when their seals fall behind. A follower that has fallen far behind on a link of under 1.4 MB/s
+**Left.** The windows are fixed, so commits fall behind 3,600 a second if entries take over a second for long. A follower that has fallen far behind on a link of under 1.4 MB/s
 is still sent messages of 4 MiB.
 
 ## A learner that was dismissed seven times

@@ -18,10 +18,12 @@
 | After a cut of over 30 seconds, queries fail for about a second more | Left, with a test. The peer first asks its witnesses, or it would let a [revoked peer](53-revoked-peer-gets-in.md) in |
 | A moved peer fails its clients' check of its address | Left, with a test. Only the authority could sign for the new address, and no command has it do so |
 | Old stripes' records grow with each move | That is [bug 1089](1089-eight-months-of-stripes.md) |
-| A peer keeps removed peers' addresses until it restarts. Nothing slows appends when seals fall behind. `recover` may be refused in a cluster's first two seconds | Left. None has been shown on real peers, so none has a test |
+| Nothing slows appends when seals fall behind | It was real, and is [bug 1561](1561-appends-outrun-the-seals.md) |
+| A peer keeps removed peers' addresses until it restarts | Kept. A listener at such an address was dialled for 30 s, as after any death, and not once in the next 45 s of appends and queries. A second `remove` uses the address to ask an unlisted peer what it holds |
+| `recover` may be refused in a cluster's first two seconds | It did not happen. Four clusters of 14 or 24 peers were killed at under a second of age, two at their first leader and two after their first append, and five voters lost their logs. Each took the first `recover`, and both appends were kept |
 
 **Cost.** A peer with `cpu_percent` pauses after reading Parquet.
 
-**What is left.** Queries fail while five of the 13 voters are out, and for about a second after a long cut has healed. A peer that moves to another address fails its clients' check of its certificate. By reading: a peer keeps removed peers' addresses until it restarts, nothing slows appends when seals fall behind, and `recover` may be refused in a cluster's first seconds. **Meanwhile.** Send the query again. Call a moved peer by its name.
+**What is left.** Queries fail while five of the 13 voters are out, and for about a second after a long cut has healed. A peer that moves to another address fails its clients' check of its certificate. **Meanwhile.** Send the query again. Call a moved peer by its name.
 
-**Tests.** The last of `test_caps.py`, and `a_busy_tokens_old_query_and_its_short_steps_go_after_another_tokens_scan` in `flow`. `test_lesser_outages.py` shows what is left.
+**Tests.** The last of `test_caps.py`, and `a_busy_tokens_old_query_and_its_short_steps_go_after_another_tokens_scan` in `flow`. `recovery/test_young_cluster_and_removed_peer.py` has the last two items. `test_lesser_outages.py` shows what is left.

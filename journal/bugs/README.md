@@ -411,3 +411,5 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
 | [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
+| [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
+| [1561](1561-appends-outrun-the-seals.md) | Appends outrun the seals, and the members' memory grows | Fixed |

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::View;
+use layout::DATA;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
@@ -14,6 +16,16 @@ const MOST_SMALL: usize = 256;
 /// So many small ones count as a large one, since they share their messages.
 const SMALL_PER_LARGE: u32 = 16;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// In a cell. Each takes about 6 KiB at every member.
+const MOST_AWAITING_SEALS: usize = 2048;
+pub(super) const PAUSE_FOR_SEALS: Duration = Duration::from_secs(1);
+
+/// A stripe that ten have sealed does not count, so that up to four members that are slow or away hold up no append.
+pub(super) fn seals_are_behind(view: &View) -> bool {
+    let unsealed = view.unsealed_stripes();
+    unsealed.len() > MOST_AWAITING_SEALS
+        && unsealed.filter(|it| it.closed && it.sealed.len() < DATA).nth(MOST_AWAITING_SEALS).is_some()
+}
 
 pub(super) struct Permits {
     admitted: Arc<Semaphore>,

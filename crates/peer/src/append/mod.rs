@@ -141,6 +141,8 @@ impl Peer {
         let admission = self.0.writer.permits.admit(bytes <= encode::SMALL_BYTES).await;
         if admission.is_err() {
             self.0.metrics.appends.record(&admission, start.elapsed());
+        } else if admission::seals_are_behind(&self.0.catalog.view()) {
+            tokio::time::sleep(admission::PAUSE_FOR_SEALS).await;
         }
         admission
     }
