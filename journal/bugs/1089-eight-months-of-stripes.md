@@ -12,4 +12,4 @@
 
 **What is left.** With 9,000 peers, some months of stripes take every voter past the default `memory_mib`. **Meanwhile.** Raise it, or shorten the retention.
 
-**Tests.** `tests/volumes/test_voters_memory.py`, at a quarter of the size. `tools/fleet_voters.py` measures the whole.
+**Tests.** `tests/volumes/test_voters_memory.py`, at a quarter of the size. It fails at its last line, where a voter had 128 MiB against a limit of 64. `tools/fleet_voters.py` measures the whole.
