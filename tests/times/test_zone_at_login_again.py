@@ -15,11 +15,13 @@ CASES = {
     "through_text": ("SELECT 1", f"left(({LATE})::TEXT, 10)"),
     "beside_a_date": ("SELECT 1", f"{LATE} >= DATE '2027-01-05'"),
     "epoch_of_midnight": ("SELECT 1", "extract(epoch FROM date_trunc('day', TIMESTAMPTZ '2027-01-04 10:00Z'))::BIGINT"),
+    "whole_text": ("SELECT 1", f"({LATE})::TEXT"),
+    "from_a_subquery": ("SELECT 1", f"(SELECT {LATE})::DATE"),
     "control": ("RESET ALL", f"({LATE})::DATE"),
 }
 
 
-@pytest.mark.parametrize("case", [pytest.param(case, marks=[open_bug(1046)] if first == "SELECT 1" else []) for case, (first, _) in CASES.items()])
+@pytest.mark.parametrize("case", [pytest.param(case, marks=[open_bug(1046)] if case in ("whole_text", "from_a_subquery") else []) for case in CASES])
 def test_as_in_postgresql_or_refused(cluster, postgres, monkeypatch, case):  # noqa: F811
     monkeypatch.setenv("PGTZ", "Asia/Kolkata")
     first, value = CASES[case]

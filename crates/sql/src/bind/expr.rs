@@ -59,6 +59,7 @@ impl Binder<'_> {
             typer: self.typer(&schema),
             leaves: &leaves.found,
             instants: Default::default(),
+            twins: Default::default(),
         }
         .all(operations, wanted)
     }

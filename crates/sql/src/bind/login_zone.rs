@@ -5,7 +5,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, cast, lit};
 use expr::ValueType;
 
@@ -28,7 +28,7 @@ impl Nodes<'_> {
             node,
             Expr::Cast(_) | Expr::ScalarFunction(_) | Expr::Case(_) | Expr::AggregateFunction(_)
         ) {
-            return self.typer.node(node);
+            return self.typed_unless_changed(node, zone)?.ok_or_else(|| refusal(zone));
         }
         let mut gives_an_instant = names_an_instant(&node);
         node.apply_children(|operand| {
@@ -36,22 +36,18 @@ impl Nodes<'_> {
             Ok(TreeNodeRecursion::Continue)
         })?;
         let local = self.by_local_clocks(&node, zone)?;
-        let typed = self.typer.node(node)?;
+        let typed = self.typed_unless_changed(node, zone)?.ok_or_else(|| refusal(zone))?;
         if gives_an_instant && self.type_of(&typed)? == ValueType::timestamptz() {
             self.instants.borrow_mut().insert(self.binder.budget.copy(&typed)?);
         }
         if local.map(|local| self.typer.node(local)).transpose()?.is_none_or(|local| local == typed) {
             return Ok(typed);
         }
-        Err(SqlError::Unsupported(format!(
-            "this would give UTC's date or time, but the client logged in with the time zone {zone}; \
-             name the zone that you mean, as in now() AT TIME ZONE 'UTC', or first SET TIME ZONE 'UTC'"
-        ))
-        .into())
+        Err(refusal(zone))
     }
 
     /// Any other `TIMESTAMPTZ` was made from a local time, and reads as that again in whichever zone it was made.
-    fn is_instant(&self, value: &Expr) -> bool {
+    pub(super) fn is_instant(&self, value: &Expr) -> bool {
         self.type_of(value).is_ok_and(|ty| ty == ValueType::timestamptz())
             && self.instants.borrow().contains(value)
     }
@@ -85,19 +81,27 @@ impl Nodes<'_> {
     }
 }
 
-fn is_local(ty: &DataType) -> bool {
+fn refusal(zone: &str) -> DataFusionError {
+    SqlError::Unsupported(format!(
+        "this would give UTC's date or time, but the client logged in with the time zone {zone}; \
+         name the zone that you mean, as in now() AT TIME ZONE 'UTC', or first SET TIME ZONE 'UTC'"
+    ))
+    .into()
+}
+
+pub(super) fn is_local(ty: &DataType) -> bool {
     matches!(*ty, DataType::Date32 | DataType::Time64(_) | TIMESTAMP)
 }
 
-fn text_of(expr: &Expr) -> Option<&str> {
+pub(super) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
 }
 
-fn is_among(unit: &Expr, units: &[&str]) -> bool {
+pub(super) fn is_among(unit: &Expr, units: &[&str]) -> bool {
     text_of(unit).is_some_and(|unit| units.contains(&unit.to_ascii_lowercase().trim_end_matches('s')))
 }
 
-fn finds_a_midnight(node: &Expr) -> bool {
+pub(super) fn finds_a_midnight(node: &Expr) -> bool {
     let Expr::ScalarFunction(call) = node else { return false };
     matches!((call.name(), &call.args[..]), ("date_trunc", [unit, _])
         if !is_among(unit, &UNIVERSAL) && !is_among(unit, &["minute", "hour"]))
@@ -118,7 +122,7 @@ fn names_an_instant(node: &Expr) -> bool {
 }
 
 /// JDBC gives a zone without a name as POSIX does, where `GMT-02:00` is east of Greenwich.
-fn argument_for(zone: &str) -> Expr {
+pub(super) fn argument_for(zone: &str) -> Expr {
     let minutes_west = || {
         let offset = zone.strip_prefix("GMT").or(zone.strip_prefix("UTC"))?;
         let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));

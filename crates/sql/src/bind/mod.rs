@@ -20,6 +20,7 @@ mod stored;
 mod subtotals;
 mod views;
 mod window;
+mod zoned_constants;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use std::mem::take;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{HashSet, Result, ScalarValue};
+use datafusion::common::{HashMap, HashSet, Result, ScalarValue};
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, binary_expr};
 
@@ -35,6 +35,8 @@ pub(super) struct Nodes<'a> {
     pub leaves: &'a BTreeMap<String, Leaf>,
     /// Kept only under a [zone that was given at login](super::login_zone).
     pub instants: RefCell<HashSet<Expr>>,
+    /// What [some constants](super::zoned_constants) would be in that zone.
+    pub twins: RefCell<HashMap<Expr, Expr>>,
 }
 
 impl Nodes<'_> {
