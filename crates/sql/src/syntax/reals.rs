@@ -12,24 +12,47 @@ pub(crate) fn constant_real(expr: &Expr) -> Option<f32> {
     match expr {
         Expr::Nested(inner) => constant_real(inner),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => constant_real(expr).map(|real| -real),
-        Expr::Function(call) if call.name.to_string() == "float4" => {
-            let FunctionArguments::List(list) = &call.args else { return None };
-            let [
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Cast {
-                    expr,
-                    data_type: DataType::DoublePrecision,
-                    ..
-                })),
-            ] = &list.args[..]
+        _ => {
+            let Expr::Cast { expr, data_type: DataType::DoublePrecision, .. } = argument_of("float4", expr)?
             else {
                 return None;
             };
-            let Some(written) = string(expr) else { return constant_real(expr) };
-            let double = written.trim().parse::<f64>().ok()?;
+            let Some(double) = quoted_number(expr) else { return constant_real(expr) };
             Some(double as f32).filter(|real| real.is_finite() && (*real != 0.0 || double == 0.0))
         }
-        _ => None,
     }
+}
+
+fn argument_of<'a>(function: &str, expr: &'a Expr) -> Option<&'a Expr> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return None;
+    };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &list.args[..] else { return None };
+    (name.to_string() == function).then_some(argument)
+}
+
+/// A number in quotes, also under the cast that a parameter's declared type becomes, unless that cast would fail.
+fn quoted_number(expr: &Expr) -> Option<f64> {
+    let fits = |written: &&str, ty: &DataType| match ty {
+        DataType::SmallInt(_) => written.parse::<i16>().is_ok(),
+        DataType::Int(_) | DataType::Integer(_) => written.parse::<i32>().is_ok(),
+        DataType::BigInt(_) => written.parse::<i64>().is_ok(),
+        DataType::Double(_) | DataType::DoublePrecision | DataType::Float8 => true,
+        other => matches!(other, DataType::Text | DataType::Varchar(None)),
+    };
+    let written = match expr {
+        Expr::Nested(inner) => return quoted_number(inner),
+        Expr::Cast { expr, data_type, .. } => string(expr).filter(|written| fits(written, data_type)),
+        // A cast to `NUMERIC` has taken the quotes off, and written a sign.
+        _ if let Some(Expr::UnaryOp { op: op @ (UnaryOperator::Plus | UnaryOperator::Minus), expr }) =
+            argument_of("numeric", expr)
+            && let Expr::Value(digits) = &**expr =>
+        {
+            return format!("{op}{digits}").parse().ok();
+        }
+        _ => string(expr),
+    };
+    written?.trim().parse().ok()
 }
 
 /// As in PostgreSQL, a numeric gets six digits of it, and text as many as tell it from the next.
@@ -67,11 +90,12 @@ pub(super) fn respell(expr: &mut Expr) {
         // There is no power of `REAL`s.
         Expr::BinaryOp { op: BinaryOperator::PGExp, .. } => {}
         Expr::BinaryOp { left, right, .. } => meet([&mut **left, right]),
+        // These two compare in pairs, and each pair has a type of its own.
         Expr::Between { expr: value, low, high, .. } if constant_real(value).is_some() => {
-            meet([&mut **value, low, high])
+            [low, high].into_iter().for_each(|bound| meet([&mut **value, bound]))
         }
         Expr::Case { operand: Some(subject), conditions, .. } if constant_real(subject).is_some() => {
-            meet(conditions.iter_mut().map(|when| &mut when.condition).chain([&mut **subject]))
+            conditions.iter_mut().for_each(|when| meet([&mut when.condition, &mut **subject]))
         }
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
             let arguments = list.args.iter_mut().filter_map(|argument| match argument {
