@@ -80,7 +80,8 @@ fn comment_length(text: &[u8]) -> Option<usize> {
 
 /// The statements for requests, which take one each. They begin at their first token, from which an error counts lines.
 pub fn trimmed_statements(script: &str) -> impl Iterator<Item = &str> {
-    statements(script).map(|statement| {
+    // Editors on Windows begin a file with a byte order mark.
+    statements(script.trim_start_matches('\u{feff}')).map(|statement| {
         let mut tokens = Tokens { rest: statement };
         let first = tokens.next().unwrap_or_default();
         statement[statement.len() - tokens.rest.len() - first.len()..].trim_end()
