@@ -10,6 +10,7 @@ A second attempt told the type but left text to the column. It worked, and was u
 and asyncpg checks each value against the description before it sends anything. So one type would have to serve both.
 A third attempt looked for one, with asyncpg 0.32 against each of PostgreSQL's 189 built-in types. For a `datetime` or a `bool` and its string there is only `void`, which sends no value. So no fix is possible for those columns while programs that pass strings must work.
 `numeric` does take both a number and its string. It is not used: it would mend only numbers, and stop drivers that send a string only for a type of text.
+What remains is a refusal by the driver, before anything is sent. It stores no wrong value.
 
 **Cost.** None.
 
