@@ -13,14 +13,14 @@ A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NUL
 A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
 A tester of the clients found that a footer hid the totals above it, and that the last row of each append was taken for the file's. A line with only a first field of text now does not count, and the loader looks ahead in a file.
 It does not wait for a pipe, where any append may therefore be the last.
+Over HTTP a second header in another order was a row, and swapped the rows below it. A line of nothing but different columns' names is now refused. `load` asks only for most of them, but a shipper cannot correct a refused row.
 
 No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so over HTTP `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
 A second author sent 131 variants of two files through `load`, and 59 over HTTP, as people and spreadsheets save them. Only the lines of `,,` over HTTP were stored as rows that they are not.
 Refusing those only at a body's end was weighed. But a data frame's last row may be all NULL too, and the interface gives its sender no way to say so.
-Left to try: refusing over HTTP a line of the header's names in another order, as `load` does. That would also refuse the true row `b,a` under `a,b`.
 
 **Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
 
-**What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. Over HTTP, a table of text takes a second header in another order for a row, and the rows below it are swapped. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.
+**What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.
 
 **Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`, and the later one's in `test_files_misread.py`.

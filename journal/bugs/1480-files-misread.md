@@ -13,6 +13,6 @@
 **Fix.** `--create` stops if two separators fit. A line that has most of the header's names in other places ends a load, and is not set aside. The check of guessed columns sees each value as it will be stored, and each line that may be a row.
 A tester of the fix found that a separator counted though it split a quoted name, and that a header was missed if its first two names were new. Both are mended.
 
-**Cost.** A true row of the header's own names needs NDJSON or Arrow. Over HTTP it is still a row, which is part of [bug 1049](1049-lines-that-are-no-rows.md).
+**Cost.** A true row of the header's own names needs NDJSON or Arrow. For HTTP see [bug 1049](1049-lines-that-are-no-rows.md).
 
 **Tests.** `tests/files/test_files_misread.py`.

@@ -16,6 +16,7 @@ mod sums;
 use arrow::array::RecordBatch;
 use fields::Reader;
 pub use layout::Layout;
+use names::Names;
 pub use records::{Record, Records, SUMMARY, SUMMARY_NAMES, Shape};
 pub use saved::{Remark, Remarks};
 pub use spelling::{Conventions, Kind, is_missing};
@@ -28,6 +29,7 @@ const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
+const PERMUTED: Flaw = Flaw::Expected("a row, but this line repeats the header in another order");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     if records::may_end_with_totals(text) {
@@ -53,6 +55,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
         return Err(blame_position(1, 0, Flaw::NoHeader));
     }
 
+    let (names, mut named) = (Names::new(written.iter().map(|name| &**name)), Vec::new());
     while !reader.rest.is_empty() {
         // With one column a blank line is a NULL.
         if last > 0 && reader.end_line() {
@@ -60,6 +63,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
         }
         let place = Place::Line(reader.line);
         let mut is_header = last > 0;
+        named.clear();
         rows.admit(1)?;
         for (position, &column) in header.given.iter().enumerate() {
             let field = reader.field(b',', false).map_err(|flaw| rows.blame(place, column, flaw))?;
@@ -68,6 +72,12 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             }
             rows.push(place, column, field.as_deref().map_or(Value::Null, Value::Text))?;
             is_header = is_header && repeats(field.as_deref(), &written[position]);
+            if named.len() == position {
+                named.extend(field.as_deref().and_then(|text| names.place_of(text)));
+            }
+        }
+        if names.are_permuted(&named) {
+            return Err(rows.blame(place, header.given[0], PERMUTED));
         }
         if is_header {
             return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));

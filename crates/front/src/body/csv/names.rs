@@ -17,7 +17,7 @@ impl Names {
         Self(names)
     }
 
-    fn place_of(&self, text: &str) -> Option<usize> {
+    pub fn place_of(&self, text: &str) -> Option<usize> {
         let text = folded(text);
         self.0
             .binary_search_by(|(name, _)| name.iter().copied().cmp(text.clone()))
@@ -28,6 +28,13 @@ impl Names {
     /// Whether a line's values may have most of the names.
     pub fn may_be_in<'a>(&self, values: impl Iterator<Item = &'a str>) -> bool {
         values.take(self.0.len().div_ceil(2)).any(|value| self.place_of(value).is_some())
+    }
+
+    /// Whether these places of a line's values are those of all the names, in another order.
+    pub fn are_permuted(&self, places: &[usize]) -> bool {
+        places.len() == self.0.len()
+            && !places.is_sorted()
+            && BTreeSet::from_iter(places).len() == places.len()
     }
 
     /// Whether the values at these places have most of the names, and not all in their own.

@@ -12,7 +12,9 @@ use arrow::array::RecordBatch;
 use super::fields::filled;
 use super::names::Names;
 use super::sums::{Sums, is_labelled};
-use super::{Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats};
+use super::{
+    Conventions, HEADER_OR_ROW, Kind, Layout, PERMUTED, Record, Records, Shape, is_missing, repeats,
+};
 use crate::body::column::Value;
 use crate::body::rows::{Header, Rows};
 use crate::body::{BodyError, EmptyRows, Flaw, Place, Reading, newlines};
@@ -117,6 +119,9 @@ pub fn decode(
             let reason =
                 "it has a second header with the columns in another order; load each part by itself".into();
             return Err(BodyError::Unreadable { format: "CSV", reason });
+        }
+        if names.are_permuted(&Vec::from_iter(filled(&fields).map_while(|(_, text)| names.place_of(text)))) {
+            return Err(rows.blame(place, header.given[0], PERMUTED));
         }
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
