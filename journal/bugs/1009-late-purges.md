@@ -15,8 +15,9 @@ A second author looked for anything else that tells the two apart:
 | Demand a date only if the name has had an earlier table | Dropping a table, making it again and dropping it again is plain use |
 | Keep what an undated request put into the trash until it is purged by hand | The late drop is still obeyed, and no plain drop would ever free its room |
 
-Two things are left to try, which would narrow it. A drop could count as of any age, so that a first copy never passes. Nearly every plain drop of a table in use would then be refused once, which widens bug 1116.
-And the trash could keep what an undated request put there until the disks are short of room.
+Counting a connection's first drop as of any age was built, so that a first copy never passes. A table was given a retention and a row, and 66 seconds later its plain `DROP TABLE` got `overloaded`. Without the change that drop succeeds.
+The same rule would meet any table that took rows after a rollup, view or column, and the interface says that `DROP TABLE` works. So it was taken out.
+Not built: a trash that keeps what an undated request put there until the disks are short of room. The late drop would still be obeyed.
 
 **What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy, or as a drop that is over a minute late. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
 

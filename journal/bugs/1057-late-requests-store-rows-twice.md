@@ -7,12 +7,14 @@
 **Fix.** From version 3, a replacement hands the producers on, and an append under any sequence below the dropped table's last is refused once. The order to forget [must name a snapshot](../naming-a-snapshot.md), and spares producers that have appended since.
 A tester broke the first form of handing on. It let the draft's record win, so a sequence and a generation could fall, and it took from a version the producers that had filled it.
 An append cannot be undone, so a connection's first now counts as of any age, where it counted as a minute old.
-Left to try: refusing once on a used connection too. That costs a retry to each client that drops a table and fills it again over one connection. And only the 19,000 most recent producers of dropped tables are noted.
+Replies to queries and appends no longer date a connection, since a proxy's connections carry those of other clients all the time. Only a statement that changes something does.
+Counting every append as of any age was built and run too. It gave `overloaded` to a client that sent `CREATE TABLE` and the rows over one connection, which the manual says is never refused. So it was taken out.
+Only the 19,000 most recent producers of dropped tables are noted.
 The rest has no fix. A job that drops its table, makes it again and sends the same file under the same producer is plain use, and repeats what got `overloaded`. A second late copy is, byte for byte, that job's request.
 Refusing both for good would stop the job, and giving both the first reply would lose its rows. Without a producer, the first copy is already such a request.
 
-**What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer or one that is not among the 19,000 most recent of dropped tables, follows another copy, or comes on a connection that has had a reply since the drop. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
+**What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer or one that is not among the 19,000 most recent of dropped tables, follows another copy, or comes on a connection that has carried a statement other than a query since the drop. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
 
-**Cost.** A producer that begins again in the next table of a name sends its first append twice. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do.
+**Cost.** A producer that begins again in the next table of a name sends its first append twice, unless it made the table over the same connection. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do.
 
 **Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`, `producers/test_producers_across_a_replacement.py`.

@@ -50,9 +50,9 @@ def test_so_is_one_that_names_the_new_table(cluster):
     assert twice(cluster, "named", load) == [[1]]
 
 
-def test_so_is_one_whose_connection_has_had_a_reply_since_the_drop(cluster):
+def test_so_is_one_whose_connection_has_made_a_change_since_the_drop(cluster):
     def load():
-        for path, body in ("/v1/sql", '{"sql": "SELECT 1"}'), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
+        for path, body in ("/v1/sql", '{"sql": "CREATE TABLE IF NOT EXISTS dated (ts TIMESTAMP, v INT)"}'), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
             link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
             assert "error" not in json.load(link.getresponse())
 

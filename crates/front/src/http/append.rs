@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
 use super::producers::checked_name;
-use super::{Bearer, Front, SentAfter};
+use super::{Bearer, Front, LastChange};
 use crate::FREE_BYTES;
 use crate::body::{
     self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
@@ -72,10 +72,10 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
-    (Extension(connection), Extension(arrival), Extension(SentAfter(sent_after))): (
+    (Extension(connection), Extension(arrival), Extension(last_change)): (
         Extension<Connection>,
         Extension<Arrival>,
-        Extension<SentAfter>,
+        Extension<LastChange>,
     ),
     headers: HeaderMap,
     body: Body,
@@ -132,7 +132,7 @@ pub async fn append(
             generation,
             creates: None,
             last_recovery,
-            sent_after: table_id.is_none().then_some(sent_after),
+            sent_after: table_id.is_none().then(|| last_change.date_of_append()),
             ignores_unknown: ignored.all_unknown,
         };
         Append { permit, format, epoch, ignored, bytes, envelope }

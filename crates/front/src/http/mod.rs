@@ -58,13 +58,20 @@ struct Front {
     intake: Intake,
 }
 
-/// A snapshot from before an append was sent, however long it was held up on its connection.
-#[derive(Clone, Copy)]
-struct SentAfter(Snapshot);
-
-/// Dates a connection's changes. Its queries do not, since a proxy's connections carry those of other clients all the time.
+/// Dates a connection's changes and appends. Its queries and appends do not, since a proxy's connections carry those of other clients all the time.
 #[derive(Clone)]
 struct LastChange(Arc<Mutex<Sent>>);
+
+impl LastChange {
+    /// The snapshot that an append counts as sent after.
+    fn date_of_append(&self) -> Snapshot {
+        match *self.0.lock() {
+            Sent::After(snapshot) => snapshot,
+            // Nothing takes an append back, so it counts as of any age.
+            Sent::First(_) => Snapshot(0),
+        }
+    }
+}
 
 /// Never returns.
 pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
@@ -111,8 +118,6 @@ async fn converse(
     private: Router,
     public: Router,
 ) {
-    // Nothing takes an append back, so a connection's first counts as of any age.
-    let sent_after = Mutex::new(SentAfter(Snapshot(0)));
     let last_change = LastChange(Arc::new(Mutex::new(Sent::First(peer.heard_of_long_ago()))));
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
@@ -124,10 +129,8 @@ async fn converse(
         connection.keeps(0);
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(peer.arrival());
-        request.extensions_mut().insert(*sent_after.lock());
         request.extensions_mut().insert(last_change.clone());
         router.call(request).map_ok(|mut reply| {
-            *sent_after.lock() = SentAfter(peer.heard_of());
             connection.enter(Stage::Waiting);
             if connection.is_last_request() {
                 reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
