@@ -8,10 +8,11 @@
 Doing so for every exporter was rejected: an unsampled one sends the very same bytes, so each new probe would lose its first hour's counts. Holding the flows back would take an hour of complete records in memory.
 No fix can be complete. Take two exporters that send the same datagrams, of which one later announces a rate and the other never does. No protocol bounds that delay. Until then a listener has the same bytes from both, and must store the second one's counts. Stored rows cannot be corrected.
 NULL in both cases would leave every exporter that does not sample without counts for ever, and that is the most usual kind.
-Left to try: holding a new exporter's flows for a few seconds. That would help only where the rate follows so soon.
+A rate that follows soon is now caught. The flows of a stream's first five seconds lose their counts, as `no_rate`, if it shows sampling while they are queued. A batch waits five seconds for a new exporter that is first heard above number 1.
+A full batch or a stop ends the wait, so the queue loses nothing by it. Those flows are not scaled, since the fields that choose among rates are gone by then.
 
-**Cost.** A running exporter that does not sample has no counts in its first hour at a listener, unless it is given a `default_sampling` of 1.
+**Cost.** A running exporter that does not sample has no counts in its first hour at a listener, unless it is given a `default_sampling` of 1. A batch with such an exporter's first flows is committed up to four seconds later, so a crash can lose that much more, which is counted.
 
-**What is left.** Sampled flows that name no sampler are stored as unsampled if their exporter has only just started and its rate has not come, or if it announces its rate less often than hourly. **Meanwhile.** Give each sampling exporter a `default_sampling`.
+**What is left.** Sampled flows that name no sampler are stored as unsampled if their exporter has only just started and its rate does not follow within seconds, or if it announces its rate less often than hourly. **Meanwhile.** Give each sampling exporter a `default_sampling`.
 
-**Tests.** The first two of `tests/listeners/test_listeners_wrong_values.py`, and `crates/collector/src/parse/tests/exporters.rs`.
+**Tests.** The first four of `tests/listeners/test_listeners_wrong_values.py`, and `crates/collector/src/parse/tests/exporters.rs`.

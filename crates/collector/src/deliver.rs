@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::counters::{Counters, Loss, Seldom};
 use crate::queue::Batches;
 use crate::record::{self, Record};
-use crate::{dating, totals, trail};
+use crate::{dating, presumption, totals, trail};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
@@ -69,6 +69,7 @@ pub async fn run(
         };
         producer.date(&mut batch, counters.started).await;
         counters.lose(Loss::NoBaseline, totals.subtract(&mut batch));
+        counters.lose(Loss::NoRate, presumption::settle(&mut batch));
         _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
         let stored = loop {
             match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await

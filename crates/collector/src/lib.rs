@@ -17,6 +17,7 @@ mod deliver;
 mod duplicates;
 mod framing;
 mod parse;
+mod presumption;
 mod queue;
 mod rate;
 mod receive;

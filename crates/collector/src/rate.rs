@@ -54,6 +54,10 @@ pub struct Given {
 }
 
 impl Given {
+    pub fn is_empty(self) -> bool {
+        self.always.or(self.by_default).is_none()
+    }
+
     pub fn rate(self, announced: Announced) -> Result<Rate, Loss> {
         let rate = self.always.or(match announced {
             Announced::Rate(rate) => Some(rate),

@@ -8,6 +8,7 @@ use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, SchemaRef};
 
 use crate::dating::Supplied;
+use crate::presumption::Presumption;
 use crate::totals::Running;
 
 /// Microseconds since 1970, in the years 1 to 9999.
@@ -74,6 +75,8 @@ pub struct Flow {
     pub next_hop: Option<IpAddr>,
     /// Set if `bytes` or `packets` is counted from the flow's start. `totals` then takes off what earlier rows had.
     pub running: Option<Box<Running>>,
+    /// Set if its exporter is new, and has given no sign of sampling yet.
+    pub presumption: Option<Arc<Presumption>>,
 }
 
 impl Flow {

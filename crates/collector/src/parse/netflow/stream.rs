@@ -4,6 +4,8 @@
 //! the same numbers for other templates, so each port keeps its own, and borrows only what it lacks, and only from ports
 //! whose sequence numbers it has carried on without a gap. Two routers behind one NAT may have numbers that are merely near.
 
+use std::sync::{Arc, Weak};
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +21,7 @@ use super::{LIFETIME, MINUTE, Moment, v5};
 use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
+use crate::presumption::{self, Presumption};
 use crate::rate::Announced;
 use crate::record::{Content, Flow};
 use crate::totals::elsewhere::{AWAY_SECONDS, Position, Resumed};
@@ -60,6 +63,9 @@ pub struct Stream {
     /// Whether it has sent a set whose template had not come.
     #[serde(skip)]
     has_unread_sets: bool,
+    /// It lives while flows that rest on it are queued.
+    #[serde(skip)]
+    presumption: Weak<Presumption>,
 }
 
 /// What a restart has ended. If that count goes on after all, only stray datagrams made it seem so.
@@ -82,6 +88,13 @@ pub struct Context<'a> {
     pub has_news: &'a mut bool,
 }
 
+fn flows_in(rows: &mut [Parsed]) -> impl Iterator<Item = &mut Flow> {
+    rows.iter_mut().flatten().filter_map(|record| match &mut record.content {
+        Content::Flow(flow) => Some(flow),
+        Content::Message(_) => None,
+    })
+}
+
 impl Stream {
     pub fn new(message: &Message, context: &Context) -> Self {
         Self {
@@ -102,6 +115,7 @@ impl Stream {
             presence: Presence::default(),
             counts_alone: false,
             has_unread_sets: false,
+            presumption: Weak::new(),
         }
     }
 
@@ -229,6 +243,7 @@ impl Stream {
             Some(Box::new(Life { began, first_sequence, latest: self.sequence.latest, booted_ms }));
         (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
         self.sequence = Sequence::starting_at(message.sequence);
+        self.presumption = Weak::new();
         self.templates.doubt();
         self.samplers.forget_naming();
         *context.has_news = true;
@@ -276,10 +291,8 @@ impl Stream {
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
         let position = self.note_number(message, records, others, &mut context);
-        for record in rows.iter_mut().flatten() {
-            if let Content::Flow(Flow { running: Some(running), .. }) = &mut record.content {
-                (running.returned, running.position) = (self.presence.returned.clone(), position);
-            }
+        for running in flows_in(&mut rows).filter_map(|flow| flow.running.as_mut()) {
+            (running.returned, running.position) = (self.presence.returned.clone(), position);
         }
         rows
     }
@@ -372,7 +385,13 @@ impl Stream {
             self.begin_anew(message, context);
         }
         rates::note_named(flows.iter().flat_map(|set| &set.records), self, others, context);
+        let presumption = self.presume(context);
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
+        if let Some(queued) = self.presumption.upgrade() {
+            queued.revise(rates.show_sampling());
+        }
+        // Flows that are unsampled in spite of such signs have a reason of their own.
+        let presumption = presumption.filter(|_| !rates.show_sampling());
         let may_have_missed_its_rate =
             heard_for.is_some() && self.first_sequence >= LONG_RUNNING && context.known_for < rates::PATIENCE;
         for set in flows {
@@ -381,10 +400,27 @@ impl Stream {
                     Announced::Nothing if may_have_missed_its_rate => Announced::NothingYet,
                     rate => rate,
                 };
+                let first = rows.len();
                 self.value(fields, rate, heard_for, message, context.arrival, rows);
+                if presumption.is_some() && rate == Announced::Nothing && !rates::names_a_sampler(fields) {
+                    flows_in(&mut rows[first..]).for_each(|flow| flow.presumption.clone_from(&presumption));
+                }
             }
         }
         sets.iter().map(|set| Some(set.as_ref().ok()?.records.len() as u32)).sum()
+    }
+
+    /// `None` unless this stream is new, and the operator has given no rate for it.
+    fn presume(&mut self, context: &Context) -> Option<Arc<Presumption>> {
+        let wait = presumption::WAIT.as_micros() as Moment;
+        if context.now >= self.began + wait || !context.arrival.given.is_empty() {
+            return None;
+        }
+        // An exporter that uses a new port for each datagram must not hold up every batch.
+        let is_weak = !self.may_have_just_started() && context.known_for < wait;
+        let presumption = self.presumption.upgrade().unwrap_or_else(|| Presumption::new(is_weak));
+        self.presumption = Arc::downgrade(&presumption);
+        Some(presumption)
     }
 
     fn value(
@@ -397,7 +433,7 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) {
         let times = Times::of(fields, message, self.booted_ms);
-        let announced = arrival.given.rate(Announced::Unknown).is_err().then_some(rate);
+        let announced = arrival.given.is_empty().then_some(rate);
         match arrival.given.rate(rate) {
             Ok(rate) => Reading { fields, message, arrival, times, rate, announced, heard_for }.rows(rows),
             Err(loss) => rows.push(Err(loss)),

@@ -15,7 +15,7 @@ pub use self::samplers::{Claim, Samplers};
 use super::fields::{Field, Fields};
 use super::stream::{Context, Stream};
 use super::{LIFETIME, MINUTE, Moment};
-use crate::rate::Announced;
+use crate::rate::{Announced, Rate};
 
 /// An exporter that samples has announced its rate within this time. One that has not is taken not to sample.
 pub const PATIENCE: Moment = 60 * MINUTE;
@@ -86,6 +86,11 @@ pub fn note_named<'a>(
         owners.for_each(|other| other.samplers.note_named(id, context));
         stream.samplers.note_named(id, context);
     }
+}
+
+/// Also if that is sampler 0.
+pub fn names_a_sampler(flow: &Fields) -> bool {
+    flow.number::<u64>(&OF_A_SAMPLER).is_some()
 }
 
 fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
@@ -187,6 +192,14 @@ impl<'a> Rates<'a> {
             && (!self.is_incomplete || fit.is_its_sampler || fit.is_its_interface)
             && !fitting().any(|(as_well, other)| as_well == fit && other.contradicts(best));
         best.sampler.rate.filter(|_| is_sure).map_or(Announced::Unknown, Announced::Rate)
+    }
+
+    /// Whether a flow that says nothing of itself would be taken as sampled, or be dropped.
+    pub fn show_sampling(&self) -> bool {
+        match self.of_flow(&Fields::default(), 0) {
+            Announced::Rate(rate) => !rate.agrees_with(Rate::UNSAMPLED),
+            announced => announced != Announced::Nothing,
+        }
     }
 
     /// Of a flow that no rate fits. Exporters that do not sample name no sampler, or sampler 0.
