@@ -213,8 +213,10 @@ async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {
     Ok(ready.ok_or(Error::NoQuorum)?)
 }
 
-async fn status(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
-    Ok(Json(front.peer.status().await?).into_response())
+async fn status(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Response, Refusal> {
+    let status = front.peer.status().await?;
+    front.peer.confirm(permit)?;
+    Ok(Json(status).into_response())
 }
 
 async fn unknown(method: Method, uri: Uri) -> Refusal {
