@@ -89,13 +89,22 @@ fn cut(
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             let (body, file, layout) = (body.into(), name.into(), csv.cloned());
             // A pipe is not waited for.
-            let goes_on = is_file && input.fill_buf()?.iter().any(u8::is_ascii_digit);
+            let goes_on = is_file && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
             sink(Chunk { format, body, file, layout, spelling: None, header_lines, skipped, goes_on })?;
         }
         if rows == 0 {
             return Ok(());
         }
     }
+}
+
+/// Digits in a first field of text do not count, since a footer may have a date.
+fn has_numbers(lines: &[u8], separator: u8) -> bool {
+    lines.split(|&byte| byte == b'\n').any(|line| {
+        let (first, rest) = line.split_at(memchr::memchr(separator, line).unwrap_or(line.len()));
+        let fields = if first.iter().any(u8::is_ascii_alphabetic) { rest } else { line };
+        fields.iter().any(u8::is_ascii_digit)
+    })
 }
 
 /// Appends one record to `out`, and returns how many lines it had: none at the end of the input. nfdump's summary is one

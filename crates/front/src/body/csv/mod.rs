@@ -29,7 +29,8 @@ const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
-const PERMUTED: Flaw = Flaw::Expected("a row, but this line repeats the header in another order");
+const ANOTHER_HEADER: Flaw =
+    Flaw::Expected("a row, but this line is a header with other columns or another order");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     if records::may_end_with_totals(text) {
@@ -55,7 +56,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
         return Err(blame_position(1, 0, Flaw::NoHeader));
     }
 
-    let (names, mut named) = (Names::new(written.iter().map(|name| &**name)), Vec::new());
+    let (names, mut named) = (Names::new(written.iter().map(|name| &**name), &reading.schema), Vec::new());
     while !reader.rest.is_empty() {
         // With one column a blank line is a NULL.
         if last > 0 && reader.end_line() {
@@ -76,8 +77,8 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
                 named.extend(field.as_deref().and_then(|text| names.place_of(text)));
             }
         }
-        if names.are_permuted(&named) {
-            return Err(rows.blame(place, header.given[0], PERMUTED));
+        if names.are_another_header(&named) {
+            return Err(rows.blame(place, header.given[0], ANOTHER_HEADER));
         }
         if is_header {
             return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));

@@ -1,46 +1,63 @@
-//! Knows a header's names among a row's values.
+//! Knows the names of a header and of its table among a row's values.
 
 use std::collections::BTreeSet;
 
-/// Each with its place, in order of name.
-pub struct Names(Vec<(Vec<u8>, usize)>);
+use arrow::datatypes::Schema;
+
+pub struct Names {
+    /// Each with its place, in order of name. The columns that the header lacks have places past its end.
+    places: Vec<(Vec<u8>, usize)>,
+    /// How many the header has.
+    width: usize,
+}
 
 fn folded(text: &str) -> impl Iterator<Item = u8> + Clone {
-    let is_wrapping = |it: char| it.is_whitespace() || matches!(it, '"' | '\u{feff}');
+    let is_wrapping = |it: char| it.is_whitespace() || matches!(it, '"' | '#' | '\u{feff}');
     text.trim_matches(is_wrapping).bytes().map(|byte| byte.to_ascii_lowercase())
 }
 
 impl Names {
-    pub fn new<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        let mut names = Vec::from_iter(names.map(|name| folded(name).collect()).zip(0..));
-        names.sort();
-        Self(names)
+    pub fn new<'a>(header: impl Iterator<Item = &'a str>, table: &'a Schema) -> Self {
+        let mut names = Vec::from_iter(header);
+        let width = names.len();
+        // A lone value may well be a column's name.
+        if width > 1 {
+            names.extend(table.fields().iter().map(|column| column.name().as_str()));
+        }
+        let mut places = Vec::from_iter(names.into_iter().map(|name| Vec::from_iter(folded(name))).zip(0..));
+        places.sort();
+        places.dedup_by(|later, first| later.0 == first.0);
+        Self { places, width }
     }
 
     pub fn place_of(&self, text: &str) -> Option<usize> {
         let text = folded(text);
-        self.0
-            .binary_search_by(|(name, _)| name.iter().copied().cmp(text.clone()))
-            .ok()
-            .map(|at| self.0[at].1)
+        let at = self.places.binary_search_by(|(name, _)| name.iter().copied().cmp(text.clone())).ok()?;
+        Some(self.places[at].1)
     }
 
-    /// Whether a line's values may have most of the names.
+    /// Whether most of a line's values may be names.
     pub fn may_be_in<'a>(&self, values: impl Iterator<Item = &'a str>) -> bool {
-        values.take(self.0.len().div_ceil(2)).any(|value| self.place_of(value).is_some())
+        values.take(self.width.div_ceil(2)).any(|value| self.place_of(value).is_some())
     }
 
-    /// Whether these places of a line's values are those of all the names, in another order.
-    pub fn are_permuted(&self, places: &[usize]) -> bool {
-        places.len() == self.0.len()
-            && !places.is_sorted()
-            && BTreeSet::from_iter(places).len() == places.len()
+    /// Whether a line's values, which are the names of these places, make a whole header other than the first.
+    pub fn are_another_header(&self, places: &[usize]) -> bool {
+        places.len() == self.width
+            && !places.iter().copied().eq(0..self.width)
+            && BTreeSet::from_iter(places).len() == self.width
     }
 
-    /// Whether the values at these places have most of the names, and not all in their own.
+    /// Whether most of the values at these places are names, and not all in their own.
     pub fn are_rearranged_in<'a>(&self, values: impl Iterator<Item = (usize, &'a str)>) -> bool {
         let named = Vec::from_iter(values.filter_map(|(at, text)| Some((at, self.place_of(text)?))));
         named.iter().any(|(at, place)| at != place)
-            && 2 * BTreeSet::from_iter(named.iter().map(|(_, place)| place)).len() > self.0.len()
+            && 2 * BTreeSet::from_iter(named.iter().map(|(_, place)| place)).len() > self.width
+    }
+
+    /// Whether the values past a row's end are the rest of another header, which was joined to a file without a last line end.
+    pub fn are_joined_in<'a>(&self, surplus: impl Iterator<Item = (usize, &'a str)>) -> bool {
+        let places: Option<Vec<_>> = surplus.map(|(_, text)| self.place_of(text)).collect();
+        places.is_some_and(|places| 2 * places.len() >= self.width && !places.into_iter().eq(1..self.width))
     }
 }

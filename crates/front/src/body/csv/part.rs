@@ -29,7 +29,7 @@ pub fn decode(
     let text = as_text(body)?;
     if file.has_decimal_points() == Ok(true)
         && !file.sums.has_totals()
-        && !records::may_have_odd_lines(text)
+        && !records::may_have_odd_lines(text, &reading.schema)
         && let Ok(rows) = plain(text, reading, usize::MAX)
     {
         return Ok((rows, Remarks::new()));

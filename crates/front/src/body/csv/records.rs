@@ -1,5 +1,7 @@
 //! The records below a header, and which of them look like something other than a row.
 
+use arrow::datatypes::Schema;
+
 use super::fields::{Field, Reader, filled};
 use super::layout::Layout;
 use super::names::Names;
@@ -45,6 +47,8 @@ pub struct Record<'a> {
     pub line: usize,
     /// One for each name of the header, unless it is a summary or broken. `None` is an empty field without quotes.
     pub fields: Vec<Field<'a>>,
+    /// The fields past the header's last name.
+    pub surplus: Vec<Field<'a>>,
     pub shape: Shape,
 }
 
@@ -113,8 +117,8 @@ impl<'a> Iterator for Records<'a> {
                 Err(flaw) => Some(Shape::Broken(fields.len().min(layout.names.len() - 1), flaw)),
             };
             if let Some(shape) = shape {
-                fields.truncate(layout.names.len());
-                return Some(Record { line, fields, shape });
+                let surplus = fields.split_off(layout.names.len().min(fields.len()));
+                return Some(Record { line, fields, surplus, shape });
             }
         }
         None
@@ -126,10 +130,10 @@ pub(super) fn is_label_of_totals(text: &str) -> bool {
 }
 
 /// A quick search of plain CSV for an empty row, another header, or totals at the end.
-pub fn may_have_odd_lines(text: &str) -> bool {
+pub fn may_have_odd_lines(text: &str, table: &Schema) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
     let is_empty = |line: &str| line.chars().all(|it| matches!(it, ',' | '"') || it.is_whitespace());
-    let names = Names::new(header.split(','));
+    let names = Names::new(header.split(','), table);
     rows.lines().skip(1).any(|line| is_empty(line) || names.may_be_in(line.split(',')))
         || may_end_with_totals(rows)
 }

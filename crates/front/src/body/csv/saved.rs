@@ -13,7 +13,7 @@ use super::fields::filled;
 use super::names::Names;
 use super::sums::{Sums, is_labelled};
 use super::{
-    Conventions, HEADER_OR_ROW, Kind, Layout, PERMUTED, Record, Records, Shape, is_missing, repeats,
+    ANOTHER_HEADER, Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats,
 };
 use crate::body::column::Value;
 use crate::body::rows::{Header, Rows};
@@ -106,22 +106,26 @@ pub fn decode(
     // It takes a pass over the body, which only a value with two readings or a label of totals needs.
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
     let has_totals = file.is_some_and(|file| file.sums.has_totals());
-    let names = Names::new(layout.names.iter().map(String::as_str));
+    let names = Names::new(layout.names.iter().map(String::as_str), &reading.schema);
     let first_unclear = Cell::new(None);
     for record in body.records() {
         let has_label = is_labelled(&record, kinds);
         let is_totals = (has_label || has_totals) && conventions.sums.are_in(&record, kinds);
         let may_be_unused = record.may_be_unused();
-        let Record { line, fields, shape } = record;
+        let Record { line, fields, surplus, shape } = record;
         let place = Place::Line(line);
         // It is no bad row that could be set aside, since the rows below it would be misread.
-        if file.is_some() && names.are_rearranged_in(filled(&fields)) {
+        if file.is_some()
+            && (names.are_rearranged_in(filled(&fields)) || names.are_joined_in(filled(&surplus)))
+        {
             let reason =
-                "it has a second header with the columns in another order; load each part by itself".into();
+                "it has a second header with other columns or another order; load each part by itself".into();
             return Err(BodyError::Unreadable { format: "CSV", reason });
         }
-        if names.are_permuted(&Vec::from_iter(filled(&fields).map_while(|(_, text)| names.place_of(text)))) {
-            return Err(rows.blame(place, header.given[0], PERMUTED));
+        if names
+            .are_another_header(&Vec::from_iter(filled(&fields).map_while(|(_, text)| names.place_of(text))))
+        {
+            return Err(rows.blame(place, header.given[0], ANOTHER_HEADER));
         }
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
