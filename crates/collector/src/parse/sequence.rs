@@ -72,6 +72,11 @@ impl Sequence {
         (self.gap.0, self.unfilled)
     }
 
+    /// Takes the latest gap off the count of those `missed`.
+    pub fn excuse_gap(&mut self, missed: &mut u64) {
+        *missed -= u64::from(std::mem::take(&mut self.unfilled));
+    }
+
     /// Notes a message that takes so many numbers, and keeps the count of those that are `missed`.
     pub fn note(&mut self, number: u32, takes: Option<u32>, missed: &mut u64) {
         let step = number.wrapping_sub(self.latest);

@@ -3,7 +3,7 @@
 //! A gap in its numbers looks the same whether those datagrams were lost or went elsewhere. So listeners share out the time
 //! without talking. One that has had the exporter *bridges* a gap of up to [`AWAY_SECONDS`], and counts all that was added in
 //! it. One that hears the exporter *return* after a longer gap, or for the first time, is therefore on *trial* for that long:
-//! it counts only flows that have ended, whose totals nobody will see again.
+//! it counts only flows that have ended, whose totals nobody will see again, and of which it has missed no report.
 
 use std::sync::OnceLock;
 
@@ -40,6 +40,8 @@ pub struct Position {
     /// How many numbers it takes, if that is known.
     pub takes: Option<u32>,
     pub is_on_trial: bool,
+    /// The second of the latest message that followed a gap, or 0.
+    pub missed_until: u32,
 }
 
 impl Return {
@@ -54,11 +56,26 @@ impl Return {
 }
 
 impl Running {
+    /// A short flow that is not known is taken to have only this report, as nearly all have.
+    fn may_have_missed_a_report(&self, last: Option<Report>) -> bool {
+        let missed_until = self.position.missed_until;
+        let micros = |seconds: u32| Some(i128::from(seconds) * 1_000_000);
+        match last {
+            Some(last) => last.sent < missed_until,
+            None => {
+                self.duration >= micros(AWAY_SECONDS)
+                    && self.age > micros(self.report.sent.saturating_sub(missed_until))
+            }
+        }
+    }
+
     /// It is so during a trial, and for the first report since a return of a flow that began before.
     pub(super) fn may_be_counted_elsewhere(&self, last: Option<Report>) -> bool {
         self.returned.as_ref().and_then(|it| it.standing()).is_some_and(|(returned, has_trial)| {
             let back_for = i128::from(self.report.sent.abs_diff(returned)) * 1_000_000;
-            has_trial && self.position.is_on_trial && self.report.goes_on != Some(false)
+            has_trial
+                && self.position.is_on_trial
+                && (self.report.goes_on != Some(false) || self.may_have_missed_a_report(last))
                 || last.is_none_or(|last| last.sent < returned)
                     && back_for < self.age.unwrap_or(LONGEST_MICROS_BETWEEN.into())
         })
@@ -68,7 +85,7 @@ impl Running {
 impl Totals {
     /// A stream's position is remembered in the form of a report, so that it is saved with the totals that it belongs to.
     pub(super) fn follow_exporter(&mut self, running: &Running) {
-        let Position { stream, number, takes, is_on_trial } = running.position;
+        let Position { stream, number, takes, is_on_trial, .. } = running.position;
         let saved = self.get(stream);
         if let Some(returned) = &running.returned
             && let Some(Resumed { position, follows_on }) = &returned.resumed

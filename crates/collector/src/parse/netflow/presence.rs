@@ -13,6 +13,8 @@ pub struct Presence {
     /// The one that showed it.
     gap: Option<Gap>,
     trial: Option<Trial>,
+    /// See [`crate::totals::elsewhere::Position::missed_until`].
+    pub missed_until: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -44,7 +46,12 @@ impl Presence {
         let former = self.returned.as_ref().and_then(|former| former.standing());
         let former = former.map(|(second, has_trial)| (second, has_trial && self.is_on_trial()));
         let returned = Some(Arc::new(Return { second: at.second, former, resumed, ..Return::default() }));
-        *self = Self { returned, gap: None, trial: Some(Trial { since: at, missed: 0 }) };
+        *self = Self {
+            returned,
+            gap: None,
+            missed_until: self.missed_until,
+            trial: Some(Trial { since: at, missed: 0 }),
+        };
     }
 
     /// The message with the latest number has come, after so many seconds of `silence`. A `gap` is a first number and a length.
@@ -58,10 +65,13 @@ impl Presence {
                 *trial = Trial { since: at, missed: 0 };
             }
         }
+        if gap.is_some() && !is_shared {
+            self.missed_until = at.second;
+        }
         self.trial.take_if(|trial| at.second.abs_diff(trial.since.second) > AWAY_SECONDS);
-        // A listener that first hears number 1 has only a baseline of each running flow, but is not on trial.
+        // Another listener that has heard number 0 or 1 is not on trial.
         if let Some((first, len)) =
-            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first == 1 && !is_shared)
+            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first <= 1 && !is_shared)
         {
             self.note_return(at, None);
             self.gap = Some(Gap { first, len, unfilled: len });

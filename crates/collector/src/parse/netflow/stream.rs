@@ -311,17 +311,21 @@ impl Stream {
         };
         let name = (context.arrival.sender.ip(), self.first_port, self.version, self.domain);
         let position =
-            Position { stream: xxh3_64(&format::encode(&name)), number, takes, is_on_trial: false };
+            Position { stream: xxh3_64(&format::encode(&name)), number, takes, ..Position::default() };
         let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
         let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
         let may_have_missed_some = !self.sequence.is_followed_by(number, takes);
         if is_before(number, self.sequence.latest) {
             self.presence.note_late(number, takes);
         }
+        // IPFIX's templates take no number, so hearing them does not show that the first records came here too.
+        let latest = self.sequence.latest;
+        let missed_start = (latest <= 1 && latest < number && self.sequence.taken() == Some(0))
+            .then(|| (latest, number - latest));
         self.sequence.note(number, takes, missed);
         if self.sequence.latest == number {
             if let Some(then) = self.clocks.replace(Clocks::of(message)) {
-                let gap = (*missed != missed_before).then(|| self.sequence.latest_gap());
+                let gap = (*missed != missed_before).then(|| self.sequence.latest_gap()).or(missed_start);
                 let silence = at.second.saturating_sub(then.seconds);
                 self.presence.note_latest(at, silence, gap, partner.is_some());
                 // Not every gap can be measured.
@@ -332,13 +336,21 @@ impl Stream {
                 self.presence.note_return(at, Some(Resumed { position, follows_on }));
             }
         }
+        let leads_up_to_it = |it: &Self| it.sequence.is_followed_by(number, takes);
+        if *missed > missed_before && partner.is_some_and(leads_up_to_it) {
+            self.sequence.excuse_gap(missed);
+        }
         if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {
             match partner {
                 Some(partner) => self.presence = partner.presence.clone(),
                 None => self.presence.note_return(at, None),
             }
         }
-        Position { is_on_trial: self.presence.is_on_trial(), ..position }
+        Position {
+            is_on_trial: self.presence.is_on_trial(),
+            missed_until: self.presence.missed_until,
+            ..position
+        }
     }
 
     /// Returns the number of records, if all could be read.
