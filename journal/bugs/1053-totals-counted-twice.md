@@ -18,9 +18,10 @@ Now a long silence is a return unless the numbers surely follow on. And a second
 
 One case is left. An exporter that is given another collector may count from 0 again. Its first datagram is then, byte for byte, that of a new exporter whose flows have run for one active timeout, or of a probe that reads a capture.
 Baselines in all three would take the first counts from every new exporter, and all from that probe. No listener can tell them apart by itself.
-Left to try: at number 0, ask the table's other listeners whether they have heard that exporter. Peers do not know of each other's listeners, so that takes a register of them in the catalog.
+A baseline at number 0 too was built and run. The moved exporter was then not counted twice, but one that never moved and lost nothing had 240,000 bytes for 360,000. That is the usual case, so it was taken out.
+Not built: at number 0, ask the table's other listeners whether they have heard that exporter. Peers do not know of each other's listeners, so that takes a register of them in the catalog.
 
-**Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. So does a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
+**Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. Losing its datagram number 1 costs 30 seconds of them. One report is also the cost of a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
 
 **What is left.** Running totals are counted twice if their exporter moves to another listener and numbers its datagrams from 0 again. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
 

@@ -411,3 +411,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
 | [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
+| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
+| [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Partly fixed |
+| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Fixed |
+| [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Open |
+| [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |

@@ -4,6 +4,9 @@ import subprocess
 
 import pytest
 
+from cluster import refused
+from known_issues import open_bug
+
 NUMBERS = itertools.count()
 
 
@@ -73,3 +76,37 @@ def test_a_second_header_that_begins_with_other_names(cluster, tmp_path, second)
 def test_a_last_row_without_numbers(cluster, tmp_path, last):
     text = f"id,port,bytes,note\n1,80,64,\n2,443,64,\n3,22,64,\n4,53,192,\n{last}\n"
     assert load(cluster, tmp_path, "id INT, port INT, bytes BIGINT, note VARCHAR", text)[1]
+
+
+COUNTERS = "site VARCHAR, rx INT, tx INT, drops INT"
+
+
+@pytest.mark.parametrize("second", ["\nsite,rx,drops", "site,tx,rx", "\n#site,rx,drops"], ids=["other_column", "no_line_end", "comment"])
+def test_no_rows_are_stored_under_the_wrong_header(cluster, tmp_path, second):
+    table, is_loaded = load(cluster, tmp_path, COUNTERS, f"site,rx,tx\na,1,200\nb,1,0{second}\nc,3,7\n", "--bad-rows", tmp_path / "bad.csv")
+    assert not is_loaded and cluster.rows(f"SELECT count(*) FROM {table} WHERE tx = 7") == [[0]]
+
+
+def test_a_second_header_with_another_column_in_a_table_of_text(cluster, tmp_path):
+    text = "site,src\na,1.1.1.1\nsite,dst\nb,2.2.2.2\n"
+    table, is_loaded = load(cluster, tmp_path, "site VARCHAR, src VARCHAR, dst VARCHAR", text)
+    assert not is_loaded and refused(cluster.append, table, text).code == "bad_rows"
+
+
+@pytest.mark.parametrize("text", ["site\nsrc\ndst\n", "site,src\ndst,x\ndst,dst\n"])
+def test_a_value_may_be_the_name_of_a_column(cluster, tmp_path, text):
+    table, is_loaded = load(cluster, tmp_path, "site VARCHAR, src VARCHAR, dst VARCHAR", text)
+    assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]
+
+
+def test_totals_that_end_an_append_above_a_dated_footer(cluster, tmp_path):
+    text = "site,rx,tx\na,1234,11\nb,2345,12\nc,3456,14\nAll sites,7035,37\nExported 2027-01-09,,\n"
+    table, is_loaded = load(cluster, tmp_path, COUNTERS, text, "--batch-rows", "4")
+    assert not is_loaded or cluster.rows(f"SELECT sum(rx) FROM {table}") == [[7035]]
+
+
+@open_bug(1543)
+def test_a_title_with_commas_over_semicolons(cluster, tmp_path):
+    text = "Traffic, January\nOslo, Norway\nsite;port;owner (last, first)\nOslo;1;Berg, Ann\nBergen;2;Dahl, Per\n"
+    table, is_loaded = load(cluster, tmp_path, None, text)
+    assert not is_loaded or len(cluster.request(f"/v1/tables/{table}")["columns"]) == 3

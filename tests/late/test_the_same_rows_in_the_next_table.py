@@ -52,7 +52,8 @@ def test_so_is_one_that_names_the_new_table(cluster):
 
 def test_so_is_one_whose_connection_has_made_a_change_since_the_drop(cluster):
     def load():
-        for path, body in ("/v1/sql", '{"sql": "CREATE TABLE IF NOT EXISTS dated (ts TIMESTAMP, v INT)"}'), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
+        create = '{"sql": "CREATE TABLE IF NOT EXISTS dated (ts TIMESTAMP, v INT)"}'
+        for path, body in ("/v1/sql", create), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
             link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
             assert "error" not in json.load(link.getresponse())
 

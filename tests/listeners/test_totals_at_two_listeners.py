@@ -7,7 +7,7 @@ import pytest
 
 from cluster import eventually, own_address
 from known_issues import open_bug
-from listeners.datagrams import NOW, SRC_PORT, data, flows, message
+from listeners.datagrams import NOW, SRC_PORT, data, flows, message, template
 from listening import PEER, PORT, Listener
 
 START, END, TOTAL, REASON, THEN = (152, 8), (153, 8), (85, 8), (136, 1), NOW - 3000
@@ -87,3 +87,36 @@ def test_one_listener_gets_every_datagram(cluster, order):
         sent += [flows(10, report(second, port), sequence=20 * minute + port, sent=THEN + second) for port in ports]
     listener.send(*sent)
     assert listener.answer("SELECT sum(bytes) FROM t") == [[20 * 18_000]]
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_balancer_and_an_ipfix_exporter_that_begins_with_its_templates(cluster, first):
+    """Bug 1540. A message of only templates takes no number, so both listeners hear the first."""
+    with two_listeners(cluster) as (send, total):
+        send(1, message(10, 1, template(10, 300, report(0)), sequence=first, sent=THEN))
+        for n in range(21 * 10):
+            second = 10 * (n // 21 + 1)
+            send(n % 2, flows(10, *(report(second, 5 * (n % 21) + it) for it in range(5)), sequence=first + 5 * n, sent=THEN + second))
+        assert 0 < total(1050) <= 105 * 10_000
+
+
+@pytest.mark.parametrize("turns", ["0000101", "0000001"])
+def test_a_balancer_and_flows_that_end(cluster, turns):
+    """Bug 1541. The second listener is on trial, and the first has counted what the second has missed."""
+    with two_listeners(cluster) as (send, total):
+        for n, to in enumerate(turns, 1):
+            reports = (report(10 * n, it) | {REASON: 3 if n == 7 else 2} for it in range(5))
+            send(int(to), flows(10, *reports, sequence=5 * n - 5, sent=THEN + 10 * n))
+        assert 0 < total(35) <= 5 * 7000
+
+
+@pytest.mark.parametrize("seconds", [pytest.param(4, marks=open_bug(1541)), 30])
+def test_a_balancer_and_a_flow_that_begins_and_ends_during_a_trial(cluster, seconds):
+    other = {SRC_PORT: 2, START: (THEN - 60) * 1000, TOTAL: 0}
+    turns = [(0, -15, other), (0, -10, other), (1, -5, other), (0, 2, {}), (1, 2, other), (0, 3, other), (1, seconds, {REASON: 3})]
+    with two_listeners(cluster) as (send, total):
+        for number, (to, second, fields) in enumerate(turns):
+            if REASON in fields:
+                time.sleep(seconds + 2)
+            send(to, flows(10, report(second) | fields, sequence=number, sent=THEN + second))
+        assert total(len(turns)) <= 100 * seconds

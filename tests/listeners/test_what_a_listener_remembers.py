@@ -24,3 +24,11 @@ def test_the_totals_of_110_000_flows(cluster):
             eventually(lambda earlier=report * count + first: listener.counts().get("stored", 0) >= earlier - 2500, "room in the queue")
     assert listener.settled() == {"received": 2 * count, "stored": 2 * count}
     assert listener.rows("SELECT bytes, count(*) FROM t GROUP BY 1 ORDER BY 1") == [[1, count], [1000, count]]
+
+
+def test_what_came_from_another_port_is_not_counted_as_missed(cluster):
+    listener = Listener(cluster, "netflow")
+    with listener.senders(3 * ["127.0.0.1"]) as ports:
+        for number in range(4):
+            ports[number % 3](flows(10, FLOW, sequence=number))
+    assert listener.settled() == {"received": 4, "stored": 4}
