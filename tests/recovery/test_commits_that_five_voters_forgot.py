@@ -136,3 +136,9 @@ def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp
     forget = lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead]
     lose_commits(cluster, tmp_path, meanwhile=forget, notes_get=seconds)
     assert within(20, lambda: given_up(cluster) == [("t", 1)])
+
+
+def test_they_are_kept_while_the_late_voters_stay_away_for_longer_than_the_trash_lasts(start_cluster, tmp_path):
+    cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10, "--trash-seconds", 5])
+    lose_commits(cluster, tmp_path, 0, [10, 10, 3], lambda: time.sleep(30))
+    assert within(40, lambda: given_up(cluster) == [("t", 23)])
