@@ -9,15 +9,16 @@ A review of the journal noted that the first reading of a cluster, and a slow dr
 The usual monotonic clock would not do, since a time server slews that as well.
 
 The first reading was thought to have no fix, but one more clock has been seen by then: that of the machine where `init` ran. `init` now writes its time into the peers' files. A first reading over a day later is a jump, and holds expiry.
-A smaller error hides rows early, but the trash's day keeps them until their time, unless it is set shorter or they are purged. A bound of 30 minutes, as for other jumps, would hold nearly every real founding.
+A smaller error hides rows early, but the trash's day keeps them until their time, unless they are purged. That slack shrinks with the trash's period, down to 30 minutes. A bound of 30 minutes, as for other jumps, would hold nearly every real founding.
 A tester found that the real wait since `init` stayed as a lead when the clocks were put right. A return to within a day of `init` now ends all of it.
 
 If that clock is as far ahead too, nothing is left to compare with. Such a cluster, when it gets today's rows, sees the very bytes and clocks of one that is founded next year and gets an archive. The interface has the second expire them.
 Waiting for a row of the present as a witness was rejected for that reason. `dev` and `host` found a cluster on one machine, so its clock stands until others join.
-Left to try: the commands and the console could send their own time with a retention, and the day could shrink with the trash's period.
+But the operator's machine has a clock too. Status gives the time by which rows expire, and `shardcount sql` sets no retention while that is over 30 minutes ahead of its own.
+Left to try: the console could do the same.
 
-**Cost.** Clocks that are slewed forward for good reason now delay expiry, as a step does. A cluster that is founded over a day after `init` needs one `RESUME EXPIRY`.
+**Cost.** Clocks that are slewed forward for good reason now delay expiry, as a step does. A cluster that is founded over a day after `init`, or over a shorter trash's period, needs one `RESUME EXPIRY`. `shardcount sql` asks for the status before a retention, and sets none from a machine whose clock is far behind.
 
-**What is left.** If most clocks are ahead when they are first read, rows expire early with no hold, unless they are over a day ahead of the machine where this version's `init` ran. **Meanwhile.** Check the clocks before you set a retention. Putting them right within a day brings the rows back.
+**What is left.** If most clocks are ahead when they are first read, rows expire early with no hold, unless they are ahead of the machine where this version's `init` ran by over a day, or over the trash's period and 30 minutes. **Meanwhile.** Set retentions with `shardcount sql` on a machine whose clock is right, which compares them. Putting the clocks right within the trash's period brings the rows back.
 
-**Tests.** `recovery/test_clock_jump_hidden_by_a_recovery.py` and `clocks/test_slow_drift.py`. `clocks/test_first_reading.py` has the first reading, and what is left.
+**Tests.** `recovery/test_clock_jump_hidden_by_a_recovery.py` and `clocks/test_slow_drift.py`. `clocks/test_first_reading.py` has the first reading, the command, and what is left.

@@ -1,9 +1,11 @@
 """Promise 83: wrong clocks expire nothing without a hold."""
+import json
+import subprocess
 import time
 
 import pytest
 
-from cluster import eventually
+from cluster import PATIENCE, eventually
 from installation import Installation
 from known_issues import open_bug
 from trash.trash_helpers import FAKETIME, count, create, keep
@@ -13,17 +15,23 @@ from trash.trash_helpers import FAKETIME, count, create, keep
 def found(binary, tmp_path, request):
     """Founds a cluster whose clocks are so far ahead. It has a row of today, and keeps 90 days."""
 
-    def found(lead, is_init_ahead=False):
+    def found(lead, is_init_ahead=False, keeps=True, **settings):
         ahead = tmp_path / "ahead"
         ahead.write_text(f'#!/bin/sh\nLD_PRELOAD={FAKETIME[0]} FAKETIME={lead} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 exec {binary} "$@"\n')
         ahead.chmod(0o700)
         cluster = Installation(ahead if is_init_ahead else binary, tmp_path / "cluster", 14)
         request.addfinalizer(cluster.stop)
         cluster.binary = str(ahead)
-        cluster.start()
+        cluster.lay_out()
+        for file in map(cluster.file, range(14)):
+            content = json.loads(file.read_text())
+            content["peer"]["settings"] |= settings
+            file.write_text(json.dumps(content))
+        cluster.restart(*range(14))
         create(cluster, "t", 0)
-        keep(cluster, "t", "90 days")
-        time.sleep(10)
+        if keeps:
+            keep(cluster, "t", "90 days")
+            time.sleep(10)
         return cluster
 
     return found
@@ -51,3 +59,18 @@ def test_its_hold_ends_when_the_clocks_are_put_right(found, tmp_path, since_init
 
 def test_one_that_is_founded_some_hours_after_init_is_not_held(found):
     assert not found("+20h").status().get("expiry_held")
+
+
+def test_those_hours_are_too_many_for_a_trash_of_one_hour(found):
+    assert found("+20h", trash_ms=3_600_000).status().get("expiry_held") == "clocks"
+
+
+def test_the_command_sets_no_retention_on_a_cluster_that_is_ahead_of_its_own_clock(found, binary):
+    cluster = found("+365d", is_init_ahead=True, keeps=False)
+    run = lambda program, sql: subprocess.run([program, "sql", "--cluster", cluster.directory, sql], capture_output=True, text=True, timeout=PATIENCE)
+    alter = "ALTER TABLE t SET (retention='90 days')"
+    for sql in (alter, "CREATE TABLE u WITH (RETENTION = '90 days') AS SELECT max(ts) AS ts, count(*) AS n FROM t"):
+        assert "ahead of this machine's" in run(binary, sql).stderr
+    assert count(cluster, "t") == 1
+    assert run(binary, "ALTER TABLE t RESET (retention)").returncode == 0
+    assert run(cluster.binary, alter).returncode == 0

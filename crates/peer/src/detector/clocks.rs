@@ -14,7 +14,7 @@ use net::PeerId;
 pub(super) const MOST_DELAY: Duration = Duration::from_secs(2);
 /// Less than the hour of a wrong time zone, and more than a restart of all peers takes.
 const MOST_LEAD: Duration = Duration::from_mins(30);
-/// A first reading is believed if it is no later than this after `init`. An error that small is made up for by the trash's day.
+/// A first reading is never believed if it is later than this after `init`.
 const TO_FOUND: Duration = Duration::from_hours(24);
 /// Between ticks. If all peers stop, the time since the last tick is not counted. In a shorter gap, clocks that are being
 /// slewed by a twelfth would gain less than `MOST_DELAY`.
@@ -83,11 +83,17 @@ pub(super) struct Reading {
     pub pace: u32,
     /// See [`crate::Settings::planned_at`].
     pub planned: Option<i64>,
+    pub trash_period: Duration,
 }
 
 impl Reading {
     fn micros(&self, time: Duration) -> i64 {
         (time * self.pace).as_micros() as i64
+    }
+
+    /// How long after `init` a first reading is believed. The trash makes up for an error that small.
+    fn slack(&self) -> i64 {
+        self.micros(self.trash_period.clamp(MOST_LEAD, TO_FOUND))
     }
 
     fn expected(&self) -> Option<i64> {
@@ -109,15 +115,15 @@ impl Reading {
                 least.zip(most).is_some_and(|(least, most)| most - least <= self.micros(MOST_LEAD));
             let time = least.filter(|_| is_clear || self.passed >= USUAL_GAP);
             let jump = time.zip(self.planned).map(|(time, planned)| time.saturating_sub(planned));
-            return (time, jump.filter(|&jump| jump > self.micros(TO_FOUND)).unwrap_or(0));
+            return (time, jump.filter(|&jump| jump > self.slack()).unwrap_or(0));
         };
         let time = expected.max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX));
         let jump = time - expected;
         // A lead may include the wait between `init` and the founding, which clocks that are put right do not give back.
-        let day = self.micros(TO_FOUND);
+        let slack = self.slack();
         if jump < 0
-            && self.clock.lead > day
-            && self.planned.is_some_and(|planned| time.saturating_sub(planned) <= day)
+            && self.clock.lead > slack
+            && self.planned.is_some_and(|planned| time.saturating_sub(planned) <= slack)
         {
             return (Some(time), jump.min(-self.clock.lead));
         }
@@ -235,6 +241,7 @@ mod tests {
             is_steady: false,
             pace: 1,
             planned: None,
+            trash_period: TO_FOUND,
         };
         reading.clock.time = Some(0);
         reading

@@ -259,7 +259,17 @@ impl Peer {
         let (is_first, is_steady) = (most(|lap| lap.is_first), most(|lap| lap.is_steady));
         let planned =
             self.0.config.settings.planned_at.and_then(|it| i64::try_from(it).ok()?.checked_mul(1_000_000));
-        Reading { clock, agreed, passed: passed.unwrap_or_default(), is_first, is_steady, pace, planned }
+        let trash_period = Duration::from_millis(self.0.config.settings.trash_ms);
+        Reading {
+            clock,
+            agreed,
+            passed: passed.unwrap_or_default(),
+            is_first,
+            is_steady,
+            pace,
+            planned,
+            trash_period,
+        }
     }
 
     /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.

@@ -14,7 +14,7 @@ mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{CellId, Condition, FailureZone, GroupOutline, Hold, PeerInfo, Stripe, View, seniority};
 use futures::future::join_all;
@@ -60,6 +60,8 @@ pub struct Status {
     pub expiry_held: Option<Hold>,
     /// How far the clocks have moved beyond the time that was seen to pass. Rows expire that much later.
     pub clock_lead_seconds: i64,
+    /// The time by which rows expire, since 1970. It is this peer's own until the clocks have been read.
+    pub clock_seconds: i64,
     pub trash: Vec<trash::TrashEntry>,
     /// From a recovery until what it gave up is purged.
     pub salvage: Option<crate::salvage::SalvageStatus>,
@@ -357,6 +359,10 @@ impl Peer {
                 hold == Hold::Recover || view.retentions().any(|(_, it)| it.period.is_some())
             }),
             clock_lead_seconds: view.clock().lead / 1_000_000,
+            clock_seconds: view.clock().sure_time().map_or_else(
+                || self.0.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64,
+                |time| time / 1_000_000,
+            ),
             trash: trash::list(&view, surveys.iter().map(|survey| &survey.trash)),
             salvage: crate::salvage::SalvageStatus::of(&view),
             versions: crate::upgrade::VersionStatus::of(&view),

@@ -3,6 +3,7 @@
 //! Rows go to standard output. The snapshot, the bounds and the prompt go to standard error, so that the
 //! rows can be piped on.
 
+mod clock;
 mod editor;
 mod prompt;
 pub mod render;
@@ -74,6 +75,7 @@ async fn show_progress(limit: u32) -> Infallible {
 }
 
 async fn execute(client: &Client, args: &Args, sql: &str) -> anyhow::Result<()> {
+    clock::check_before(sql, client).await?;
     let mut question = json!({ "sql": sql, "timeout_ms": u64::from(args.timeout) * 1_000 });
     if let Some(snapshot) = args.snapshot {
         question["snapshot"] = snapshot.into();
