@@ -1,11 +1,15 @@
 # 1219. An unanswered attempt is restored though its retry was kept
 
-**Open.** A developer met it in `simulate 98 --alter`, at commit c76e524a. An append got no reply, and its retry at another peer was acknowledged. A `recover` 45 s later kept the retry, and put the first attempt among the given-up rows.
+**Partly fixed.** A developer met it in `simulate 98 --alter`, at commit c76e524a. An append got no reply, and its retry at another peer was acknowledged. A `recover` 45 s later kept the retry, and put the first attempt among the given-up rows.
 
-**Cause.** It has not been traced. It is of the kind of [bug 1058](1058-refused-appends-restored.md). The seed passes on later code, where it is another run.
+**Cause.** A search tells retries by a hash. Since [bug 1015](1015-forgotten-producer-taken-for-a-retry.md) that covered when the table was last altered, so a retry after `ADD COLUMN` was another append.
+This was found by reading, and then shown on real processes. The seed's mode adds a column, but it was not run again at that commit, so it may have had another cause.
 
-**Fix.** None has been tried yet.
+**Fix.** The hash covers that snapshot only if the table was ever altered by more than a column (`View::era_of_producers`). The dates of its columns tell that. A later column would hide a forgetting, so it then puts a mark before those dates.
+A snapshot of its own for the last forgetting would cover the other tables. That has not been built, since it changes the released shapes of the checkpoint and the feed.
 
-**What is left.** A table of given-up rows can have an append that the original table has too, if its first attempt got no reply. **Meanwhile.** Compare the two before you count them together.
+**Cost.** None was measured. The mark is written once version 3 is finalized.
 
-**Tests.** None yet. It has not been shown on real processes.
+**What is left.** A table of given-up rows can have an append twice, or one that the original table has too, if its first attempt got no reply, and `forget-producers`, `UNDROP` or `ADD COLUMN` came before its retry. A column does that only if the table had one of the other two before, or the append has values for it. **Meanwhile.** Compare the two before you count them together.
+
+**Tests.** `recovery/test_retry_across_a_new_column.py`.

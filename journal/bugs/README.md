@@ -375,7 +375,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
 | [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
 | [1218](1218-a-slow-machine-sets-the-p99.md) | A peer that is short of CPU slows every scan | Open |
-| [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Open |
+| [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Partly fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |

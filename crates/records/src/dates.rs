@@ -26,11 +26,27 @@ pub struct Dates {
     pub since: Snapshot,
     /// The first snapshot that lists it. Only a new view may be read before that.
     pub made: Snapshot,
-    /// When each added column was added, in order.
+    /// When each added column was added, in order. [`TOUCHED`] may come first.
     pub added: Vec<Snapshot>,
 }
 
+/// The date of no column. It marks a table that had been altered otherwise than by the columns listed, as when producers are
+/// forgotten. The released shape of [`Dates`] has no other room for that.
+const TOUCHED: Snapshot = Snapshot(0);
+
 impl Dates {
+    fn tell_all_changes_of(&self, table: &Table) -> bool {
+        self.added.first() != Some(&TOUCHED)
+            && self.added.last().copied().unwrap_or_default() == table.schema.altered()
+    }
+
+    /// Comes before a column is added, which hides when the table was last altered.
+    pub(crate) fn note_other_changes_of(&mut self, table: &Table) {
+        if !self.tell_all_changes_of(table) && self.added.first() != Some(&TOUCHED) {
+            self.added.insert(0, TOUCHED);
+        }
+    }
+
     fn added_after(&self, snapshot: Snapshot) -> &[Snapshot] {
         &self.added[self.added.partition_point(|&at| at <= snapshot)..]
     }
@@ -209,6 +225,12 @@ impl View {
     /// When each of the table's columns that `snapshot` lacks was added, in order. They are its last ones.
     pub fn columns_added_after(&self, table: &Table, snapshot: Snapshot) -> &[Snapshot] {
         self.dates_of(table.id).map_or(&[], |dates| dates.added_after(snapshot))
+    }
+
+    /// A snapshot that changes whenever some of the table's producers are forgotten. `None` if surely none ever was.
+    pub fn era_of_producers(&self, id: TableId) -> Option<Snapshot> {
+        let table = self.table_by_id(id)?;
+        (!self.dates_of(id)?.tell_all_changes_of(table)).then(|| table.schema.altered())
     }
 
     /// Before this snapshot, [`Self::tables_at`] and [`Self::sql_views_at`] may lack some.

@@ -231,9 +231,8 @@ impl Peer {
         let of_rows = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.
-        let altered = self.0.catalog.view().table_by_id(table.id).map(|table| table.schema.altered());
-        let provenance = match altered.filter(|&at| at > Snapshot(0) && self.0.net.gate().floor >= format::V3)
-        {
+        let era = self.0.catalog.view().era_of_producers(table.id);
+        let provenance = match era.filter(|_| self.0.net.gate().floor >= format::V3) {
             Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at, at))),
             None => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at))),
         };

@@ -362,6 +362,10 @@ impl State {
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         let (altered, contents) =
             (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty, limit)?);
+        let mut dates = self.common.dates[&table].clone();
+        if self.common.gate.floor >= format::V3 {
+            dates.note_other_changes_of(known);
+        }
         self.put_table(altered)?;
         if let Some(contents) = contents {
             self.change_common(CommonChange::Lookup(table, contents));
@@ -369,7 +373,6 @@ impl State {
         // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
         // rebuild those lanes, and the next column would get their number.
         self.close_stripes_of(table)?;
-        let mut dates = self.common.dates[&table].clone();
         dates.added.push(self.snapshot);
         self.change_common(CommonChange::Dates(table, dates));
         Ok(Outcome::Done)
