@@ -130,6 +130,21 @@ def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan, parts):
     assert decides_to_wait(log)
 
 
+def test_the_permit_of_found_lapses_with_the_boot_and_can_be_given_again(plan):
+    """An image of the whole machine starts in just this state."""
+    shutil.rmtree(plan.directory / "data")
+    assert found(plan).returncode == 0
+    [permit] = Path(plan.peers[0]["dir"]).glob("permit*")
+    permit.write_text(permit.read_text().replace(Path("/proc/sys/kernel/random/boot_id").read_text(), "an earlier boot"))
+    plan.restart(*SEEDS, wait=False)
+    assert decides_to_wait(plan.directory / "logs/p0.log")
+    assert found(plan).returncode == 0
+    tally = Tally(plan)
+    tally.add()
+    tally.check()
+    eventually(lambda: not any(permit.parent.glob("permit*")), "the permit to be used up")
+
+
 def test_found_refuses_for_a_cluster_that_formed_without_it(plan):
     plan.restart(*SEEDS)
     eventually(lambda: any(plan.file(0).parent.glob("cluster-exists-*")), "the founding to be noted")

@@ -9,12 +9,13 @@ import subprocess
 import pytest
 
 from cluster import eventually, own_address, program
+from installation import install  # noqa: F401
 from known_issues import open_bug
 
 SECRET = "0123456789abcdef" * 2
 
 
-@pytest.mark.parametrize("with_config", [pytest.param(True, id="whole-directories", marks=open_bug(1084)),
+@pytest.mark.parametrize("with_config", [pytest.param(True, id="whole-directories"),
                                          pytest.param(False, id="control-only-the-peers-dirs")])
 def test_no_two_machines_have_one_id(binary, tmp_path, with_config):
     addresses, running = [own_address() for _ in range(6)], {}
@@ -54,3 +55,23 @@ def test_no_two_machines_have_one_id(binary, tmp_path, with_config):
         start(5)
 
         assert not ids(4) & ids(5)
+
+
+@open_bug(1084)
+def test_invite_gives_no_id_again_after_its_directory_was_restored_too(install, tmp_path):
+    cluster = install(1, 14)
+    issued = cluster.directory / "config/issued.json"
+
+    def invite():
+        cluster.restart(*range(14))
+        subprocess.run([cluster.binary, "invite", "--dir", cluster.directory, "--machine", own_address()], check=True, capture_output=True)
+        cluster.kill(*range(14))
+        return issued.read_text()
+
+    cluster.kill(*range(14))
+    copies = {cluster.directory / part: shutil.copytree(cluster.directory / part, tmp_path / f"copy-of-{part}") for part in ("data", "config")}
+    forgotten = invite()
+    for part, copy in copies.items():
+        shutil.rmtree(part)
+        shutil.copytree(copy, part)
+    assert invite() != forgotten

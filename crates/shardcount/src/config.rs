@@ -116,11 +116,14 @@ impl PeerFile {
     }
 
     /// Lets the first seed found the cluster, once. It must be done on that peer's machine.
-    pub fn permit_founding(&self) -> anyhow::Result<()> {
+    /// The permit lapses with the `boot` that it names, unless that is empty.
+    pub fn permit_founding(&self, boot: &[u8]) -> anyhow::Result<()> {
         ensure!(self.is_first_seed(), "{} is not the first seed, which founds the cluster", self.name());
         let (disk, is_new) = (LocalDisk::new(&self.dir), !self.dir.exists());
         let write = || {
-            disk.create(&peer::Founding::permit(self.peer.cluster))?.sync()?;
+            let permit = disk.create(&peer::Founding::permit(self.peer.cluster))?;
+            permit.write_at(boot, 0)?;
+            permit.sync()?;
             // Root may do this for a peer that runs as the user who was given the directory above.
             if is_new && let Ok(above) = self.dir.join("..").metadata() {
                 _ = chown(&self.dir, Some(above.uid()), None);
@@ -147,6 +150,11 @@ impl PeerFile {
 
     pub fn permit(&self) -> PathBuf {
         self.dir.join(peer::Founding::permit(self.peer.cluster))
+    }
+
+    /// What becomes of a permit from an earlier boot. It founds nothing, but lets `found` be run again.
+    pub fn lapsed_permit(&self) -> PathBuf {
+        self.permit().with_extension("lapsed")
     }
 
     pub fn is_first_seed(&self) -> bool {
@@ -466,7 +474,7 @@ impl ConfigDir {
         kept: impl Fn(&PeerFile) -> bool,
         data: &Path,
     ) -> anyhow::Result<Vec<PeerFile>> {
-        stored_under(data, charter.files[..1].to_vec())[0].permit_founding()?;
+        stored_under(data, charter.files[..1].to_vec())[0].permit_founding(&[])?;
         self.plan(charter, kept, data)
     }
 
@@ -494,11 +502,11 @@ impl ConfigDir {
     }
 
     /// Ids for further peers, which are never given out again. This directory may be a backup that has missed some, so
-    /// they begin no lower than the cluster's `next_peer`.
-    pub fn take_ids(&self, count: usize, next_peer: u32) -> anyhow::Result<Vec<PeerId>> {
+    /// they begin no lower than the cluster's `next_peer`, and then `leap` further.
+    pub fn take_ids(&self, count: usize, next_peer: u32, leap: u32) -> anyhow::Result<Vec<PeerId>> {
         let turn = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
         turn.lock()?;
-        let first = next_peer.max(self.secret(ISSUED)?);
+        let first = next_peer.max(self.secret(ISSUED)?).saturating_add(leap);
         let end = first.checked_add(count.try_into()?).context("the ids have run out")?;
         write_secret(&self.0.join(ISSUED), &end)?;
         turn.sync_all()?;

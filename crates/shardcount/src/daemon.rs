@@ -87,12 +87,13 @@ fn live(args: Args) -> anyhow::Result<()> {
         }
     } else if file.is_first_seed() {
         file.peer.founding = Founding::WithPermit(file.peer.cluster);
+        crate::found::void_permit_of_another_boot(&file)?;
         // It is of use only once it is gone from there, or it would outlive the peer's disk.
         if std::fs::remove_file(file.permit_in_waiting()).is_ok()
             && !file.found_was_run
             && !file.note_of_founding(&args.config).exists()
         {
-            file.permit_founding()?;
+            file.permit_founding(&[])?;
         }
     }
     ensure!(

@@ -28,7 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         formed.display()
     );
     let note = file.note_of_founding(&args.config);
-    let is_unused = file.permit().exists();
+    let is_unused = file.permit().exists() || file.lapsed_permit().exists();
     ensure!(
         is_unused || !file.found_was_run && !note.exists(),
         "`found` was run for this cluster before, and its peers may be elsewhere; start this peer, and they will call it. \
@@ -36,7 +36,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.config.display(),
         note.display()
     );
-    file.permit_founding()?;
+    file.permit_founding(&boot())?;
+    _ = fs::remove_file(file.lapsed_permit());
     let warn = |path: &Path, error: anyhow::Error| {
         eprintln!(
             "Cannot write {}: {error}. If `init` left a permit that a disk now hides, delete that permit.",
@@ -52,9 +53,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         warn(&args.config, error);
     }
     println!(
-        "{} founds the cluster once all its peers have started. Never run this again for it.",
+        "{} founds the cluster once all its peers have started. Run this again only if this machine reboots before then.",
         file.name()
     );
+    Ok(())
+}
+
+/// Names this boot of the machine, which no image of a disk brings back. It is empty if the system does not tell.
+fn boot() -> Vec<u8> {
+    fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
+/// Such a permit may be on an image of the disk, and have been used since that was taken.
+pub fn void_permit_of_another_boot(file: &PeerFile) -> anyhow::Result<()> {
+    let (named, now) = (fs::read(file.permit()).unwrap_or_default(), boot());
+    if !named.is_empty() && !now.is_empty() && named != now {
+        fs::rename(file.permit(), file.lapsed_permit())
+            .context("cannot void the permit of an earlier boot")?;
+        tracing::warn!(
+            "the permit to found is from an earlier boot; only if the cluster never formed, run `shardcount found` again"
+        );
+    }
     Ok(())
 }
 

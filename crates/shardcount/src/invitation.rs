@@ -123,7 +123,7 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     let living = block_on(async { living_peers(&client()).await })?;
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let files = loop {
-        let ids = dir.take_ids(sites.len(), first_free)?;
+        let ids = dir.take_ids(sites.len(), first_free, 0)?;
         let mut files = dir.issue(&ids, &sites)?;
         // The founders may all have been retired, and nobody calls a peer that has yet to join.
         for file in &mut files {

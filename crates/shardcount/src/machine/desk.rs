@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -29,6 +30,9 @@ const WARN_EVERY: Duration = Duration::from_secs(300);
 /// In a machine's directory, until it has its files.
 const NUMBER: &str = "application.json";
 const MOST_WAITING: usize = 1024;
+/// How many ids a founder that has restarted passes over before its first newcomer. It cannot tell whether it was restored, and has
+/// forgotten machines that are off. The number is drawn, since the forgotten run may have leapt from the same id.
+const LEAP: Range<u32> = 10_000..1_000_000;
 
 /// A machine's request for its peers' files.
 #[derive(Clone, Serialize, Deserialize)]
@@ -166,12 +170,15 @@ impl Desk {
     ) -> anyhow::Result<()> {
         let (expires, dir) = (dir.expiry_of(token, lifetime)?, ConfigDir(dir.0.clone()));
         let runtime = tokio::runtime::Handle::current();
+        let mut leap = if cluster.is_some() { rand::random_range(LEAP) } else { 0 };
         let next_peer = move || cluster.as_ref().map_or(Ok(Some(0)), |it| runtime.block_on(next_peer_in(it)));
         // Issuing is slow work for the thread that watches the peers.
         std::thread::spawn(move || {
             while let Some((application, reply)) = self.queue.blocking_recv() {
                 let decision = match SystemTime::now() < expires {
-                    true => admit(&dir, application, &next_peer).map_err(|error| format!("{error:#}")),
+                    true => {
+                        admit(&dir, application, &next_peer, &mut leap).map_err(|error| format!("{error:#}"))
+                    }
                     false => Err("the join token has expired".into()),
                 };
                 _ = reply.send(decision.transpose());
@@ -196,11 +203,13 @@ fn admit(
     dir: &ConfigDir,
     application: Application,
     next_peer: &impl Fn() -> anyhow::Result<Option<u32>>,
+    leap: &mut u32,
 ) -> anyhow::Result<Option<String>> {
     let (mut admitted, name) = (dir.admitted()?, application.name());
     if !admitted.contains_key(&name) {
         let Some(next_peer) = next_peer()? else { return Ok(None) };
-        let ids = dir.take_ids(application.sites.len(), next_peer)?;
+        let ids = dir.take_ids(application.sites.len(), next_peer, *leap)?;
+        *leap = 0;
         admitted.insert(name.clone(), ids);
         dir.note_admitted(&admitted)?;
     }
