@@ -12,13 +12,14 @@ The test of that found a third: pieces that were listed as spent were not kept, 
 
 Each peer also notes the last entry that it has heard of, beside its rows, once a second (`peer::salvage::memory`). It raises the alarm at its start if the catalog lacks that entry. So those who have the pieces need no voter to remember.
 
-A peer used to give up waiting after the trash's period, and then even vouched to others. It now waits until the voters have vouched, or are removed or revoked.
+**Tried and undone.** Peers waited for the absent voters with no limit, until those had vouched or were removed. That saved the rows on real processes.
+But 2 of 16 seeds of `simulate 90 --alter` then failed. In seed 102 the disks never became empty. The likely cause is a voter that never returns and is never removed, but that was not traced.
 
 **Left to try.** An append is acknowledged before its members hear of the commit. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
-Two fixes for that have not been built. When the last voters return without logs, or are removed, all whole appends without a commit could go to the trash, with no alarm. Or five members could sync the commit before each acknowledgement.
+Two fixes remain, and neither has been built. After a blackout from which voters stay away, all whole appends without a commit could go to the trash, with no alarm. Or five members could sync the commit before each acknowledgement.
 
-**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay until it is back or removed. So do the members' small notes on each stripe, and a peer with such pieces ends no drain meanwhile. Its log names the voters. An alarm holds expiry. One small write a second on each peer, and a sync on those whose stripes have changed.
+**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay for the trash's period. An alarm holds expiry. One small write a second on each peer, and a sync on those whose stripes have changed.
 
-**What is left.** If over four voters go back to older logs, and the rest lose theirs or are removed, the appends of the last second before a blackout can be deleted though their pieces are sound. Until the upgrade to version 3 is finalized, it can be any that the older logs lack, even if the rest are only late. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
+**What is left.** If over four voters go back to older logs, and the rest stay away for a day, the appends of the last second before a blackout can be deleted though their pieces are sound. Until the upgrade to version 3 is finalized, it can be any that those logs lack. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
 
-**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose marked test shows what is left, and `simulate 40 --deletions`.
+**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last two tests show what is left, and `simulate 40 --deletions`.

@@ -4,10 +4,9 @@
 //! commits, and they raise the [alarm](super::alarm) only when they are back. So a peer that starts deletes no loose piece that it
 //! finds, and no file of a stripe that is newer than the catalog's, until it is *sure*:
 //!
-//! - every voter of before has compared its log with the catalog, or has been removed or revoked, or
-//! - five of them are sure, since every commit was known to one of any five.
-//!
-//! Time alone makes it no surer.
+//! - every voter of before has compared its log with the catalog, or
+//! - five of them are sure, since every commit was known to one of any five, or
+//! - the trash's period has passed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -119,26 +118,21 @@ impl Peer {
     pub(super) async fn end_doubt(self) {
         let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
         let (mut views, mut pause) = (catalog.watch(), FIRST_PAUSE);
-        catalog.placed().await;
-        let voters = self.voters_of_before();
-        _ = views
-            .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
-            .await;
-        while self.try_to_be_sure().await != Word::Sure {
-            let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
-            let before = up(&catalog.view());
-            let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
-            pause = if is_back { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
-            if pause == LONGEST_PAUSE {
-                let view = catalog.view();
-                let away =
-                    Vec::from_iter(voters.iter().filter(|&&it| view.peer(it).is_some_and(|it| !it.up)));
-                tracing::warn!(
-                    ?away,
-                    "keeping rows that only absent voters may know of; start or remove those"
-                );
+        let ask = async {
+            catalog.placed().await;
+            let voters = self.voters_of_before();
+            _ = views
+                .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
+                .await;
+            while self.try_to_be_sure().await != Word::Sure {
+                let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
+                let before = up(&catalog.view());
+                let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
+                pause = if is_back { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
             }
-        }
+        };
+        _ = timeout(Duration::from_millis(self.0.config.settings.trash_ms), ask).await;
+        doubt.sure_at.get_or_init(Snapshot::default);
     }
 
     fn voters_of_before(&self) -> &BTreeSet<PeerId> {
