@@ -13,7 +13,7 @@ The test of that found a third: pieces that were listed as spent were not kept, 
 Each peer also notes the last entry that it has heard of, beside its rows, once a second (`peer::salvage::memory`). It raises the alarm at its start if the catalog lacks that entry. So those who have the pieces need no voter to remember.
 
 **Tried and undone.** Peers waited for the absent voters with no limit, until those had vouched or were removed. That saved the rows on real processes.
-But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks never became empty. The likely cause is a voter that never returns and is never removed, but that was not traced.
+But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks never became empty. Both pass without that change. The likely cause is a voter that never returns and is never removed, but that was not traced.
 
 **Left to try.** An append is acknowledged before its members hear of the commit. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
 Two fixes remain, and neither has been built. After a blackout from which voters stay away, all whole appends without a commit could go to the trash, with no alarm. Or five members could sync the commit before each acknowledgement.
