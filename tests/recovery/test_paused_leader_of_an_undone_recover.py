@@ -7,13 +7,12 @@ import pytest
 
 from cluster import eventually
 from core_tools import attempt
-from known_issues import open_bug
 from recovery.lost_end import recover_without_logs
 
 ALL, ROWS = range(19), "k,v\n" + "a,1\n" * 10
 
 
-@pytest.mark.parametrize("how", [pytest.param("paused", marks=open_bug(1400, every_time=False, raises=AssertionError)), "control"])
+@pytest.mark.parametrize("how", ["paused", "control"])
 def test_requests_stall_only_for_some_seconds(start_cluster, tmp_path, capfd, how):
     cluster = start_cluster(peers=19, flags=["--grace-seconds", 900])
     directory = lambda peer: Path(cluster.peers[peer]["dir"])

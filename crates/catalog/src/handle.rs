@@ -80,7 +80,8 @@ impl Catalog {
         let routes = Arc::new(Routes::new(config.clone(), link.clone(), seat.clone(), views.clone()));
         let arbiters = Arc::new(Arbiters::open(link.clone(), seat.clone(), routes.clone()).await?);
         let reader = Arc::new(Reader::new(link.clone(), routes.clone(), arbiters.clone()));
-        let feed = Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone()));
+        let feed =
+            Arc::new(Feed::new(link.clone(), seat.clone(), views.clone(), routes.clone(), reader.clone()));
         let (outbox, proposals) = Outbox::new(link.clone(), seat.clone(), views.clone(), routes.clone());
         let courier = Arc::new(Courier {
             link: link.clone(),

@@ -174,6 +174,11 @@ impl Reader {
         }
     }
 
+    /// What most voters say. No arbiter is asked, so they may have been given up.
+    pub async fn unconfirmed(&self) -> EntryId {
+        self.ask(Way::ThroughFeeders, ReadFor(Among::Majority), self.read_marks(Among::Majority)).await
+    }
+
     /// Has a feeder answer `request`, or else does the same `itself`.
     async fn ask<R: Request + Clone>(
         &self,

@@ -22,13 +22,14 @@ use std::time::Duration;
 
 use consensus::{Backoff, Link};
 use layout::{PARITY, Snapshot};
-use net::PeerId;
+use net::{PeerId, timing};
 use parking_lot::Mutex;
 use records::{CellId, Update};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::pull::{Follow, Pull};
+use crate::latest::Reader;
 use crate::machine::Seat;
 use crate::routes::Routes;
 use crate::views::Views;
@@ -60,6 +61,7 @@ pub(crate) struct Feed {
     seat: Arc<Seat>,
     views: Arc<Views>,
     routes: Arc<Routes>,
+    reader: Arc<Reader>,
     /// When the upstream last vouched that the view is current.
     confirmed: Mutex<Option<Instant>>,
     /// Somebody found the view behind, so the upstream may be frozen.
@@ -78,7 +80,13 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub fn new(link: Arc<Link>, seat: Arc<Seat>, views: Arc<Views>, routes: Arc<Routes>) -> Feed {
+    pub fn new(
+        link: Arc<Link>,
+        seat: Arc<Seat>,
+        views: Arc<Views>,
+        routes: Arc<Routes>,
+        reader: Arc<Reader>,
+    ) -> Feed {
         let (confirmed, doubted, pulling, followers, told, queried, close_followers, roused) =
             Default::default();
         Feed {
@@ -86,6 +94,7 @@ impl Feed {
             seat,
             views,
             routes,
+            reader,
             confirmed,
             doubted,
             pulling,
@@ -140,7 +149,7 @@ impl Feed {
                 continue;
             };
             match self.poll(upstream, cell, &mut patience).await {
-                Some(update) => {
+                Some(update) if self.may_take(&update).await => {
                     (pause, confirmed, patience) =
                         (Backoff::up_to(LONG_POLL), Instant::now(), FIRST_PATIENCE);
                     *self.confirmed.lock() = Some(confirmed);
@@ -153,12 +162,22 @@ impl Feed {
                         self.rest(!feeders.is_empty()).await;
                     }
                 }
-                None => {
+                _ => {
                     failed.push((upstream, Instant::now()));
                     self.routes.let_down.notify_one();
                 }
             }
         }
+    }
+
+    /// A recovery's view contradicts no earlier one, and members drop the pieces that it lacks. Its sender may have been paused
+    /// while a restore undid that recovery. So it is taken only once most voters have that recovery too.
+    async fn may_take(&self, update: &Update) -> bool {
+        let Update::Whole(view) = update else { return true };
+        let known = self.views.view().recovered_at();
+        let Some(began) = view.recovered_at().filter(|&at| Some(at) > known) else { return true };
+        let mark = self.link.within(timing::ANSWER, Box::pin(self.reader.unconfirmed())).await;
+        mark.is_ok_and(|mark| mark.index >= began.0)
     }
 
     /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.

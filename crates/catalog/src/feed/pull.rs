@@ -105,7 +105,11 @@ impl Feed {
                     update = self.link.hedged(sources, hedge, pull.clone()) => update,
                     update = self.pull_past_slow_feeders(pull.clone()), if pull.since.0 > 0 => update,
                 };
-                self.views.absorb(cell, update, &self.link);
+                if self.may_take(&update).await {
+                    self.views.absorb(cell, update, &self.link);
+                } else {
+                    sleep(consensus::RETRY).await;
+                }
                 self.views.halt_if_forked().await;
                 tokio::task::yield_now().await;
             }
