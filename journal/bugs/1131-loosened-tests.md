@@ -24,7 +24,7 @@
 | Eleven scenarios have cores of their own | **Yes, in its set-up.** Their limits measured other scenarios' use of the CPU. The limits and loads are unchanged | Keep |
 | The judge allows 57P01, and `bad_rows` behind the horizon | **Yes.** Both are documented. The first is allowed only from a peer that was told to stop. The second now needs a row that cannot be kept, or a hold or an upgrade, and tamperings check that | Keep |
 
-**What is left.** Most of the promise check keeps its files in memory, where a kill hardly falls within a sync. One unit test was removed with no successor as strict. **Meanwhile.** Run it without `--memory`.
+**What is left.** Most of the promise check keeps its files in memory, where a kill hardly falls within a sync. **Meanwhile.** Run it without `--memory`.
 
 **Tests.** It is a fault of the tests.
 
@@ -32,5 +32,5 @@ A second reader went through every test that version 3 changed. Its objections w
 Both folds are demanded again, `lose_commits` has both orders, and a restore of version 2 runs on the golden cluster. `test_given_up_rows.py` awaits a search by its calls. `test_insert_without_a_quorum.py` makes all ten pauses. The promise check's `upgrade` opens views that f03f0682 really stored.
 And the planted bugs of `deletions/late.rs` were run again. One, `late-finds-share-an-age`, was no longer caught: loose pieces had come to wait for silent peers, so the script's first find was late too. It now seals a stripe.
 
-A later second reader has one objection that stands. The unit test `the_claim_of_a_recovery_is_never_held_back` demanded bug 1400 and was removed, but it also showed that a claim without a log is never doubted. Nothing as strict shows that now.
+A later second reader had one more objection. The unit test `the_claim_of_a_recovery_is_never_held_back` demanded bug 1400 and was removed, but it also showed that a claim without a log is never doubted. `the_claim_of_a_recovery_is_doubted_only_with_its_log` shows that now, for no log, an older one and the recovery's own.
 The runs of `--zones` and `--give-up` have changed, and their planted bugs have not been run again.

@@ -21,6 +21,8 @@ Those who answer have the same disks as after a restore in which the silent were
 
 The case `from_a_pause` failed in one of two whole runs of the tests. The woken voter started afresh and took its seat, and then queries got `no_quorum` for 90 s, with nothing in the logs.
 That is not traced. A guess is that its mark of the lost history had reached other voters first. The case now excuses that stop, and no wrong count.
+Four more runs of that case alone passed. By reading, the guess is possible: a read writes back the highest of its first nine marks, and a voter keeps any mark until it leaves Raft.
+A voter could refuse a mark of a later term than its own vote. That has not been built.
 
 **What is left.** A voter that is only paused throughout a restore now and then stops queries when it wakes. A peer that was left out of a restore can stop the cluster in a blackout or after a pause, if five of the voters that it knew are off, nine of them had no vote at the backup, or the backup is of version 2. So does one that was stopped in the first moments of a `recover`. **Meanwhile.** Empty its directory before it starts. Afterwards, start those voters on empty directories, or else run `recover`.
 

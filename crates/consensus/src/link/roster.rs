@@ -46,6 +46,11 @@ impl Roster {
         self.index.is_multiple_of(GAP)
     }
 
+    /// Whether a peer whose log ends there may hold it back at its start. A claim without its log may be under way.
+    pub(crate) fn may_be_doubted(&self, log_end: Option<u64>) -> bool {
+        !self.is_claim() || log_end >= Some(self.index)
+    }
+
     /// Has the next process shun it.
     pub(crate) fn note_shunned(&self, disk: &dyn Disk) -> io::Result<()> {
         files::replace(disk, SHUNNED, [self]).map(drop)
@@ -183,6 +188,21 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_claim_of_a_recovery_is_doubted_only_with_its_log() {
+        let doubted = |index| {
+            let (voters, members, former) = Default::default();
+            let roster = Roster { cluster: ClusterId(1), index, voters, members, former };
+            [None, Some(7), Some(index - 1), Some(index), Some(index + 1)]
+                .map(|end| roster.may_be_doubted(end))
+        };
+        for claim in [GAP, 2 * GAP] {
+            assert_eq!(doubted(claim), [false, false, false, true, true]);
+            assert_eq!(doubted(claim - 1), [true; 5]);
+            assert_eq!(doubted(claim + 1), [true; 5]);
+        }
+    }
 
     #[test]
     fn stored_shapes_are_those_of_their_versions() {

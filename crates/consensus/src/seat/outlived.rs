@@ -51,9 +51,8 @@ impl Request for WentBack {
 impl<S: StateMachine> Seat<S> {
     /// Comes after the disk has been read, and before any call is answered.
     pub(super) fn doubt_rosters(self: &Arc<Self>) {
-        let is_in_own_log =
-            |it: &Roster| self.standing().ledger.is_some_and(|own| own.last.index >= it.index);
-        if let Some(roster) = self.link.roster().filter(|it| !it.is_claim() || is_in_own_log(it)) {
+        let log_end = self.standing().ledger.map(|own| own.last.index);
+        if let Some(roster) = self.link.roster().filter(|it| it.may_be_doubted(log_end)) {
             self.link.unchecked.roster.send_replace(Some(roster.index));
             self.link.spawn(self.clone().check_saved_roster(roster));
         }
