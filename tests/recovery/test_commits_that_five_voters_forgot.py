@@ -41,7 +41,7 @@ def lose_commits(cluster, shelf, kept=0, lost=(1,), meanwhile=lambda: None, off_
     cluster.restart(*(cluster.dead - set(mindful)), wait=False)
     within(40, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS u (a INT, b INT)", timeout_ms=3000))
     meanwhile()
-    cluster.restart(*mindful)
+    cluster.restart(*(peer for peer in mindful if peer in cluster.dead))
     cluster.await_whole()
 
 

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, View};
 use host::Host;
-use layout::{ColumnId, Scrap, Slice, Slot, StripeId, StripeName, Table};
+use layout::{ColumnId, Directory, Scrap, Slice, Slot, Snapshot, StripeId, StripeName, Table};
 use net::{Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
@@ -109,6 +109,22 @@ pub struct Local {
     /// Whether any of them is. See [`Context::is_heavy`].
     is_heavy: bool,
     summaries: Arc<summaries::Summaries>,
+    snapshot: Snapshot,
+    view: Arc<View>,
+}
+
+impl Local {
+    /// How many of the first zones of a fragment, which has this `directory`, the scan sees.
+    pub fn visible_zones(&self, fragment: &Fragment, directory: &Directory) -> Result<usize> {
+        let (id, named, by_snapshots) =
+            (fragment.name().id, fragment.zones(), directory.zones_at(self.snapshot));
+        if by_snapshots >= named {
+            return Ok(named);
+        }
+        // It has been deleted since the scan was planned, and its file is about to go.
+        let stripe = self.view.stripe(id).ok_or_else(|| ReadError::Missing(vec![id]))?;
+        Ok(if stripe.came_at_once() { named } else { by_snapshots })
+    }
 }
 
 #[derive(Clone)]
@@ -225,6 +241,8 @@ impl Reader {
                     fragments,
                     is_heavy,
                     summaries: self.summaries.clone(),
+                    snapshot: scan.snapshot,
+                    view: context.view,
                 })
             }
             _ => Err(ReadError::Missing(missing)),

@@ -205,6 +205,11 @@ impl Stripe {
         StripeName { id: self.id, appends: self.appends, digest: self.digest }
     }
 
+    /// Whether all of it came with one entry of the log, whatever snapshots its directory has. A salvaged one has those of a lost history.
+    pub fn came_at_once(&self) -> bool {
+        self.keeps_name && self.first == self.last
+    }
+
     /// The earliest snapshot that is known to see just what `snapshot` sees of it, and who has held it.
     pub fn unchanged_since(&self, snapshot: Snapshot) -> Snapshot {
         match &self.entries {

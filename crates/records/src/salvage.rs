@@ -138,7 +138,7 @@ impl Salvage {
 
 impl Remainder {
     /// Of a cell that has not reported.
-    const UNKNOWN: Remainder =
+    pub(crate) const UNKNOWN: Remainder =
         Remainder { has_more: true, silent_peers: 0, undecodable_rows: 0, unreadable_rows: 0 };
 
     /// Whether the counts cover all that the cell's peers have.
@@ -162,7 +162,7 @@ impl Common {
         self.salvage.as_ref().map(|salvage| salvage.since) > self.lost.last().map(|lost| lost.end)
     }
 
-    pub(crate) fn has_unconfirmed_loss(&self) -> bool {
+    pub fn has_unconfirmed_loss(&self) -> bool {
         self.salvages_forgotten() && self.clock.is_recovered
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use host::Version;
-use layout::{AppendId, Entry, Slot, SlotSet, StripeId, WIDTH};
+use layout::{AppendId, Entry, Slot, SlotSet, StripeId, StripeName, WIDTH};
 use tokio::sync::watch;
 
 use crate::log::Record;
@@ -72,6 +72,8 @@ pub struct Index {
     pub all_spent_needed: Option<(Version, Vec<Segment>)>,
     /// Those that have been entered in `stripes` since upkeep last asked.
     pub newcomers: BTreeSet<StripeId>,
+    /// See [`crate::Store::note_deleted`].
+    pub deleted: BTreeMap<StripeId, StripeName>,
     pub damaged: watch::Sender<u64>,
     /// How many staged pieces were found to have left the disk.
     pub missed: watch::Sender<u64>,

@@ -222,6 +222,7 @@ impl Store {
         let remove = move || {
             let _alone = shared.publishing.lock();
             shared.note_spent(stripe, usize::MAX);
+            shared.disown_if_deleted(stripe);
             shared.set(stripe, None);
             let removed = [FileName::Spare, FileName::Usual]
                 .map(|name| remove_if_there(&**shared.host.disk(), &name.path(stripe)));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use format::Kind;
-use layout::{AppendId, Entry, Snapshot, StripeId};
+use layout::{AppendId, Digest, Entry, Snapshot, StripeId, StripeName};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Held;
@@ -28,7 +28,29 @@ pub struct Spent {
     pub segments: BTreeSet<u64>,
 }
 
+impl Spent {
+    pub fn name(&self) -> StripeName {
+        let empty = StripeName { id: self.stripe, appends: 0, digest: Digest::EMPTY };
+        self.appends.iter().fold(empty, |name, it| name.then(it.0))
+    }
+}
+
 impl Shared {
+    /// Lists its pieces again, under no stripe. Call it under the lock for publishing.
+    pub(crate) fn disown_if_deleted(&self, stripe: StripeId) {
+        let (name, disk) = (self.index.lock().deleted.remove(&stripe), &**self.host.disk());
+        let Some(name) = name else { return };
+        if let Some(list) = SPENT.read(disk, &stripe.to_string()).ok().filter(|it| name.is_all_of(&it.name()))
+            && let Err(error) = SPENT.write(
+                disk,
+                &format!("deleted-{}", list.name().digest),
+                &Spent { stripe: StripeId(0), ..list },
+            )
+        {
+            tracing::debug!(%stripe, %error, "cannot list the pieces of a deleted stripe");
+        }
+    }
+
     /// Call it under the lock for publishing, before the stripe's first `appends` pieces leave the index.
     pub(crate) fn note_spent(&self, stripe: StripeId, appends: usize) {
         let entries =
@@ -47,6 +69,15 @@ impl Shared {
 }
 
 impl Store {
+    /// For a stripe that the catalog was seen to delete. [`Store::remove`] then disowns its pieces, since its own list
+    /// looks just like that of a stripe which the voters forgot.
+    pub fn note_deleted(&self, name: StripeName) {
+        let mut index = self.0.index.lock();
+        if index.stripes.contains_key(&name.id) {
+            index.deleted.insert(name.id, name);
+        }
+    }
+
     /// The staged pieces that are neither sealed nor disowned, with when each was born.
     pub async fn unspent_pieces(&self) -> BTreeMap<AppendId, Snapshot> {
         let (mut staged, disk) = (self.staged_where(|_, _| true), self.0.host.disk().clone());

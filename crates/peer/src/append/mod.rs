@@ -75,6 +75,8 @@ pub(crate) struct Writer {
     turns: deliver::Turns,
     gone_on: commit::GoneOn,
     pub slots: deliver::Slots,
+    /// Each append that began with no alarm for lost commits has a receiver, until it has disowned its attempts.
+    pub before_the_alarm: tokio::sync::watch::Sender<()>,
 }
 
 impl Writer {
@@ -94,6 +96,7 @@ impl Writer {
             post: deliver::Post::new(net.clone(), host),
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
+            before_the_alarm: Default::default(),
         }
     }
 }
@@ -166,6 +169,8 @@ impl Peer {
         self.room_for_append(rows.get_array_memory_size()).await;
         let digests =
             if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
+        let is_alarmed = self.0.catalog.view().common().has_unconfirmed_loss();
+        let _running = (!is_alarmed).then(|| self.0.writer.before_the_alarm.subscribe());
         let mut attempts = Vec::new();
         let written = self.write(table, rows, &digests, envelope, &mut attempts).await;
         let written = self.disown(&attempts, written).await;

@@ -51,7 +51,17 @@ impl Alarm {
             let known = BTreeSet::from_iter(saved.awaited.iter().copied().chain(catalog.voters()));
             let was_empty = !had_rows && known.is_empty();
             let voters = if known.is_empty() { OnceLock::new() } else { known.into() };
-            (Alarm(saved.into()), Doubt { was_empty, pieces, voters, unchecked, sure_at: Default::default() })
+            (
+                Alarm(saved.into()),
+                Doubt {
+                    was_empty,
+                    pieces,
+                    voters,
+                    unchecked,
+                    sure_at: Default::default(),
+                    is_set_aside: Default::default(),
+                },
+            )
         })
     }
 }

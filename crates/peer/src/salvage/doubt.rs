@@ -20,6 +20,7 @@ use layout::{AppendId, PARITY, Snapshot, StripeId};
 use net::{NetError, PeerId, Request, timing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Peer;
@@ -50,6 +51,8 @@ pub(crate) struct Doubt {
     pub(super) unchecked: Mutex<Option<EntryId>>,
     /// A view of this snapshot has the salvage, if there is to be one.
     pub(super) sure_at: OnceLock<Snapshot>,
+    /// Whether [`Peer::set_aside_doubtful`] has returned.
+    pub(super) is_set_aside: watch::Sender<bool>,
 }
 
 impl Doubt {
@@ -177,6 +180,11 @@ impl Peer {
 
     /// Comes before any upkeep, and before any piece is taken. Returns once no new stripe can take the place of a file in doubt.
     pub(crate) async fn set_aside_doubtful(&self) {
+        self.withhold_and_reserve().await;
+        self.0.doubt.is_set_aside.send_replace(true);
+    }
+
+    async fn withhold_and_reserve(&self) {
         let first = self.0.catalog.placed().await;
         let unborn = |view: &View| {
             let pieces = self.0.doubt.pieces.iter().filter(|&(_, &born)| born > view.snapshot());
@@ -211,9 +219,13 @@ impl Peer {
     fn files_beyond(&self, view: &View) -> Vec<StripeId> {
         let store = &self.0.store;
         let own = store.stripes().into_iter().rev().filter(|&id| CellId::of_stripe(id) == view.cell());
-        let newer = own.take_while(|&id| view.stripe(id).is_none());
+        let newer = own.take_while(|&id| {
+            view.stripe(id).is_none() || view.common().salvages_forgotten() && view.has_salvaged(id)
+        });
         let longer = view.unsealed_stripes().filter(|it| !it.keeps_name && store.has_more_than(&it.name()));
-        let is_new = |&id: &StripeId| !view.is_reserved(id) && view.salvages_after(id).is_none();
+        let is_new = |&id: &StripeId| {
+            !view.has_salvaged(id) && !view.is_reserved(id) && view.salvages_after(id).is_none()
+        };
         newer.chain(longer.map(|stripe| stripe.id)).filter(is_new).collect()
     }
 }

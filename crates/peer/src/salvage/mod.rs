@@ -95,12 +95,17 @@ fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
     view.cells().filter(|&cell| cell != view.cell() && is_dark(cell)).collect()
 }
 
+fn is_due_after_alarm(view: &View) -> bool {
+    view.common().salvages_forgotten()
+        && view.salvage().and_then(|it| it.remainder(view.cell())).is_none_or(|left| !left.is_searched())
+}
+
 /// All that calls for a new search when it changes, if it is this peer's turn.
 fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
     let since = view.salvage()?.since;
     let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining)));
     (searcher(view, view.cell()) == Some(me))
-        .then(|| (since, view.gate(), peers, other_cells_in_the_dark(view)))
+        .then(|| (since, view.gate(), peers, other_cells_in_the_dark(view), is_due_after_alarm(view)))
 }
 
 impl Peer {
@@ -146,7 +151,11 @@ impl Peer {
         unanswered_since: &mut Option<Instant>,
         holds: &mut abroad::Holds,
     ) -> Option<bool> {
-        let view = self.fresh_view().await.ok()?;
+        let mut view = self.fresh_view().await.ok()?;
+        if is_due_after_alarm(&view) {
+            self.await_readiness(&view).await;
+            view = self.fresh_view().await.ok()?;
+        }
         let reported = view.salvage()?.remainder(view.cell());
         let mut survey = self.survey_disks(&view).await;
         if self.fetch_from_abroad(&view, &mut survey).await {
@@ -156,6 +165,7 @@ impl Peer {
         }
         let found = (view.clone(), Arc::new(survey));
         // Members do not list what another searcher has reported meanwhile, so the claims would lack it.
+        // Ids that were reserved meanwhile count as a report.
         if self.fresh_view().await.ok()?.salvage()?.last_report(view.cell()) > view.snapshot() {
             return None;
         }

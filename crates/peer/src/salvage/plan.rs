@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Table, WIDTH};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, StripeId, Table, WIDTH};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
@@ -62,6 +62,10 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.finds.remainder.unreadable_rows += waiting.values().sum::<u64>();
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
+    // So many may have a forgotten stripe that no other peer has. A new stripe could get its id, and they would then delete it.
+    if view.common().salvages_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
+        plan.finds.finds.retain(|find| matches!(find.rows, Found::Stripe { .. }));
+    }
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
     let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
     plan.finds.remainder.has_more |=
@@ -131,7 +135,8 @@ impl<'a> Plan<'a> {
         for (name, appends) in &survey.spent {
             let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
             // A forgotten stripe that no member had sealed yet left no file, so its id is free, or another stripe's.
-            let is_unknown = !view.has_salvaged(name.id)
+            let is_unknown = name.id != StripeId(0)
+                && !view.has_salvaged(name.id)
                 && view.stripe(name.id).is_none_or(|it| !it.name().is_all_of(name));
             let remembered = view.salvages_after(name.id).or(is_unknown.then_some(0));
             let remembered = remembered.filter(|_| view.common().salvages_forgotten());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use catalog::{CellId, View};
 use futures::{Stream, StreamExt, stream};
-use layout::{AppendId, Digest, Entry, Slot, Snapshot, StripeName, TableId};
+use layout::{AppendId, Entry, Slot, Snapshot, StripeName, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{BatchId, Definition, FoundFragment, FoundPiece, Inventory};
@@ -17,6 +17,8 @@ use crate::Peer;
 const PEERS_AT_ONCE: usize = 4;
 /// A peer reads its whole log.
 const LONGEST_ANSWER: Duration = Duration::from_secs(120);
+/// For what must come before an inventory.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 
 /// By peer.
@@ -45,8 +47,7 @@ impl Survey {
             self.fragments.entry(name).or_insert((fragment, Holders::new())).1.insert(peer, slot);
         }
         for spent in spent {
-            let empty = StripeName { id: spent.stripe, appends: 0, digest: Digest::EMPTY };
-            self.spent.insert(spent.appends.iter().fold(empty, |name, it| name.then(it.0)), spent.appends);
+            self.spent.insert(spent.name(), spent.appends);
         }
     }
 
@@ -108,6 +109,14 @@ impl Peer {
         if own.cell() != cell && !crate::upkeep::cells_on_disk(&self.0.store).contains(&cell) {
             return None;
         }
+        if own.cell() == cell && own.common().salvages_forgotten() {
+            // Until then the ids of this peer's forgotten stripes are free, and their appends look like loose pieces.
+            let mut is_set_aside = self.0.doubt.is_set_aside.subscribe();
+            drop(timeout(LONGEST_WAIT, is_set_aside.wait_for(|&it| it)).await.ok()?.ok()?);
+        }
+        if own.common().has_unconfirmed_loss() {
+            _ = timeout(LONGEST_WAIT, self.0.writer.before_the_alarm.closed()).await;
+        }
         let view = self.0.catalog.cell_view(cell, snapshot).await.ok()?;
         let (until, same) = (view.salvage()?.since, view.clone());
         // Its own cell's search lasts while it has rows that another cell lacks.
@@ -142,6 +151,12 @@ impl Peer {
             fragments.iter().filter(|it| CellId::of_stripe(it.name.id) == view.cell()).count()
                 + pieces.values().filter(|it| view.salvages_piece(it.group, it.born)).count(),
         )
+    }
+
+    /// Returns once the peers have reserved their forgotten stripes' ids, and disowned the attempts that the alarm has cut short.
+    /// One peer's inventory depends on all the others having done so.
+    pub(super) async fn await_readiness(&self, view: &View) {
+        self.ask_cell(view, TakeInventory(view.cell(), view.snapshot())).count().await;
     }
 
     pub(super) async fn survey_disks(&self, view: &View) -> Survey {

@@ -176,6 +176,11 @@ impl Member {
             0 => self.view.stripes_concerning(self.peer.id()).map(|stripe| stripe.id).collect(),
             _ => self.view.stripes_changed_since(&earlier),
         };
+        if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
+            let store = &self.peer.0.store;
+            let gone = changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
+            gone.filter_map(|&id| earlier.stripe(id)).for_each(|stripe| store.note_deleted(stripe.name()));
+        }
         changed.into_iter().for_each(|stripe| self.review(stripe));
         let salvage = |view: &View| {
             (

@@ -101,7 +101,9 @@ impl Portion {
                 return Ok(Selection::default());
             }
             let directory = fragment.directory().map_err(unable)?;
-            let mut lines = self.share.lines(stripe, &directory, fragment.zones(), self.slice, wanted);
+            let visible = local.visible_zones(fragment, &directory)?;
+            let mut lines =
+                self.share.lines(stripe, &directory, fragment.zones(), visible, self.slice, wanted);
             lines.shed();
             Ok(lines)
         };
@@ -111,10 +113,13 @@ impl Portion {
     /// Whether [`Portion::derive`] would find a line at an edge, or fail.
     pub(super) fn may_have_edges(&self, local: &Local) -> bool {
         let has_edge = |(stripe, fragment): (usize, &store::Fragment)| {
-            let zones =
-                |directory: Arc<_>| self.share.zones(stripe, &directory, fragment.zones(), &[Reach::Edge]);
+            let zones = || {
+                let directory = fragment.directory().ok()?;
+                let visible = local.visible_zones(fragment, &directory).ok()?;
+                Some(self.share.zones(stripe, &directory, visible, &[Reach::Edge]))
+            };
             let has_row = |zones: Vec<Zone>| zones.iter().any(|zone| !zone.lines_of(self.slice).is_empty());
-            self.share.cuts[stripe].ragged && fragment.directory().map(zones).map_or(true, has_row)
+            self.share.cuts[stripe].ragged && zones().is_none_or(has_row)
         };
         local.fragments.iter().enumerate().any(has_edge)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
-use store::Fragment;
+use rebuild::Local;
 
 use super::portion::FEW_STRIPES;
 use crate::Node;
@@ -25,7 +25,7 @@ impl Sum {
         let body = match self.share.coded {
             Some(grain) => {
                 let is_small = local.fragments.len() <= FEW_STRIPES;
-                let sum = move || self.sum(&local.fragments, grain);
+                let sum = move || self.sum(&local, grain);
                 if is_small {
                     node.host.compute_small(sum).await?
                 } else {
@@ -37,16 +37,17 @@ impl Sum {
         Ok(Stamped { group, slot, digest, body })
     }
 
-    fn sum(&self, fragments: &[Fragment], grain: Grain) -> Result<Vec<HourSums>, Failure> {
+    fn sum(&self, local: &Local, grain: Grain) -> Result<Vec<HourSums>, Failure> {
         let mut hours = BTreeMap::new();
         let mut runs: Vec<Run> = Vec::new();
         for (stripe, fragment) in
-            fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
+            local.fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
         {
             let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
             let directory = fragment.directory().map_err(lacking)?;
+            let visible = local.visible_zones(fragment, &directory)?;
             runs.clear();
-            for zone in self.share.zones(stripe, &directory, fragment.zones(), &[Reach::Coded]) {
+            for zone in self.share.zones(stripe, &directory, visible, &[Reach::Coded]) {
                 let hour = zone.time.filter(|_| grain == Grain::Hour).map(|(lo, _)| hour_of(lo));
                 match runs.last_mut() {
                     Some((last, lines, rows)) if *last == hour && lines.end == zone.lines.start => {

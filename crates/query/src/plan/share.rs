@@ -172,8 +172,8 @@ impl Share {
         }
     }
 
-    /// The zones of a stripe whose reach is `wanted`, in order, of the `zones` that were named.
-    pub fn zones(&self, stripe: usize, directory: &Directory, zones: usize, wanted: &[Reach]) -> Vec<Zone> {
+    /// The zones of a stripe whose reach is `wanted`, in order, of the first `visible`.
+    pub fn zones(&self, stripe: usize, directory: &Directory, visible: usize, wanted: &[Reach]) -> Vec<Zone> {
         let possible =
             directory.periods().filter(|period| self.verdict(stripe, period, wanted) != Some(false));
         let count: usize = possible.clone().map(|period| period.zones.len()).sum();
@@ -188,7 +188,7 @@ impl Share {
                 candidates
             }
         };
-        let (hidden, visible) = (directory.hidden_zones(), directory.zones_at(self.scan.snapshot).min(zones));
+        let hidden = directory.hidden_zones();
         let numbers =
             candidates.ones().skip_while(|&number| number < hidden).take_while(|&number| number < visible);
         let numbers = numbers.filter(|&number| self.is_wanted(stripe, directory, number, wanted));
@@ -199,23 +199,23 @@ impl Share {
         self.reach_of_zone(stripe, directory, number).is_some_and(|reach| wanted.contains(&reach))
     }
 
-    /// The lines in which `slice` has a row of one of [`Share::zones`].
+    /// The lines in which `slice` has a row of one of [`Share::zones`], of the `zones` that were named.
     pub fn lines(
         &self,
         stripe: usize,
         directory: &Directory,
         zones: usize,
+        visible: usize,
         slice: Slice,
         wanted: &[Reach],
     ) -> Selection {
-        let (len, visible) =
-            (directory.lines_before(zones), directory.zones_at(self.scan.snapshot).min(zones));
+        let len = directory.lines_before(zones);
         let mut lines = Selection::none(len);
         let ruled_out = self.ruled_out(directory);
         let is_judged_by_index =
             self.coded.is_some() || wanted == [Reach::Edge] || ruled_out.count() > directory.len() / 2;
         if !self.bounds.index.is_empty() && is_judged_by_index {
-            self.zones(stripe, directory, zones, wanted)
+            self.zones(stripe, directory, visible, wanted)
                 .iter()
                 .for_each(|zone| lines.set_range(zone.lines_of(slice)));
             return lines;
@@ -402,8 +402,9 @@ mod tests {
                 let plain = numbers.map(|number| directory.zone(number));
                 let seen = Snapshot(1)..=share.scan.snapshot;
                 let plain: Vec<_> = plain.filter(|zone| seen.contains(&zone.snapshot)).collect();
-                assert_eq!(share.zones(0, &directory, zones, wanted), plain);
-                let lines = share.lines(0, &directory, zones, Slice(7), wanted);
+                let visible = directory.zones_at(share.scan.snapshot).min(zones);
+                assert_eq!(share.zones(0, &directory, visible, wanted), plain);
+                let lines = share.lines(0, &directory, zones, visible, Slice(7), wanted);
                 assert!(lines.ones().eq(plain.iter().flat_map(|zone| zone.lines_of(Slice(7)))));
             }
         }

@@ -7,7 +7,7 @@ use layout::StripeId;
 
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
-use crate::{CellId, Outcome, Refusal, Salvage};
+use crate::{CellId, Outcome, Refusal, Remainder, Salvage};
 
 /// More ids than forgotten entries can have given out.
 const MOST_FORGOTTEN: u64 = 1 << 24;
@@ -20,12 +20,13 @@ impl State {
         if !self.holdings.contains_key(&cell) || !stripes.iter().all(fits) {
             return Err(Refusal::Outdated);
         }
-        let mut unlisted = Vec::new();
+        let (mut unlisted, mut has_cut) = (Vec::new(), false);
         for id in stripes {
             match view.stripe(id) {
                 Some(stripe) if !stripe.is_sealed() && !stripe.keeps_name => {
                     self.close_stripe(id)?;
                     self.change_cell(cell, CellChange::Cut(id));
+                    has_cut = true;
                 }
                 None if !view.is_reserved(id) => unlisted.push(CellId::serial_of(id)),
                 _ => {}
@@ -35,6 +36,14 @@ impl State {
             self.serial = self.serial.max(last);
             self.stripe_serials.get_mut(&cell).into_iter().for_each(|own| *own = last.max(*own));
             self.change_cell(cell, CellChange::Reserved(first..last + 1));
+        }
+        // A search that did not know of these stripes would take their pieces singly. So it is refused, and made again.
+        if (has_cut || !unlisted.is_empty())
+            && let Some(mut salvage) =
+                self.common.salvage.clone().filter(|_| self.common.salvages_forgotten())
+        {
+            salvage.cells.insert(cell, (self.snapshot, Remainder::UNKNOWN));
+            self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
         }
         Ok(Outcome::Done)
     }

@@ -86,7 +86,7 @@ impl State {
         }
         let mut finds = BTreeMap::<_, Vec<_>>::new();
         let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.iter());
-        for stripe in stripes.filter(|it| it.keeps_name && it.first == it.last) {
+        for stripe in stripes.filter(|it| it.came_at_once()) {
             let times =
                 stripe.summary.time.map(|(first, last)| (first..last.saturating_add(1), stripe.first));
             finds.entry(stripe.table).or_default().extend(times);

@@ -53,8 +53,16 @@ impl Peer {
         attempts: &[Attempt],
         outcome: Result<Ack, Error>,
     ) -> Result<Ack, Error> {
+        // The alarm for lost commits dooms the attempts from before it. A search finds those, and not the later one that committed.
+        let alarm = {
+            let view = self.0.catalog.view();
+            view.salvage().filter(|_| view.common().salvages_forgotten()).map(|salvage| salvage.since)
+        };
+        let alarm = alarm.filter(|&at| attempts.iter().any(|attempt| attempt.born >= at));
         let is_ruled_out = |attempt: &&Attempt| match &outcome {
-            Ok(ack) => ack.snapshot <= attempt.born,
+            Ok(ack) => {
+                ack.snapshot <= attempt.born || alarm.is_some_and(|at| attempt.born < at && at < ack.snapshot)
+            }
             Err(error) => !matches!(error, Error::NoQuorum | Error::Timeout),
         };
         let disown = |attempt: &Attempt| {
