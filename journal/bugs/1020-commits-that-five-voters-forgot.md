@@ -12,6 +12,9 @@ The test of that found a third: pieces that were listed as spent were not kept, 
 
 Each peer also notes the last entry that it has heard of, beside its rows, once a second (`peer::salvage::memory`). It raises the alarm at its start if the catalog lacks that entry. So those who have the pieces need no voter to remember.
 
+**Tried and undone.** Peers waited for the absent voters with no limit, until those had vouched or were removed. That saved the rows on real processes.
+But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks never became empty. The likely cause is a voter that never returns and is never removed, but that was not traced.
+
 **Left to try.** An append is acknowledged before its members hear of the commit. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
 Two fixes remain, and neither has been built. After a blackout from which voters stay away, all whole appends without a commit could go to the trash, with no alarm. Or five members could sync the commit before each acknowledgement.
 
@@ -19,4 +22,4 @@ Two fixes remain, and neither has been built. After a blackout from which voters
 
 **What is left.** If over four voters go back to older logs, and the rest stay away for a day, the appends of the last second before a blackout can be deleted though their pieces are sound. Until the upgrade to version 3 is finalized, it can be any that those logs lack. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
 
-**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last test shows what is left, and `simulate 40 --deletions`.
+**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last two tests show what is left, and `simulate 40 --deletions`.
