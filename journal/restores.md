@@ -13,7 +13,7 @@ Nothing tries to know that there was a restore, so a file system's snapshot is a
 - **Every backup has all of the catalog's files,** so it writes over later ones ([1003](bugs/1003-backup-over-later-files.md)).
 
 Two histories share a number only if their offsets differ by less than their lengths. With sound clocks that takes a log of over 10,000 entries a second, or a `recover` in the abandoned history and a blackout in just the
-seconds, days later, that its numbers stand for. If the clock is unset or behind, the offset grows by chance, by up to 2^29.
+seconds, decades later, that its numbers stand for ([1592](bugs/1592-numbers-of-an-undone-recovery.md)). If the clock is unset or behind, the offset grows by chance, by up to 2^29.
 
 ## What we tried first: a leap of the log
 

@@ -411,3 +411,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
 | [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
+| [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Fixed |
+| [1591](1591-unanswered-retry-restored.md) | An acknowledged append was restored beside its unanswered retry | Fixed |
+| [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Partly fixed |
+| [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |

@@ -40,3 +40,11 @@ def test_a_load_reports_them(cluster):
     load = subprocess.run(argv, input=aged(0, 200, 300, 1, 400), capture_output=True, text=True, timeout=PATIENCE, check=True)
     assert "3 of the rows just sent were already past the retention of loaded" in load.stderr
     assert cluster.rows("SELECT count(*) FROM loaded") == [[2]]
+
+
+def test_the_retry_of_an_insert_counts_the_rows_that_the_horizon_had_yet_to_pass(cluster):
+    create(cluster, "clocks_are_read")
+    cluster.ask("CREATE TABLE inserted (ts TIMESTAMP, v INT)")
+    keep(cluster, "inserted", 30, 0)
+    insert = lambda: cluster.ask("INSERT INTO inserted PRODUCER 'p' SEQUENCE 1 VALUES ('2020-01-01', 1), (NULL, 2)")["stored"]
+    assert [insert(), insert()] == [{"rows": 2, "expired": 1}] * 2

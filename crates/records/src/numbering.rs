@@ -4,6 +4,9 @@
 //! each blackout, and each `recover`, the numbers *leap*: from there on a snapshot's number is its place plus a new *offset*, which
 //! follows the clock. So is a new table's id. What an abandoned history gave out lies in the gap, and names nothing.
 //!
+//! A `recover` passes over as many places as the clock has ticks in days, and a history in which a restore has undone it would soon
+//! reach those numbers. So the offsets after it have a *lead* of decades.
+//!
 //! Peers, their files and their messages know only places. Nothing is deleted or ranked by a number.
 
 use std::ops::{Deref, Range};
@@ -14,10 +17,14 @@ use serde::{Deserialize, Serialize};
 
 /// Far more than a log gets entries, or the catalog gives out ids.
 const TICKS_PER_MILLISECOND: u64 = 10;
-/// The years 2026 to 3000, which keep ids far under a draft's mark of 10^15. Any other clock is wrong.
+/// The years 2026 to 3000, which keep ids under a draft's mark of 10^15. Any other clock is wrong.
 const SOUND_CLOCKS: Range<Duration> = Duration::from_secs(1_767_225_600)..Duration::from_secs(32_500_000_000);
 /// Under what a `recover` passes over in any case.
 const MOST_BY_CHANCE: u64 = 1 << 29;
+/// Recoveries are at least 2^30 places apart, which makes 14 years of ticks.
+const LEAD_PER_PLACE: u64 = 1 << 12;
+/// It keeps ids under a draft's mark with any sound clock, and takes some 70 recoveries.
+const MOST_LEAD: u64 = 600_000_000_000_000;
 
 /// Where a history breaks. As a slice it has the snapshots that each `recover` passed over, oldest first.
 ///
@@ -71,7 +78,14 @@ impl Breaks {
     pub fn next_offset(&self, since_1970: Duration, chance: u64) -> u64 {
         let clock = Some(since_1970).filter(|it| SOUND_CLOCKS.contains(it));
         let ticks = clock.map(|it| it.as_millis() as u64 * TICKS_PER_MILLISECOND);
-        ticks.filter(|&it| it > self.offset()).unwrap_or(self.offset() + 1 + chance % MOST_BY_CHANCE)
+        let last = self.offset().saturating_sub(self.lead_at(self.last_leap()));
+        let next = ticks.filter(|&it| it > last).unwrap_or(last + 1 + chance % MOST_BY_CHANCE);
+        next + self.lead_at(Snapshot(u64::MAX))
+    }
+
+    fn lead_at(&self, snapshot: Snapshot) -> u64 {
+        let recovery = self.iter().rfind(|passed_over| passed_over.end <= snapshot);
+        recovery.map_or(0, |it| it.end.0.saturating_mul(LEAD_PER_PLACE).min(MOST_LEAD))
     }
 
     /// It must know of all leaps up to `snapshot`.
@@ -99,6 +113,24 @@ mod tests {
         assert_eq!([0, 1, 2, 3, 4, 5].map(|at| breaks.number_of(Snapshot(at))), [0, 1, 12, 13, 24, 25]);
         assert!((0..26).filter_map(|number| breaks.numbered(number)).eq((0..6).map(Snapshot)));
         assert_eq!((breaks.len(), breaks.last_leap()), (1, Snapshot(4)));
+    }
+
+    #[test]
+    fn offsets_after_a_recovery_are_years_ahead_and_still_follow_the_clock() {
+        let (today, years) = (SOUND_CLOCKS.start, Duration::from_secs(13 * 365 * 86_400));
+        for clock in [Duration::ZERO, today] {
+            let mut breaks = Breaks::default();
+            breaks.leap(Snapshot(2), breaks.next_offset(today, 0));
+            for recovery in 1..1000 {
+                let (undone, at) = (breaks.next_offset(today + years, 0), Snapshot(recovery << 30));
+                breaks.push(Snapshot(breaks.last_leap().0 + 1)..at);
+                breaks.leap(at, breaks.next_offset(clock, 0));
+                assert!(breaks.offset() > undone || recovery > 136);
+                let [early, late] = [1, 2].map(|it| breaks.next_offset(today + Duration::from_secs(it), 0));
+                assert_eq!(late - early, 1000 * TICKS_PER_MILLISECOND);
+                assert!(at.0 + breaks.next_offset(SOUND_CLOCKS.end - years, 0) < 10_u64.pow(15));
+            }
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ use std::time::Duration;
 use layout::{HOUR, MINUTE, Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::view::Common;
 use crate::{Clock, Stripe, View};
 
 /// Microseconds, ends included.
@@ -83,7 +84,7 @@ pub struct Retention {
     /// The furthest of the horizons that were forgotten because there were too many.
     #[serde(default)]
     pub(crate) forgotten: Option<i64>,
-    /// When the period was last made shorter, unless rows have expired since.
+    /// When the period was last made shorter or a row last arrived that was due to expire, unless rows have expired since.
     #[serde(default)]
     pub(crate) shortened: Option<Snapshot>,
     /// When the horizon last went back.
@@ -313,6 +314,15 @@ impl Stripe {
     /// Whether all its rows have times before this one.
     pub fn lies_before(&self, time: i64) -> bool {
         !self.summary.untimed && self.summary.time.is_some_and(|(_, last)| last < time)
+    }
+}
+
+impl Common {
+    /// A row before this time arrives already expired. The table's horizon may be far behind it, since that moves only to pass rows.
+    pub fn due_horizon(&self, table: TableId) -> Option<i64> {
+        let is_running = self.clock.hold().is_none() && self.gate.floor >= format::V3;
+        let time = self.clock.sure_time().filter(|_| is_running)?;
+        Some(due_horizon(self.retentions.get(&table)?.in_force()?, time))
     }
 }
 

@@ -121,6 +121,11 @@ impl View {
         self.common.lost.number_of(snapshot)
     }
 
+    /// What clients call [`Self::recovered_at`], or 0. A recovery after a restore may have the place of one that was undone.
+    pub fn number_of_recovery(&self) -> u64 {
+        self.recovered_at().map_or(0, |snapshot| self.number_of(snapshot))
+    }
+
     /// The first snapshot after the last `recover`.
     pub fn recovered_at(&self) -> Option<Snapshot> {
         self.common.lost.last().map(|lost| lost.end)

@@ -134,6 +134,7 @@ pub async fn append(
             last_recovery,
             sent_after: table_id.is_none().then_some(sent_after),
             ignores_unknown: ignored.all_unknown,
+            has_fresh_view: false,
         };
         Append { permit, format, epoch, ignored, bytes, envelope }
             .deliver(&front, admission, table, sender)

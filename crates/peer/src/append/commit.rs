@@ -1,6 +1,6 @@
 //! Asking the catalog to make an append visible, and whether it has done so before.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
@@ -15,8 +15,8 @@ const USUAL_LEAD_PARTS: u32 = 4;
 /// No group has this id, so a commit that names it adds no rows.
 pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
 
-/// The producers that this peer has seen commit since the recovery at that snapshot.
-pub(super) type GoneOn = parking_lot::Mutex<BTreeSet<(Snapshot, TableId, String)>>;
+/// The highest sequence that this peer has seen each producer commit since its batches changed at that snapshot.
+pub(super) type GoneOn = parking_lot::Mutex<BTreeMap<(Snapshot, TableId, String), u64>>;
 const MOST_GONE_ON: usize = 4096;
 
 /// What a producer is told. `None` if another attempt may succeed.
@@ -112,44 +112,50 @@ impl Peer {
         self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
     }
 
-    /// A retry has another batch after a recovery, so its pieces would pass for given-up rows at the next. While they cannot be
-    /// disowned, the catalog is asked before any is stored.
-    pub(super) async fn recall_across_recovery(
+    /// A retry may have another batch than its first copy, so its pieces would pass for given-up rows unless they were disowned.
+    /// That takes an answer, and version 3. So the catalog is asked before any is stored, until the producer has gone on.
+    pub(super) async fn recall_across_batches(
         &self,
         table: &Table,
         rows: u64,
         digest: u64,
         envelope: &Envelope,
-        times: &Times<'_>,
+        times: Option<&Times<'_>>,
     ) -> Result<Option<Ack>, Error> {
-        let key = self.key_of_gone_on(table, &envelope.producer);
-        if key.is_none_or(|key| self.0.writer.gone_on.lock().contains(&key)) {
+        let Some((_, sequence)) = &envelope.producer else { return Ok(None) };
+        let has_gone_on = |key| self.0.writer.gone_on.lock().get(&key).is_some_and(|seen| seen < sequence);
+        if self.key_of_gone_on(table, envelope).is_none_or(has_gone_on) {
             return Ok(None);
         }
-        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
+        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, times)).await {
             Err(Error::TooFewPeers) => Ok(None),
             first => first.map(Some),
         }
     }
 
-    fn key_of_gone_on(&self, table: &Table, producer: &Producer) -> Option<(Snapshot, TableId, String)> {
-        let (name, _) = producer.as_ref().filter(|_| self.0.net.gate().active < format::V3)?;
-        Some((self.0.catalog.view().recovered_at()?, table.id, name.clone()))
+    fn key_of_gone_on(&self, table: &Table, envelope: &Envelope) -> Option<(Snapshot, TableId, String)> {
+        let ((name, _), view, gate) = (envelope.producer.as_ref()?, self.0.catalog.view(), self.0.net.gate());
+        let recovered = view.recovered_at().filter(|_| gate.active < format::V3);
+        let widened = Some(table.schema.altered()).filter(|&at| envelope.ignores_unknown && at > Snapshot(0));
+        let changed = view.era_of_producers(table.id).max(widened).filter(|_| gate.floor >= format::V3);
+        Some((recovered.or(changed)?, table.id, name.clone()))
     }
 
-    pub(super) fn note_gone_on(&self, table: &Table, producer: &Producer, ack: &Ack) {
-        if let Some(key) = self.key_of_gone_on(table, producer).filter(|key| key.0 <= ack.snapshot) {
+    pub(super) fn note_gone_on(&self, table: &Table, envelope: &Envelope, ack: &Ack) {
+        if let Some(key) = self.key_of_gone_on(table, envelope).filter(|key| key.0 <= ack.snapshot)
+            && let Some((_, sequence)) = envelope.producer
+        {
             let mut gone_on = self.0.writer.gone_on.lock();
             if gone_on.len() == MOST_GONE_ON {
                 gone_on.clear();
             }
-            gone_on.insert(key);
+            gone_on.entry(key).and_modify(|seen| *seen = sequence.max(*seen)).or_insert(sequence);
         }
     }
 
-    /// The first snapshot after the last `recover` that this peer has heard of, or 0.
+    /// The number of the first snapshot after the last `recover` that this peer has heard of, or 0.
     pub fn recovered_at(&self) -> u64 {
-        self.0.catalog.view().recovered_at().map_or(0, |snapshot| snapshot.0)
+        self.0.catalog.view().number_of_recovery()
     }
 
     /// Call it once the commit is born. The catalog takes none that was born before a recovery, which covers those

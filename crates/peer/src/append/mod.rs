@@ -63,6 +63,9 @@ pub struct Envelope {
     pub sent_after: Option<Snapshot>,
     /// Whether names that the table lacks were passed over in reading the rows.
     pub ignores_unknown: bool,
+    /// Whether this peer has caught up with the catalog for this request. Its own count of expired rows then stands, which is all
+    /// that a retry without rows can be told.
+    pub has_fresh_view: bool,
 }
 
 /// What a peer's appends share.
@@ -178,7 +181,7 @@ impl Peer {
         };
         metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| {
-            self.note_gone_on(table, producer, ack);
+            self.note_gone_on(table, envelope, ack);
             metrics.rows_appended.inc_by(ack.rows);
             metrics.rows_expired_on_arrival.inc_by(ack.expired);
         })
@@ -221,10 +224,11 @@ impl Peer {
         let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
+        let recounted = (!envelope.has_fresh_view).then_some(&times);
         let runs = self.runs_of_times(table, &rows).await;
         let digest = self.digest_to_commit(digests, envelope);
         if let Some(first) =
-            self.recall_across_recovery(table, rows.num_rows() as u64, digest, envelope, &times).await?
+            self.recall_across_batches(table, rows.num_rows() as u64, digest, envelope, recounted).await?
         {
             return Ok(first);
         }
@@ -249,7 +253,9 @@ impl Peer {
             }
             let horizon = view.retention(table.id).map_or(i64::MIN, Retention::horizon);
             let is_behind = summary.time.is_some_and(|(first, _)| first < horizon);
-            let expired = if is_behind { times.count_before(horizon) } else { 0 };
+            let due = view.common().due_horizon(table.id).map_or(horizon, |due| due.max(horizon));
+            let is_due = summary.time.is_some_and(|(first, _)| first < due);
+            let expired = if is_due { times.count_before(due) } else { 0 };
             // This peer may be behind, or this may be a retry, so the catalog is asked all the same.
             let is_closed = is_behind && times.check(self.closed_times(table)).is_err();
             let commit = Commit {
@@ -267,14 +273,14 @@ impl Peer {
                 digest,
                 request: Some(AppendRequest { body, sent_after, expired, generation, creates }),
             };
-            match self.commit(table, commit, Some(&times)).await? {
+            match self.commit(table, commit, recounted).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
             // Only after a refusal, since a retry of what has been committed gets its first reply.
             times.check(self.closed_times(table))?;
         }
-        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, Some(&times));
+        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, recounted);
         if delivery.is_repeated {
             return recall.await;
         }

@@ -83,10 +83,7 @@ impl State {
     fn behind(&self, commit: &Commit, snapshot: Snapshot) -> Option<Behind> {
         let retention = self.common.retentions.get(&commit.table)?;
         let horizon = retention.horizon_for(snapshot, None).unwrap_or(Some(retention.floor));
-        let clock = &self.common.clock;
-        let time = clock.sure_time().filter(|_| clock.hold().is_none() && self.spares_needed_rows());
-        let horizon = horizon
-            .max(retention.in_force().zip(time).map(|(period, time)| crate::due_horizon(period, time)))?;
+        let horizon = horizon.max(self.common.due_horizon(commit.table))?;
         (commit.summary.time?.0 < horizon).then_some(Behind { horizon, rows: commit.request?.expired })
     }
 

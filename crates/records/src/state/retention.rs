@@ -62,13 +62,16 @@ impl State {
         is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
     }
 
-    /// Gives an append's rows that are behind the horizon their time in the trash.
+    /// Gives an append's rows that are behind the horizon, or the one that is due, their time in the trash.
     pub(super) fn keep_late_rows(&mut self, table: TableId, earliest: Option<i64>) -> Decision {
         match self.common.retentions.get(&table).zip(earliest) {
             Some((retention, earliest)) if earliest < retention.horizon() && self.spares_needed_rows() => {
                 let mut retention = retention.clone();
                 retention.keep_late_rows(earliest, self.common.clock.ticked, self.snapshot);
                 self.put_retention(table, retention)
+            }
+            Some((retention, earliest)) if Some(earliest) < self.common.due_horizon(table) => {
+                self.put_retention(table, Retention { shortened: Some(self.snapshot), ..retention.clone() })
             }
             _ => Ok(Outcome::Done),
         }
