@@ -13,8 +13,9 @@ pub async fn check_before(sql: &str, client: &Client) -> anyhow::Result<()> {
     if !sets_retention(sql) {
         return Ok(());
     }
-    // Peers of version 2 do not tell.
-    let Some(theirs) = client.status().await?["clock_seconds"].as_u64() else { return Ok(()) };
+    // Peers of version 2 do not tell, and a proxy may pass only statements.
+    let told = client.status().await.ok().and_then(|status| status["clock_seconds"].as_u64());
+    let Some(theirs) = told else { return Ok(()) };
     let minutes = theirs.saturating_sub(UNIX_EPOCH.elapsed()?.as_secs()) / 60;
     ensure!(
         minutes <= MOST_MINUTES_AHEAD,
