@@ -1,10 +1,12 @@
 # 1543. `load --create` takes a title with commas for the header
 
-**Open.** An independent tester of the clients found it. A file of semicolons under `Traffic, January` and `Oslo, Norway` got the columns `traffic` and `january`.
+**Fixed.** An independent tester of the clients found it. A file of semicolons under `Traffic, January` and `Oslo, Norway` got the columns `traffic` and `january`.
 
 **Cause.** The header is the first line that a separator fits. Each line of that file has one comma, so it is also sound RFC 4180.
-No fix was built. Refusing a file whose later lines fit a second separator would also refuse sound files with semicolons in their text, such as user agents.
 
-**What is left.** `load --create` takes a title for the header of a file with semicolons, if every line has as many commas as the title. **Meanwhile.** Delete the title, or create the table first.
+**Fix.** Such a file is refused with its cause: one whose supposed header has a space after each comma, and in which another separator begins further down, with a line of names over a line with a number or a time.
+To refuse any file whose later lines fit a second separator was weighed, but sound files have semicolons in their text, such as user agents. So a file of nothing but text is still read as RFC 4180.
 
-**Tests.** `tests/files/test_files_misread.py`.
+**Cost.** `--create` reads 32 lines before it trusts a header with spaces after its commas.
+
+**Tests.** The last two of `tests/files/test_files_misread.py`.

@@ -416,7 +416,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
 | [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Partly fixed |
 | [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Fixed |
-| [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Open |
+| [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Fixed |
 | [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
 | [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
 | [1561](1561-appends-outrun-the-seals.md) | Appends outrun the seals, and the members' memory grows | Fixed |

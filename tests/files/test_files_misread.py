@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from cluster import refused
-from known_issues import open_bug
 
 NUMBERS = itertools.count()
 
@@ -105,7 +104,12 @@ def test_totals_that_end_an_append_above_a_dated_footer(cluster, tmp_path):
     assert not is_loaded or cluster.rows(f"SELECT sum(rx) FROM {table}") == [[7035]]
 
 
-@open_bug(1543)
+@pytest.mark.parametrize("rows", ["a, x;y\nb, 1;2\nc, 3;4\n", "a, curl\nb, Mozilla (X11; Linux)\nc, Mozilla (Mac; Intel)\n"])
+def test_semicolons_in_the_text_below_a_padded_header(cluster, tmp_path, rows):
+    table, is_loaded = load(cluster, tmp_path, None, "host, agent\n" + rows)
+    assert is_loaded and cluster.rows(f"SELECT count(agent) FROM {table}") == [[3]]
+
+
 def test_a_title_with_commas_over_semicolons(cluster, tmp_path):
     text = "Traffic, January\nOslo, Norway\nsite;port;owner (last, first)\nOslo;1;Berg, Ann\nBergen;2;Dahl, Per\n"
     table, is_loaded = load(cluster, tmp_path, None, text)

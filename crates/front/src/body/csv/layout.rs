@@ -13,6 +13,9 @@ use crate::body::{BodyError, Flaw, text};
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const TWO_SEPARATORS: Flaw =
     Flaw::Expected("one kind of separator, but two fit; put quotes around the names that hold the other");
+const TITLE_OR_HEADER: Flaw = Flaw::Expected(
+    "a header, but this may be a title above one with another separator; delete it, or the spaces after its commas",
+);
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -38,6 +41,9 @@ impl Layout {
         let is_sure = |(above, separator)| {
             let mut reader = Reader::new(text);
             (0..above).for_each(|_| reader.skip_line());
+            if table.is_none() && is_prose(&reader, separator) {
+                return false;
+            }
             filled(&fields(&mut reader, separator)).count() > 1 || reader.rest.contains(char::is_alphanumeric)
         };
         find(text, table).is_some_and(is_sure)
@@ -52,6 +58,9 @@ impl Layout {
         (0..title_lines).for_each(|_| reader.skip_line());
         if table.is_none() && by_width(&reader).count() > 1 {
             return Err(blame(0, TWO_SEPARATORS));
+        }
+        if table.is_none() && is_prose(&reader, separator) && is_above_a_header_without_commas(&reader) {
+            return Err(blame(0, TITLE_OR_HEADER));
         }
 
         let mut names = Vec::new();
@@ -111,6 +120,36 @@ fn is_above_a_wider_header(line: &Reader, separator: u8, table: Option<&Schema>)
     })
 }
 
+/// Whether the commas that part this line each have a space after them, as a title's do.
+fn is_prose(line: &Reader, separator: u8) -> bool {
+    let mut parts = line.rest.lines().next().unwrap_or_default().split(',').skip(1).peekable();
+    separator == b',' && parts.peek().is_some() && parts.all(|part| part.starts_with(' '))
+}
+
+/// Whether another separator parts a later line into names, and the line above that not at all.
+fn is_above_a_header_without_commas(line: &Reader) -> bool {
+    let mut above = line.clone();
+    // The line below a header is a row, whatever its text holds.
+    (1..Layout::LINES_SEARCHED).any(|_| {
+        above.skip_line();
+        let mut header = above.clone();
+        header.skip_line();
+        by_width(&header).any(|separator| {
+            let mut reader = header.clone();
+            let (names, row) = (fields(&mut reader, separator), fields(&mut reader, separator));
+            let has_value = |line: &[Field]| filled(line).any(|(_, text)| is_value(&text.replace(',', ".")));
+            separator != b','
+                && fields(&mut above.clone(), separator).len() == 1
+                && !has_value(&names)
+                && has_value(&row)
+        })
+    })
+}
+
+fn is_value(text: &str) -> bool {
+    text::double(text).is_ok() || text::timestamp(text).is_ok()
+}
+
 /// The separator with which this line names only columns, or else the most.
 fn by_names(line: &Reader, table: Option<&Schema>) -> Option<u8> {
     let score = |separator| {
@@ -149,7 +188,6 @@ fn best_separator(score: impl Fn(u8) -> usize) -> u8 {
 
 /// A spreadsheet fills a title's line with separators, up to the header's `width`.
 fn is_title(line: &[Field], width: usize) -> bool {
-    let is_value = |text: &str| text::double(text).is_ok() || text::timestamp(text).is_ok();
     !line.is_empty()
         && (line.len() < width || filled(line).count() <= 1)
         && filled(line).next().is_none_or(|(_, first)| !is_value(first))
