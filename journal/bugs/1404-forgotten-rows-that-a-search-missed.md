@@ -9,6 +9,6 @@
 
 **Fix.** After the alarm, a list settles its appends only if the catalog has a stripe of that very name (`peer::salvage::plan`). A definition that its successor cannot decode is kept beside it (`store::definitions`).
 
-**Cost.** After the alarm, rows that were purged while their pieces were still in the members' logs may turn up among the given-up rows.
+**Cost.** After the alarm, rows that were purged while their pieces were still in the members' logs turned up among the given-up rows. That became [bug 1583](1583-purged-rows-return-after-the-alarm.md).
 
 **Tests.** `a_tail_with_four_members_off` in `recovery/test_commits_that_five_voters_forgot.py`.

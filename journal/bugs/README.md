@@ -411,3 +411,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
 | [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
+| [1580](1580-restored-table-lacks-rows.md) | After the alarm for lost commits, a restored table lacks rows that the trash listed | Fixed |
+| [1581](1581-search-before-the-ids-were-reserved.md) | After an early alarm, forgotten rows miss the trash or come twice | Partly fixed |
+| [1582](1582-append-cut-short-by-the-alarm.md) | An append that the alarm cut short is in its table and among the given-up rows | Partly fixed |
+| [1583](1583-purged-rows-return-after-the-alarm.md) | Purged rows return to the trash after the alarm for lost commits | Partly fixed |
