@@ -420,6 +420,10 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
 | [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
 | [1561](1561-appends-outrun-the-seals.md) | Appends outrun the seals, and the members' memory grows | Fixed |
+| [1580](1580-restored-table-lacks-rows.md) | After the alarm for lost commits, a restored table lacks rows that the trash listed | Fixed |
+| [1581](1581-search-before-the-ids-were-reserved.md) | After an early alarm, forgotten rows miss the trash or come twice | Partly fixed |
+| [1582](1582-append-cut-short-by-the-alarm.md) | An append that the alarm cut short is in its table and among the given-up rows | Partly fixed |
+| [1583](1583-purged-rows-return-after-the-alarm.md) | Purged rows return to the trash after the alarm for lost commits | Partly fixed |
 | [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Fixed |
 | [1591](1591-unanswered-retry-restored.md) | An acknowledged append was restored beside its unanswered retry | Fixed |
 | [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Partly fixed |
