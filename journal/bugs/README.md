@@ -411,6 +411,15 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1465](1465-a-copy-overwrote-an-only-fragment.md) | After `recover`, repair overwrites the only copy of a slot | Fixed |
 | [1480](1480-files-misread.md) | `load` misread three kinds of CSV, and succeeded | Fixed |
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
+| [1520](1520-parameters-cast-to-real.md) | A parameter that is cast to `REAL` shows digits that it lacks | Fixed |
+| [1521](1521-script-with-a-byte-order-mark.md) | `shardcount sql` refuses a script that begins with a byte order mark | Fixed |
+| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
+| [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Partly fixed |
+| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Fixed |
+| [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Open |
+| [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
+| [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
+| [1561](1561-appends-outrun-the-seals.md) | Appends outrun the seals, and the members' memory grows | Fixed |
 | [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Fixed |
 | [1591](1591-unanswered-retry-restored.md) | An acknowledged append was restored beside its unanswered retry | Fixed |
 | [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Partly fixed |
