@@ -82,10 +82,12 @@ impl Store {
         self.0.caches.forget(open.generation);
     }
 
-    /// Lists the sound pieces that were born before `until` or are withheld, and the sealed fragments with more appends than `kept` says.
+    /// Lists the sound pieces that were born before `until`, and the sealed fragments with more appends than `kept` says.
+    /// A piece of forgotten commits may seem younger, so `with_withheld` adds all that are withheld.
     pub async fn inventory(
         &self,
         until: Snapshot,
+        with_withheld: bool,
         kept: impl Fn(StripeId) -> Option<u32> + Send + 'static,
     ) -> Inventory {
         let store = self.clone();
@@ -94,7 +96,8 @@ impl Store {
             let (records, stripes) = {
                 let index = store.0.index.lock();
                 let mut records = index.records();
-                records.retain(|it| it.born < until || index.withheld.contains_key(&it.append));
+                records
+                    .retain(|it| it.born < until || with_withheld && index.withheld.contains_key(&it.append));
                 (records, index.stripes.clone())
             };
             let piece = |record: &Record| {

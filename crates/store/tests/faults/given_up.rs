@@ -48,11 +48,21 @@ async fn a_sealed_piece_that_a_restart_stages_again_is_known_to_be_spent() {
     store.seal(&sealed.name()).await.unwrap();
 
     let store = open(&disk.after_power_loss(false)).await;
-    let inventory = store.inventory(Snapshot(9), |_| None).await;
+    let inventory = store.inventory(Snapshot(9), false, |_| None).await;
     assert_eq!((inventory.pieces.len(), inventory.spent.len()), (3, 1));
     assert!(inventory.spent[0].appends.iter().map(|(entry, _)| entry).eq(&sealed.entries));
     assert!(store.obsolete_spent().await.is_empty());
     store.drop_staged(|_, _, _| true);
     store.tidy().await.unwrap();
     assert_eq!(store.obsolete_spent().await, ["spent/1"]);
+}
+
+#[tokio::test]
+async fn a_later_piece_in_doubt_is_listed_only_for_forgotten_commits() {
+    let (store, sample) = (open(&MemoryDisk::new()).await, Sample::new(1, 3, &[5]));
+    sample.commit(&store).await;
+    store.withhold(sample.entries.iter().map(|entry| entry.append));
+    for (with_withheld, listed) in [(false, 0), (true, 1)] {
+        assert_eq!(store.inventory(Snapshot(0), with_withheld, |_| None).await.pieces.len(), listed);
+    }
 }
