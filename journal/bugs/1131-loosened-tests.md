@@ -16,7 +16,7 @@
 | `test_routing_tables.py` takes the program's pages at the end off the peak (1ffa73b7) | **Yes.** It counted up to 42 MiB of the program's pages as private. But its successor can only err low, so it is not as strict | Done: it also samples `RssAnon` during the queries, against the same 256 MiB |
 | `test_folded_stripes.py` awaits the search before it appends (c29f7d28) | **In part.** An attempt in doubt may be salvaged, so the exact count asked too much. But the race went too, and a refused attempt must not come back (bug 1058) | Restored as a second case that appends at once |
 | `test_add_column.py` reads 16 MiB of NULLs (81f34b25) | **No.** The limit grew to 40 MiB, and the test was renamed and not enlarged. No failure is recorded | Restored: it reads 391,000 rows with the same memory |
-| The simulation's `let_all_expire` waits for the lead that status reports | **Yes.** Time that no peer could count delays expiry by design. But the wait's only bound is the run's length, so a false lead passes | Done: a seed fails if the lead is longer than the time before the last peer got its view, or all clocks last jumped. That bound was widened three times after seeds had failed it: for jumps, for the wait for a view, and from most peers to all, since a detector goes by those that answer. The last reason was only read, and has had no second reader |
+| The simulation's `let_all_expire` waits for the lead that status reports | **Yes.** Time that no peer could count delays expiry by design. But the wait's only bound is the run's length, so a false lead passes | Done: a seed fails if the lead is longer than the time before the last peer got its view, or all clocks last jumped. That bound was widened three times after seeds had failed it: for jumps, for the wait for a view, and from most peers to all, since a detector goes by those that answer. A second reader confirmed the reasons, but found that dead peers counted as starting now, which left no bound. They now count from their last view |
 | `Cluster.ask` repeats a change that was taken for late (f9fda589) | **Yes,** for a change that would undo a recent one, since that refusal is documented. But it now hides a needless one everywhere but in `tests/late` | Done: it repeats only the kinds of statement that the manual says can be refused so |
 | The fuzzer casts integer sums under a division (cc64ec82) | **Yes.** DuckDB truncated a quotient whose fraction PostgreSQL keeps. Both types are still drawn | Keep |
 | The model of folding runs 96 cases, and ran 200 (a62bed99) | **No.** The model had two mistakes, but its count was not one. 96 cases once passed by luck | Restored |

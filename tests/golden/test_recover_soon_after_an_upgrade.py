@@ -56,7 +56,8 @@ def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_fin
         assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
 
 
-def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery(binary, tmp_path_factory):
+@pytest.mark.parametrize("has_outage", [False, True], ids=["calm", "after_an_outage"])
+def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery(binary, tmp_path_factory, has_outage):
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
         serve(golden)
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
@@ -65,11 +66,12 @@ def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery
         first, end = send(1), LostEnd(golden)
         end.recover()
         golden.await_serving()
-        cell = next(cell for cell in golden.facts["cells"] if golden.members[-1] in cell)
-        golden.kill(*(off := golden.most_dispensable(4, [peer for peer in cell if peer != golden.members[-1]])))
-        assert refused(golden.append, "t", "k,v\n2,1\n", producer="p", sequence=2, peer=golden.members[-1]).code == "too_few_peers"
-        golden.launch(*off)
-        golden.await_serving()
+        if has_outage:
+            cell = next(cell for cell in golden.facts["cells"] if golden.members[-1] in cell)
+            golden.kill(*(off := golden.most_dispensable(4, [peer for peer in cell if peer != golden.members[-1]])))
+            assert refused(golden.append, "t", "k,v\n2,1\n", producer="p", sequence=2, peer=golden.members[-1]).code == "too_few_peers"
+            golden.launch(*off)
+            golden.await_serving()
         assert send(1) == first
         send(2)
         end = LostEnd(golden)

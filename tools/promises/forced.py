@@ -57,16 +57,18 @@ def finalize(n: Nemesis) -> None:
     n.each(["activate", "finalize"], judge.UNTESTED, "to be taken", is_taken)
 
 
-def with_control(play: Callable[[Nemesis], None], is_upgraded: bool) -> Callable[[Nemesis], None]:
+def with_control(play: Callable[[Nemesis], Callable[[], None]], is_upgraded: bool) -> Callable[[Nemesis], None]:
+    """An upgrade returns its last faults and checks, which are repeated once stripes have been folded."""
     def forced(n: Nemesis) -> None:
         if not is_upgraded:
             check_forcing(n)
-        play(n)
+        after_folding = play(n)
         if is_upgraded:
             finalize(n)
             check_forcing(n)
             n.kill(n.everyone())
             n.mend(repaired=True)
+            after_folding()
             n.wipe(n.some(4))
             n.must_serve()
 

@@ -1,10 +1,12 @@
 """Scenarios in which the earlier release forms the cluster and takes the first load, and the binary under test takes over."""
+from collections.abc import Callable
+
 import judge
 import tables
 from keepsakes import Keepsakes
 from nemesis import Nemesis
 from restoring import scenario
-from scenarios import UNREPEATED, lose_catalogs
+from scenarios import UNREPEATED, lose_catalogs, recover
 from workload import Producer
 
 from audit.history import outcome
@@ -25,7 +27,7 @@ def replace_binary(n: Nemesis, but: list[str]) -> None:
 
 
 @scenario(22, earlier=True)
-def upgrade(n: Nemesis) -> None:
+def upgrade(n: Nemesis) -> Callable[[], None]:
     """An upgrade under load and in the middle of a repair, with peers killed during it. Two run on in the old version, and two miss it."""
     keepsakes = Keepsakes(n, version=1)
     n.rest(12, 15)
@@ -42,26 +44,31 @@ def upgrade(n: Nemesis) -> None:
     n.start(stragglers)  # Clients seek them out, and the judge objects to any answer that is not fresh.
     n.must_serve()
     n.run.require(UPGRADE, "the reply to a retry from before the upgrade", lambda: outcome(idle.attempt(idle.committed[-1])) == "ok")
-    n.each(pins, UPGRADE, "to be answered as a snapshot",
-           lambda pin: n.client.answers(n.rng.choice([tables.CENSUS, tables.BY_REGION]), "logs", timeout=20, snapshot=pin))
-    n.kill(stragglers)
-    n.mend(repaired=True)
-    n.wipe(copied, old=True)
-    n.kill(n.some(2))
-    n.mend(copied)
-    n.must_serve()
-    n.mend(repaired=True)
-    keepsakes.check()
+
+    def check_with_old_disks() -> None:
+        n.each(pins, UPGRADE, "to be answered as a snapshot",
+               lambda pin: n.client.answers(n.rng.choice([tables.CENSUS, tables.BY_REGION]), "logs", timeout=20, snapshot=pin))
+        n.kill(stragglers)
+        n.mend(repaired=True)
+        n.wipe(copied, old=True)
+        n.kill(n.some(2))
+        n.mend(copied)
+        n.must_serve()
+        n.mend(repaired=True)
+        keepsakes.check()
+
+    check_with_old_disks()
+    return check_with_old_disks
 
 
 @scenario(36, "--cell-size", 18, earlier=True)
-def upgrade_in_cells(n: Nemesis) -> None:
+def upgrade_in_cells(n: Nemesis) -> Callable[[], None]:
     """As `upgrade`, in two cells."""
-    upgrade(n)
+    return upgrade(n)
 
 
 @scenario(24, earlier=True, without=UNREPEATED)
-def upgrade_and_recover(n: Nemesis) -> None:
+def upgrade_and_recover(n: Nemesis) -> Callable[[], None]:
     """Four voters miss an upgrade, and all the others then lose their catalogs. So `recover` has only logs of the earlier version."""
     n.rest(12, 15)
     _, behind = n.quorum_and_rest()
@@ -71,3 +78,4 @@ def upgrade_and_recover(n: Nemesis) -> None:
     n.rest(3, 6)
     lose_catalogs(n, behind)
     n.rest(8, 10)
+    return lambda: recover(n)

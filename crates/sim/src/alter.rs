@@ -67,7 +67,10 @@ impl World {
 
     /// From then on, all peers have counted the time. Most would not do, since a detector goes by those that answer it.
     fn counted_since(&self) -> Millis {
-        let start = |peer| self.site(peer).process.as_ref().and_then(|it| it.placed).unwrap_or(self.now());
+        let start = |peer| {
+            let site = self.site(peer);
+            site.process.as_ref().map_or(site.last_placed, |it| it.placed.unwrap_or(self.now()))
+        };
         // A jump is measured with the delay of its tick, so one that is undone leaves a little lead.
         let last_jump = self.history.borrow().wrong_clocks.last().map_or(0, |span| span.end);
         self.peers().map(start).fold(last_jump, Millis::max)

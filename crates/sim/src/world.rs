@@ -36,6 +36,8 @@ pub struct Site {
     pub config: Config,
     pub disk: Disk,
     pub process: Option<Process>,
+    /// When the last process to end got its first view, or else when it ended.
+    pub last_placed: Millis,
 }
 
 pub struct World {
@@ -128,7 +130,12 @@ impl World {
                 root_verifier,
                 settings,
             };
-            RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })
+            RefCell::new(Site {
+                config,
+                disk: Disk::holding(Image::new(), dice.fork()),
+                process: None,
+                last_placed: 0,
+            })
         };
         let sites = (0..peers + newcomers).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
@@ -175,7 +182,7 @@ impl World {
 
     /// Does nothing if the peer runs.
     pub fn start(&self, peer: PeerId) {
-        let Site { config, disk, process } = &mut *self.site(peer);
+        let Site { config, disk, process, .. } = &mut *self.site(peer);
         self.wires.lock().power_on(peer);
         process.get_or_insert_with(|| {
             let port = Port { wires: self.wires.clone(), peer, powered: Arc::new(AtomicBool::new(true)) };
@@ -194,7 +201,9 @@ impl World {
     pub fn kill(&self, peer: PeerId) {
         let mut site = self.site(peer);
         site.disk.defuse();
-        site.process = None;
+        if let Some(process) = site.process.take() {
+            site.last_placed = process.placed.unwrap_or(self.now());
+        }
         self.wires.lock().unplug(peer, true);
     }
 
