@@ -15,6 +15,7 @@ A tester found that the real wait since `init` stayed as a lead when the clocks 
 If that clock is as far ahead too, nothing is left to compare with. Such a cluster, when it gets today's rows, sees the very bytes and clocks of one that is founded next year and gets an archive. The interface has the second expire them.
 Waiting for a row of the present as a witness was rejected for that reason. `dev` and `host` found a cluster on one machine, so its clock stands until others join.
 But the operator's machine has a clock too. Status gives the time by which rows expire, and `shardcount sql` sets no retention while that is over 30 minutes ahead of its own.
+A tester showed that this also refused the longer retention that would bring rows back, so a table with expired rows in the trash is exempt. If the status cannot be read, as behind a proxy for statements, nothing is compared. That call is outside `--timeout`, and took up to 5 s beside a frozen peer.
 Left to try: the console could do the same.
 
 **Cost.** Clocks that are slewed forward for good reason now delay expiry, as a step does. A cluster that is founded over a day after `init`, or over a shorter trash's period, needs one `RESUME EXPIRY`. `shardcount sql` asks for the status before a retention, and sets none from a machine whose clock is far behind.

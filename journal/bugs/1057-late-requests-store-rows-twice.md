@@ -8,6 +8,7 @@
 A tester broke the first form of handing on. It let the draft's record win, so a sequence and a generation could fall, and it took from a version the producers that had filled it.
 An append cannot be undone, so a connection's first now counts as of any age, where it counted as a minute old.
 Replies to queries and appends no longer date a connection, since a proxy's connections carry those of other clients all the time. Only a statement that changes something does.
+A tester showed that a producer whose sequences have gaps was then refused once for every append of a refill. So an append does date its own producer's next one on that connection.
 Counting every append as of any age was built and run too. It gave `overloaded` to a client that sent `CREATE TABLE` and the rows over one connection, which the manual says is never refused. So it was taken out.
 Only the 19,000 most recent producers of dropped tables are noted.
 The rest has no fix. A job that drops its table, makes it again and sends the same file under the same producer is plain use, and repeats what got `overloaded`. A second late copy is, byte for byte, that job's request.

@@ -10,6 +10,8 @@ A snapshot of its own for the last forgetting would cover the other tables. That
 
 **Cost.** None was measured. The mark is written once version 3 is finalized.
 
+A tester's lead, only read: if producers were forgotten and a column was then added under version 2, an append that repeats a forgotten one may pass for its retry, and not be restored.
+
 **What is left.** A table of given-up rows can have an append twice, or one that the original table has too, if its first attempt got no reply, and `forget-producers`, `UNDROP` or `ADD COLUMN` came before its retry. A column does that only if the table had one of the other two before, or the append has values for it. **Meanwhile.** Compare the two before you count them together.
 
 **Tests.** `recovery/test_retry_across_a_new_column.py`.

@@ -12,7 +12,7 @@ The tester's lead was real too: the next `recover` had the same `recovered_at` a
 The first sequel needs the recovery's numbers to be the higher, and the second the blackout's. Only the clocks can tell the two apart.
 So numbers would rise in both if `recover` went by the clock alone. But then a clock that is some minutes behind would give a lost end's numbers to other rows, with no restore at all. That was thought through, and not built.
 
-**Cost.** Numbers now fall after any such restore, and not only within 60 hours. They have 15 digits after some ten recoveries. The lead stops growing after some 70, to keep ids under a draft's mark, and later recoveries are as exposed as before.
+**Cost.** `recovered_at` changes once in a cluster that an unreleased build of version 3 recovered. Numbers now fall after any such restore, and not only within 60 hours. They have 15 digits after some ten recoveries. The lead stops growing after some 70, to keep ids under a draft's mark, and later recoveries are as exposed as before.
 
 **What is left.** After a restore that undoes a `recover`, snapshots have lower numbers than those that it abandoned. **Meanwhile.** Take a backup after each `recover`. After restoring an earlier one, have clients forget the snapshots that they saw.
 

@@ -424,7 +424,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1581](1581-search-before-the-ids-were-reserved.md) | After an early alarm, forgotten rows miss the trash or come twice | Partly fixed |
 | [1582](1582-append-cut-short-by-the-alarm.md) | An append that the alarm cut short is in its table and among the given-up rows | Partly fixed |
 | [1583](1583-purged-rows-return-after-the-alarm.md) | Purged rows return to the trash after the alarm for lost commits | Partly fixed |
-| [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Fixed |
+| [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Partly fixed |
 | [1591](1591-unanswered-retry-restored.md) | An acknowledged append was restored beside its unanswered retry | Fixed |
 | [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Partly fixed |
 | [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |
+| [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |

@@ -28,6 +28,7 @@ def found(binary, tmp_path, request):
             content["peer"]["settings"] |= settings
             file.write_text(json.dumps(content))
         cluster.restart(*range(14))
+        eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
         create(cluster, "t", 0)
         if keeps:
             keep(cluster, "t", "90 days")
@@ -74,3 +75,10 @@ def test_the_command_sets_no_retention_on_a_cluster_that_is_ahead_of_its_own_clo
     assert count(cluster, "t") == 1
     assert run(binary, "ALTER TABLE t RESET (retention)").returncode == 0
     assert run(cluster.binary, alter).returncode == 0
+
+
+def test_it_does_set_one_that_brings_rows_back(found, binary):
+    cluster = found("+365d", is_init_ahead=True)
+    eventually(lambda: count(cluster, "t") == 0, "the row to expire")
+    subprocess.run([binary, "sql", "--cluster", cluster.directory, "ALTER TABLE t SET (retention = '3000 days')"], check=True, timeout=PATIENCE)
+    eventually(lambda: count(cluster, "t") == 1, "the row to be back")

@@ -83,3 +83,21 @@ def test_so_must_the_same_rows_in_other_bytes(cluster):
     cluster.ask("DROP TABLE respelt")
     cluster.ask(CREATE.format("respelt"))
     assert refused(cluster.append, "respelt", "v\r\n1\r\n", producer="p", sequence=1).code == "overloaded"
+
+
+def test_a_producer_with_gaps_in_its_sequences_sends_only_its_first_append_twice(cluster):
+    statuses = []
+
+    def load():
+        with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
+            def send(sequence):
+                link.request("POST", f"/v1/tables/gaps/rows?producer=p&sequence={sequence}", "v\n1\n",
+                             {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
+                with link.getresponse() as reply:
+                    reply.read()
+                statuses.append(reply.status)
+                return reply.status == 200
+
+            assert all(send(sequence) or send(sequence) for sequence in (100, 200, 300))
+
+    assert (twice(cluster, "gaps", load), statuses) == ([[3]], [200, 200, 200, 429, 200, 200, 200])

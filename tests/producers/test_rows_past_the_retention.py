@@ -1,8 +1,14 @@
 """A sender is told how many of its rows no query will see."""
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
 from cluster import PATIENCE, eventually
+from known_issues import open_bug
 
 
 def aged(*days):
@@ -48,3 +54,39 @@ def test_the_retry_of_an_insert_counts_the_rows_that_the_horizon_had_yet_to_pass
     keep(cluster, "inserted", 30, 0)
     insert = lambda: cluster.ask("INSERT INTO inserted PRODUCER 'p' SEQUENCE 1 VALUES ('2020-01-01', 1), (NULL, 2)")["stored"]
     assert [insert(), insert()] == [{"rows": 2, "expired": 1}] * 2
+
+
+@pytest.fixture(scope="module")
+def inserts_just_after_a_retention(cluster):
+    """Each statement, and what its reply said was stored. Some were under way when the retention was set."""
+    def insert(table, peer, stop):
+        replies = {}
+        while not stop.is_set():
+            sql = f"INSERT INTO {table} PRODUCER 'p{peer}-{len(replies)}' SEQUENCE 1 VALUES ('2020-01-01', 1)"
+            replies[sql] = eventually(lambda sql=sql: cluster.ask(sql, peer=peer), "a reply")
+        return replies
+
+    create(cluster, "clocks_are_known")
+    stored = {}
+    for table in (f"raced_{number}" for number in range(4)):
+        cluster.ask(f"CREATE TABLE {table} (ts TIMESTAMP, v INT)")
+        with ThreadPoolExecutor(4) as pool:
+            stop = threading.Event()
+            writers = [pool.submit(insert, table, peer, stop) for peer in range(4)]
+            try:
+                time.sleep(0.3)
+                since = cluster.ask(f"ALTER TABLE {table} SET (retention = '1 day')")["snapshot"]
+                time.sleep(0.4)
+            finally:
+                stop.set()
+        stored |= {sql: reply["stored"] for writer in writers for sql, reply in writer.result().items() if reply["snapshot"] > since}
+    return stored
+
+
+def test_an_insert_counts_by_the_retention_at_its_commit(inserts_just_after_a_retention):
+    assert {stored["expired"] for stored in inserts_just_after_a_retention.values()} == {1}
+
+
+@open_bug(1590, every_time=False)
+def test_so_does_its_retry(cluster, inserts_just_after_a_retention):
+    assert {cluster.ask(sql)["stored"]["expired"] for sql in inserts_just_after_a_retention} == {1}

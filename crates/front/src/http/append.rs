@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
 use super::producers::checked_name;
-use super::{Bearer, Front, LastChange};
+use super::{Bearer, Front, LastAppends, LastChange};
 use crate::FREE_BYTES;
 use crate::body::{
     self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
@@ -72,10 +72,11 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
-    (Extension(connection), Extension(arrival), Extension(last_change)): (
+    (Extension(connection), Extension(arrival), Extension(last_change), Extension(last_appends)): (
         Extension<Connection>,
         Extension<Arrival>,
         Extension<LastChange>,
+        Extension<LastAppends>,
     ),
     headers: HeaderMap,
     body: Body,
@@ -119,6 +120,8 @@ pub async fn append(
     let turn = turn.filter(|_| bytes.len() > expected);
     let admission = front.peer.admit_append(bytes.len()).await?;
     let peer = front.peer.clone();
+    let key = producer.as_ref().map(|(name, _)| (table.id, name.clone()));
+    let sent_after = last_change.date_of_append().max(last_appends.date_of(key.as_ref()));
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
         let envelope = Envelope {
@@ -132,9 +135,8 @@ pub async fn append(
             generation,
             creates: None,
             last_recovery,
-            sent_after: table_id.is_none().then(|| last_change.date_of_append()),
+            sent_after: table_id.is_none().then_some(sent_after),
             ignores_unknown: ignored.all_unknown,
-            has_fresh_view: false,
         };
         Append { permit, format, epoch, ignored, bytes, envelope }
             .deliver(&front, admission, table, sender)
@@ -145,6 +147,9 @@ pub async fn append(
         Err(Error::Recovered) if follows.is_some() && recovered_at.is_none() => Err(Error::NoQuorum),
         outcome => outcome,
     }?;
+    if let Some(key) = key {
+        last_appends.note(key, ack.snapshot);
+    }
     let mut reply = json!({"snapshot": peer.number_of_ack(ack), "rows": ack.rows});
     if ack.expired > 0 {
         reply["expired"] = ack.expired.into();

@@ -17,6 +17,7 @@ mod trace;
 mod upgrade;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use layout::Snapshot;
+use layout::{Snapshot, TableId};
 use parking_lot::Mutex;
 use peer::{Error, Order, Peer, Permit, Sent};
 use tokio::io::AsyncWriteExt;
@@ -69,6 +70,26 @@ impl LastChange {
             Sent::After(snapshot) => snapshot,
             // Nothing takes an append back, so it counts as of any age.
             Sent::First(_) => Snapshot(0),
+        }
+    }
+}
+
+/// The snapshot of each producer's last append on a connection, by table and name. It dates that producer's next.
+#[derive(Clone, Default)]
+struct LastAppends(Arc<Mutex<BTreeMap<(TableId, String), Snapshot>>>);
+
+impl LastAppends {
+    const MOST_PRODUCERS: usize = 64;
+
+    fn date_of(&self, producer: Option<&(TableId, String)>) -> Snapshot {
+        producer.and_then(|it| self.0.lock().get(it).copied()).unwrap_or_default()
+    }
+
+    fn note(&self, producer: (TableId, String), snapshot: Snapshot) {
+        let mut appends = self.0.lock();
+        appends.insert(producer, snapshot);
+        if appends.len() > Self::MOST_PRODUCERS {
+            appends.pop_first();
         }
     }
 }
@@ -119,6 +140,7 @@ async fn converse(
     public: Router,
 ) {
     let last_change = LastChange(Arc::new(Mutex::new(Sent::First(peer.heard_of_long_ago()))));
+    let last_appends = LastAppends::default();
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
@@ -130,6 +152,7 @@ async fn converse(
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(peer.arrival());
         request.extensions_mut().insert(last_change.clone());
+        request.extensions_mut().insert(last_appends.clone());
         router.call(request).map_ok(|mut reply| {
             connection.enter(Stage::Waiting);
             if connection.is_last_request() {

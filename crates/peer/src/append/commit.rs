@@ -120,14 +120,14 @@ impl Peer {
         rows: u64,
         digest: u64,
         envelope: &Envelope,
-        times: Option<&Times<'_>>,
+        times: &Times<'_>,
     ) -> Result<Option<Ack>, Error> {
         let Some((_, sequence)) = &envelope.producer else { return Ok(None) };
         let has_gone_on = |key| self.0.writer.gone_on.lock().get(&key).is_some_and(|seen| seen < sequence);
         if self.key_of_gone_on(table, envelope).is_none_or(has_gone_on) {
             return Ok(None);
         }
-        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, times)).await {
+        match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
             Err(Error::TooFewPeers) => Ok(None),
             first => first.map(Some),
         }

@@ -63,9 +63,6 @@ pub struct Envelope {
     pub sent_after: Option<Snapshot>,
     /// Whether names that the table lacks were passed over in reading the rows.
     pub ignores_unknown: bool,
-    /// Whether this peer has caught up with the catalog for this request. Its own count of expired rows then stands, which is all
-    /// that a retry without rows can be told.
-    pub has_fresh_view: bool,
 }
 
 /// What a peer's appends share.
@@ -231,11 +228,10 @@ impl Peer {
         let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
-        let recounted = (!envelope.has_fresh_view).then_some(&times);
         let runs = self.runs_of_times(table, &rows).await;
         let digest = self.digest_to_commit(digests, envelope);
         if let Some(first) =
-            self.recall_across_batches(table, rows.num_rows() as u64, digest, envelope, recounted).await?
+            self.recall_across_batches(table, rows.num_rows() as u64, digest, envelope, &times).await?
         {
             return Ok(first);
         }
@@ -280,14 +276,14 @@ impl Peer {
                 digest,
                 request: Some(AppendRequest { body, sent_after, expired, generation, creates }),
             };
-            match self.commit(table, commit, recounted).await? {
+            match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
             // Only after a refusal, since a retry of what has been committed gets its first reply.
             times.check(self.closed_times(table))?;
         }
-        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, recounted);
+        let recall = self.commit_nowhere(table, summary.rows, digest, envelope, Some(&times));
         if delivery.is_repeated {
             return recall.await;
         }

@@ -37,7 +37,7 @@ impl Request<'_> {
     fn envelope(&self) -> Envelope {
         // A recovery may give up rows that the query has read.
         let last_recovery = Some(self.view.number_of_recovery());
-        Envelope { permit: Some(self.permit), last_recovery, has_fresh_view: true, ..Envelope::default() }
+        Envelope { permit: Some(self.permit), last_recovery, ..Envelope::default() }
     }
 
     /// Of the statement and its parameters. The catalog stores it, so the function must never change.
