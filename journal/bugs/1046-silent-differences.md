@@ -13,6 +13,7 @@ To refuse every conversion was weighed, but `date_trunc('month', day)::DATE` and
 Three more kinds of constant are worked out in both zones, and refused only if the two values differ (`sql::bind::zoned_constants`): a part of an instant's text, as in `left(now()::TEXT, 10)`,
 an instant that is compared with a date or a local time, and the epoch of an instant's midnight. The zone's value is thrown away, so it can meet no column.
 The whole text and the midnight itself are still answered in UTC: the first names the right instant, and dashboards compare columns with the second.
+So is any other reading of them, as an independent tester showed: `now() - date_trunc('day', now())`, `now() - DATE '2027-01-01'`, `left(now() || '', 13)`, and forms with `LIKE`, `IN`, `IS DISTINCT FROM` or `greatest`. No check of those has been built.
 
 **What failed.** A later attempt honoured the zone wherever no column is involved: an instant as text, a constant date beside an instant, the length of a day, and the instants of subqueries and series.
 An independent tester broke it in four ways, and it was undone. What is converted can meet a column later: `ts < least(DATE '2026-01-05', now())` counted 53 rows, where both PostgreSQL and UTC count 48.
@@ -30,7 +31,7 @@ It has DDL visible everywhere once it is answered, so a `CREATE` cannot wait for
 Keys, extremes and rollups' sheets hold one zero. Two would take new states, and older sheets would then answer otherwise than a scan of the same snapshot.
 A decimal has the scale of its type, so `CASE WHEN a THEN 1.50 ELSE 0 END` is `0.00`. Such a choice could be held as a `numeric`, which has a scale for each value, but its column would lose its scale. In both cases the numbers are equal.
 
-**Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ, and `extract(epoch FROM date_trunc('day', now()))`.
+**Cost.** A statement that underflows fails. Under a login's zone so does `now()::TIMESTAMP`, and `current_date` while the two dates differ, and `extract(epoch FROM date_trunc('day', now()))`, even in a difference of two such epochs that is the same in both zones.
 
 **What is left.** Unlike PostgreSQL, a time zone that is given at login is ignored for columns, views, the instants that a subquery gives, an instant as text, a date or a midnight taken as an instant, and the length of a day, an offset in a bare string counts, an aggregate turns `-0` into `0`, a decimal has its type's scale, `VARCHAR(n)` is not enforced, a stored time is cut to the microsecond and not rounded, and `CREATE` outlasts a `ROLLBACK`. **Meanwhile.** Write `AT TIME ZONE` for local times, and drop such a table yourself.
 

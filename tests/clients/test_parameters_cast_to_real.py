@@ -37,6 +37,11 @@ def test_comparisons_are_typed_in_pairs(cluster, postgres, value):  # noqa: F811
         assert outcome(ours, value, []) == outcome(theirs, value, []) != "refused"
 
 
+@pytest.mark.parametrize("through", ["NUMERIC", "INT"])
+def test_these_types_have_no_negative_zero(cluster, through):
+    assert cluster.rows(f"SELECT '-0'::{through}::REAL::TEXT") == [["0"]]
+
+
 def test_asyncpg_binds_a_double(cluster):
     async def ask():
         session = await asyncpg.connect(url(cluster))

@@ -3,6 +3,7 @@ import psycopg
 import pytest
 
 from analyst import log_in
+from known_issues import open_bug
 from postgres_oracle import postgres  # noqa: F401
 
 ZONES = ["Asia/Kolkata", "America/New_York", "Europe/London", "Pacific/Kiritimati", "GMT-05:30", "GMT+2"]
@@ -15,7 +16,7 @@ READINGS = {
                    "{} < '2027-01-05 00:00Z'", "{} < '2027-01-05 +00'", "{} BETWEEN DATE '2027-01-05' AND DATE '2028-01-01'", "{} > NULL::DATE"],
     "midnight": ["extract(epoch FROM date_trunc('month', {}))::BIGINT", "date_part('epoch', date_trunc('year', {}) - INTERVAL '1 day')",
                  "(date_trunc('month', {}) + INTERVAL '1 day')::DATE", "extract(epoch FROM date_trunc('day', {}, 'UTC'))::BIGINT",
-                 "extract(epoch FROM {} + INTERVAL '1 hour')::BIGINT"],
+                 "extract(epoch FROM {} + INTERVAL '1 hour')::BIGINT", "extract(epoch FROM date_trunc('month', {})::TIMESTAMP)::BIGINT"],
 }
 USUAL = ["now()::TEXT", "now() > '2000-01-01'", "date_trunc('century', now())", "extract(epoch FROM now() - INTERVAL '7 days')",
          "count(*) FROM recent WHERE ts >= now() - INTERVAL '1 hour' AND ts >= date_trunc('century', now())"]
@@ -51,3 +52,13 @@ def test_a_zone_that_is_unknown_refuses_neither_text_nor_comparisons(cluster, mo
     monkeypatch.setenv("PGTZ", "Mars/Olympus")
     with log_in(cluster) as session:
         assert outcome(session, "left(now()::TEXT, 1), now() > '2000-01-01'") == ("2", True)
+
+
+@open_bug(1046)
+@pytest.mark.parametrize("reading", ["extract(epoch FROM {0} - date_trunc('day', {0}))::BIGINT", "extract(epoch FROM {} - DATE '2027-01-01')::BIGINT",
+                                     "left({} || '', 13)"])
+def test_readings_that_are_not_worked_out_in_both_zones(cluster, postgres, monkeypatch, reading):  # noqa: F811
+    value = reading.format(INSTANTS[1])
+    monkeypatch.setenv("PGTZ", "Europe/Oslo")
+    with log_in(cluster) as ours, postgres.connect() as theirs:
+        assert outcome(ours, value) in (outcome(theirs, value), "refused")

@@ -81,7 +81,9 @@ impl Nodes<'_> {
     /// The node's value with twins in the places of its operands, if any has one.
     fn of_twins(&self, node: &Expr) -> Option<Expr> {
         let replaced = node.clone().map_children(|operand| {
-            let twin = self.twins.borrow().get(&operand).filter(|_| !self.is_instant(&operand)).cloned();
+            // Literals are equal whether or not their type has a zone.
+            let has_none = self.is_instant(&operand) || self.type_of(&operand).is_ok_and(|ty| is_local(&ty));
+            let twin = self.twins.borrow().get(&operand).filter(|_| !has_none).cloned();
             Ok(twin.map_or(Transformed::no(operand), Transformed::yes))
         });
         self.constant(replaced.ok().filter(|it| it.transformed)?.data)

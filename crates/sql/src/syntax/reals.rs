@@ -40,15 +40,25 @@ fn quoted_number(expr: &Expr) -> Option<f64> {
         DataType::Double(_) | DataType::DoublePrecision | DataType::Float8 => true,
         other => matches!(other, DataType::Text | DataType::Varchar(None)),
     };
+    // Integers and numerics have no negative zero.
+    let exact = |written: &str| written.parse().ok().map(|number: f64| number + 0.0);
     let written = match expr {
         Expr::Nested(inner) => return quoted_number(inner),
+        Expr::Cast {
+            expr,
+            data_type:
+                ty @ (DataType::SmallInt(_) | DataType::Int(_) | DataType::Integer(_) | DataType::BigInt(_)),
+            ..
+        } => {
+            return exact(string(expr).filter(|written| fits(written, ty))?);
+        }
         Expr::Cast { expr, data_type, .. } => string(expr).filter(|written| fits(written, data_type)),
         // A cast to `NUMERIC` has taken the quotes off, and written a sign.
         _ if let Some(Expr::UnaryOp { op: op @ (UnaryOperator::Plus | UnaryOperator::Minus), expr }) =
             argument_of("numeric", expr)
             && let Expr::Value(digits) = &**expr =>
         {
-            return format!("{op}{digits}").parse().ok();
+            return exact(&format!("{op}{digits}"));
         }
         _ => string(expr),
     };
