@@ -10,6 +10,7 @@ No fix can be complete. Take two exporters that send the same datagrams, of whic
 NULL in both cases would leave every exporter that does not sample without counts for ever, and that is the most usual kind.
 A rate that follows soon is now caught. The flows of a stream's first five seconds lose their counts, as `no_rate`, if it shows sampling while they are queued. A batch waits five seconds for a new exporter that is first heard above number 1.
 A full batch or a stop ends the wait, so the queue loses nothing by it. Those flows are not scaled, since the fields that choose among rates are gone by then.
+The five seconds run from the batch's start, so an exporter that joins it late has less. An independent tester found that a rate under another source id withdrew nothing, and that a rate of 1 for a template withdrew sound counts. Both are mended.
 
 **Cost.** A running exporter that does not sample has no counts in its first hour at a listener, unless it is given a `default_sampling` of 1. A batch with such an exporter's first flows is committed up to four seconds later, so a crash can lose that much more, which is counted.
 

@@ -1,11 +1,17 @@
 # 1542. Rows under a second header went into the wrong column
 
-**Fixed.** An independent tester of the clients found it. Under `site,rx,tx` and then `site,rx,drops`, `load --bad-rows` stored drops as `tx`. It also set aside a header that `cat` had joined to a line without an end. And a footer with a date hid totals that ended an append.
+**Partly fixed.** An independent tester of the clients found it. Under `site,rx,tx` and then `site,rx,drops`, `load --bad-rows` stored drops as `tx`. It also set aside a header that `cat` had joined to a line without an end. And a footer with a date hid totals that ended an append.
 
 **Cause.** The check of [bug 1480](1480-files-misread.md) knew only the first header's names, and saw no field past its width. The loader took any digit for a further row.
 
 **Fix.** The check knows all the table's columns, also after a `#`, and looks at the surplus fields. Digits in a first field of text show no further row.
+A line that cannot be a row, and is mostly known names beside unknown ones, ends a load too. So does a joined header that differs only in its first name.
 
-**Cost.** A true row that consists mostly of its table's column names needs NDJSON or Arrow.
+**Wrong guesses.** A second tester found those two gaps, and that the first fix stopped too much: it took `port #` for `port`, and one surplus word for a joined header.
+
+**Cost.** A true row that consists mostly of its table's column names needs NDJSON or Arrow, even `r1,errors,packets` under `host,metric,unit` if the table has columns `errors` and `packets`.
+No attempt was made on what is left: `site,src,via` in a table of text and a date before empty fields may be true rows, and a line of unknown names looks like any bad row.
+
+**What is left.** A second header with names that the table lacks is missed if it fits the columns as a row, or with `--bad-rows` if about half of its names or more are unknown, and the rows below it go into the first header's columns. Totals without a usual label are stored if they end an append and a footer begins with a bare date. **Meanwhile.** Load each part of such a file by itself, and delete totals and footers.
 
 **Tests.** `tests/files/test_files_misread.py`.

@@ -413,9 +413,9 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
 | [1520](1520-parameters-cast-to-real.md) | A parameter that is cast to `REAL` shows digits that it lacks | Fixed |
 | [1521](1521-script-with-a-byte-order-mark.md) | `shardcount sql` refuses a script that begins with a byte order mark | Fixed |
-| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
+| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Partly fixed |
 | [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Partly fixed |
-| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Fixed |
+| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Partly fixed |
 | [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Fixed |
 | [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
 | [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from cluster import refused
+from known_issues import open_bug
 
 NUMBERS = itertools.count()
 
@@ -98,8 +99,9 @@ def test_a_value_may_be_the_name_of_a_column(cluster, tmp_path, text):
     assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]
 
 
-def test_totals_that_end_an_append_above_a_dated_footer(cluster, tmp_path):
-    text = "site,rx,tx\na,1234,11\nb,2345,12\nc,3456,14\nAll sites,7035,37\nExported 2027-01-09,,\n"
+@pytest.mark.parametrize("footer", ["Exported 2027-01-09", '"Exported Jan 9, 2027"', pytest.param("2027-01-09 12:00", marks=open_bug(1542))])
+def test_totals_that_end_an_append_above_a_dated_footer(cluster, tmp_path, footer):
+    text = f"site,rx,tx\na,1234,11\nb,2345,12\nc,3456,14\nAll sites,7035,37\n{footer},,\n"
     table, is_loaded = load(cluster, tmp_path, COUNTERS, text, "--batch-rows", "4")
     assert not is_loaded or cluster.rows(f"SELECT sum(rx) FROM {table}") == [[7035]]
 
@@ -114,3 +116,25 @@ def test_a_title_with_commas_over_semicolons(cluster, tmp_path):
     text = "Traffic, January\nOslo, Norway\nsite;port;owner (last, first)\nOslo;1;Berg, Ann\nBergen;2;Dahl, Per\n"
     table, is_loaded = load(cluster, tmp_path, None, text)
     assert not is_loaded or len(cluster.request(f"/v1/tables/{table}")["columns"]) == 3
+
+
+@pytest.mark.parametrize("columns, text", [
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,rx,errors\nb,1,77\n", id="unknown_name"),
+    pytest.param(COUNTERS, "tx,site,rx\n1,z,3\n1,a,2drops,site,rx\n77,b,2\n", id="joined_with_another_first_name"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,sent,lost\nb,1,77\n", id="mostly_unknown_names", marks=open_bug(1542)),
+    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,src,via\nb,x,hop\n", id="text", marks=open_bug(1542)),
+])
+def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, columns, text):
+    table, _ = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
+    assert cluster.rows(f"SELECT count(*) FROM {table} WHERE site = 'b'") == [[0]]
+
+
+@pytest.mark.parametrize("columns, text", [
+    pytest.param('"port #" INT, port VARCHAR, bytes INT', 2 * "port #,port,bytes\n1,ge0,5\n", id="hash_after_a_name"),
+    pytest.param('"#port" INT, port VARCHAR, bytes INT', 2 * "#port,port,bytes\n1,ge0,5\n", id="hash_before_a_name"),
+    pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", id="surplus_word"),
+    pytest.param(COUNTERS, "site,rx,tx\nz,1,2\na,1,2site,rx,tx\nb,3,4\n", id="the_same_header_joined"),
+])
+def test_these_have_no_other_header(cluster, tmp_path, columns, text):
+    table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
+    assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]

@@ -120,3 +120,22 @@ def test_a_balancer_and_a_flow_that_begins_and_ends_during_a_trial(cluster, seco
                 time.sleep(seconds + 2)
             send(to, flows(10, report(second) | fields, sequence=number, sent=THEN + second))
         assert total(len(turns)) <= 100 * seconds
+
+
+@pytest.mark.parametrize("records", [1, 2])
+def test_one_of_two_listeners_counts_whatever_the_first_message_holds(cluster, records):
+    """Bug 1540. One hears the templates, the other the first so many records, and then they take turns."""
+    with two_listeners(cluster) as (send, total):
+        send(1, message(10, 1, template(10, 300, report(0)), sent=THEN))
+        send(0, flows(10, *(report(5, it) for it in range(records)), sent=THEN + 5))
+        for n in range(61):
+            send(1 - n % 2, flows(10, *(report(10 * n + 10, it) for it in range(5)), sequence=records + 5 * n, sent=THEN + 10 * n + 10))
+        assert 290_000 <= total(305 + records) <= 305_000
+
+
+@pytest.mark.parametrize("first", [pytest.param(5, id="numbered_after_its_records", marks=open_bug(1540)), pytest.param(0, id="control")])
+def test_one_listener_hears_the_templates_and_all_that_follows(cluster, first):
+    listener = Listener(cluster, "netflow")
+    listener.send(message(10, 1, template(10, 300, report(0)), sent=THEN + 599),
+                  *(flows(10, *(report(600 + 10 * n, it) for it in range(5)), sequence=first + 5 * n, sent=THEN + 600 + 10 * n) for n in range(10)))
+    assert listener.answer("SELECT sum(bytes) FROM t") == [[345_000]]

@@ -101,7 +101,12 @@ fn cut(
 /// Digits in a first field of text do not count, since a footer may have a date.
 fn has_numbers(lines: &[u8], separator: u8) -> bool {
     lines.split(|&byte| byte == b'\n').any(|line| {
-        let (first, rest) = line.split_at(memchr::memchr(separator, line).unwrap_or(line.len()));
+        let mut is_quoted = false;
+        let end = line.iter().position(|&byte| {
+            is_quoted ^= byte == b'"' && line[0] == b'"';
+            byte == separator && !is_quoted
+        });
+        let (first, rest) = line.split_at(end.unwrap_or(line.len()));
         let fields = if first.iter().any(u8::is_ascii_alphabetic) { rest } else { line };
         fields.iter().any(u8::is_ascii_digit)
     })

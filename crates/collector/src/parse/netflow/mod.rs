@@ -155,6 +155,7 @@ impl Exporter {
             self.bytes += stream.bytes();
             self.streams.reserve_exact(1);
             self.streams.push(stream);
+            self.streams[self.streams.len() - 1].revise_others(&self.streams);
         }
         parsed
     }

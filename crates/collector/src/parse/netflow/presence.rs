@@ -73,8 +73,13 @@ impl Presence {
         if let Some((first, len)) =
             gap.filter(|&(first, _)| silence > AWAY_SECONDS || first <= 1 && !is_shared)
         {
+            let trial = self.trial;
             self.note_return(at, None);
             self.gap = Some(Gap { first, len, unfilled: len });
+            // One that has heard only number 0 yields to this one, which needs nothing but baselines.
+            if (first, len) == (0, 1) {
+                self.trial = trial;
+            }
         }
     }
 

@@ -400,10 +400,10 @@ impl Stream {
         let presumption = self.presume(context);
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
         if let Some(queued) = self.presumption.upgrade() {
-            queued.revise(rates.show_sampling());
+            queued.revise(rates.show_sampling(self));
         }
         // Flows that are unsampled in spite of such signs have a reason of their own.
-        let presumption = presumption.filter(|_| !rates.show_sampling());
+        let presumption = presumption.filter(|_| !rates.show_sampling(self));
         let may_have_missed_its_rate =
             heard_for.is_some() && self.first_sequence >= LONG_RUNNING && context.known_for < rates::PATIENCE;
         for set in flows {
@@ -420,6 +420,18 @@ impl Stream {
             }
         }
         sets.iter().map(|set| Some(set.as_ref().ok()?.records.len() as u32)).sum()
+    }
+
+    /// A rate that it has just sent or promised may be that of the flows which its address's other streams have queued.
+    pub fn revise_others(&self, all: &[Self]) {
+        let now = self.heard;
+        if self.samplers.any_announced_at(now) || self.templates.of_options().any(|it| it.first_sent == now) {
+            for other in all.iter().filter(|it| !self.is(it)) {
+                if let Some(queued) = other.presumption.upgrade() {
+                    queued.revise(Rates::of(other, all, now).show_sampling(other));
+                }
+            }
+        }
     }
 
     /// `None` unless this stream is new, and the operator has given no rate for it.

@@ -43,7 +43,7 @@ pub struct Templates(Vec<Template>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Template {
-    number: u16,
+    pub number: u16,
     is_options: bool,
     fields: Box<[Specifier]>,
     pub first_sent: Moment,

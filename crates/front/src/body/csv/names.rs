@@ -11,8 +11,11 @@ pub struct Names {
     width: usize,
 }
 
+fn is_wrapping(it: char) -> bool {
+    it.is_whitespace() || matches!(it, '"' | '\u{feff}')
+}
+
 fn folded(text: &str) -> impl Iterator<Item = u8> + Clone {
-    let is_wrapping = |it: char| it.is_whitespace() || matches!(it, '"' | '#' | '\u{feff}');
     text.trim_matches(is_wrapping).bytes().map(|byte| byte.to_ascii_lowercase())
 }
 
@@ -30,7 +33,13 @@ impl Names {
         Self { places, width }
     }
 
+    /// A header may be written as a comment.
     pub fn place_of(&self, text: &str) -> Option<usize> {
+        self.find(text)
+            .or_else(|| self.find(text.trim_matches(is_wrapping).strip_prefix('#')?.trim_start_matches('#')))
+    }
+
+    fn find(&self, text: &str) -> Option<usize> {
         let text = folded(text);
         let at = self.places.binary_search_by(|(name, _)| name.iter().copied().cmp(text.clone())).ok()?;
         Some(self.places[at].1)
@@ -55,9 +64,28 @@ impl Names {
             && 2 * BTreeSet::from_iter(named.iter().map(|(_, place)| place)).len() > self.width
     }
 
-    /// Whether the values past a row's end are the rest of another header, which was joined to a file without a last line end.
-    pub fn are_joined_in<'a>(&self, surplus: impl Iterator<Item = (usize, &'a str)>) -> bool {
-        let places: Option<Vec<_>> = surplus.map(|(_, text)| self.place_of(text)).collect();
-        places.is_some_and(|places| 2 * places.len() >= self.width && !places.into_iter().eq(1..self.width))
+    /// Whether most of the values are names, but not all, and one of the names `is_misfit` at its place.
+    pub fn are_among_others_in<'a>(
+        &self,
+        values: impl Iterator<Item = (usize, &'a str)>,
+        is_misfit: impl Fn(usize, &str) -> bool,
+    ) -> bool {
+        let mut all = 0;
+        let named =
+            Vec::from_iter(values.inspect(|_| all += 1).filter(|(_, text)| self.place_of(text).is_some()));
+        2 * named.len() > self.width
+            && named.len() < all
+            && named.iter().any(|&(at, text)| is_misfit(at, text))
+    }
+
+    /// Whether a row's `last` value and those past it hold another header, which was joined to a file without a last line end.
+    pub fn are_joined_in<'a>(&self, last: &str, surplus: impl Iterator<Item = (usize, &'a str)>) -> bool {
+        let rest: Option<Vec<_>> = surplus.map(|(_, text)| self.place_of(text)).collect();
+        let Some(rest) = rest.filter(|rest| 2 * rest.len() >= self.width) else { return false };
+        let last = Vec::from_iter(folded(last));
+        let endings = self.places.iter().filter(|(name, _)| last.ends_with(name));
+        let first = endings.max_by_key(|(name, _)| name.len()).map(|&(_, place)| place);
+        let is_a_mere_word = first.is_none() && matches!(rest[..], [place] if place > 0);
+        !is_a_mere_word && (first != Some(0) || !rest.into_iter().eq(1..self.width))
     }
 }

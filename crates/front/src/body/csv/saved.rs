@@ -114,9 +114,18 @@ pub fn decode(
         let may_be_unused = record.may_be_unused();
         let Record { line, fields, surplus, shape } = record;
         let place = Place::Line(line);
+        let last = fields.last().and_then(|it| it.as_deref()).unwrap_or_default();
+        let is_misfit = |at: usize, name: &str| {
+            !matches!(shape, Shape::Summary | Shape::Totals(_))
+                && name.contains(char::is_alphabetic)
+                && !is_missing(name)
+                && !kinds[at].reads(name)
+        };
         // It is no bad row that could be set aside, since the rows below it would be misread.
         if file.is_some()
-            && (names.are_rearranged_in(filled(&fields)) || names.are_joined_in(filled(&surplus)))
+            && (names.are_rearranged_in(filled(&fields))
+                || names.are_among_others_in(filled(&fields), is_misfit)
+                || names.are_joined_in(last, filled(&surplus)))
         {
             let reason =
                 "it has a second header with other columns or another order; load each part by itself".into();

@@ -194,12 +194,14 @@ impl<'a> Rates<'a> {
         best.sampler.rate.filter(|_| is_sure).map_or(Announced::Unknown, Announced::Rate)
     }
 
-    /// Whether a flow that says nothing of itself would be taken as sampled, or be dropped.
-    pub fn show_sampling(&self) -> bool {
-        match self.of_flow(&Fields::default(), 0) {
+    /// Whether a flow of the stream that says nothing of itself would be taken as sampled, or be dropped.
+    pub fn show_sampling(&self, stream: &Stream) -> bool {
+        let borrowed = (!stream.has_flows()).then_some(0);
+        let mut templates = stream.templates.of_flows().map(|it| it.number).chain(borrowed);
+        templates.any(|template| match self.of_flow(&Fields::default(), template) {
             Announced::Rate(rate) => !rate.agrees_with(Rate::UNSAMPLED),
             announced => announced != Announced::Nothing,
-        }
+        })
     }
 
     /// Of a flow that no rate fits. Exporters that do not sample name no sampler, or sampler 0.
