@@ -2,16 +2,19 @@
 from collections.abc import Callable
 
 import judge
+import scenarios
 import tables
 from keepsakes import Keepsakes
 from nemesis import Nemesis
-from restoring import scenario
 from scenarios import UNREPEATED, lose_catalogs, recover
 from workload import Producer
 
 from audit.history import outcome
 
 UPGRADE = "89 upgrades"
+# Each returns its last faults and checks, so that they can be repeated.
+Play = Callable[[Nemesis], Callable[[], None]]
+scenario: Callable[..., Callable[[Play], Play]] = scenarios.scenario
 
 
 def replace_binary(n: Nemesis, but: list[str]) -> None:
