@@ -160,3 +160,21 @@ def test_an_append_whose_peer_is_paused_during_the_search_is_in_one_table(start_
     lose_commits(cluster, tmp_path, meanwhile=pause_a_busy_peer)
     await_finds(cluster)
     assert not acknowledged & {a for table in restore_all(cluster) for a, _ in ask(cluster, f"SELECT a, count(*) FROM {table} GROUP BY a")["rows"]}
+
+
+def test_a_stripe_that_was_sealed_with_forgotten_appends_is_repaired(start_cluster, tmp_path):
+    cluster = start_cluster(peers=18, flags=[*PATIENT, "--stripe-rows", 45])
+    ask(cluster, "CREATE TABLE t (b INT, v INT)")
+    append = lambda times: [cluster.deliver("t", "b,v\n" + f"{b},1\n" * 10) for b in range(times)]
+    append(1)
+    forget_on_all(cluster, tmp_path, lambda: append(62))
+    cluster.restart(*cluster.dead)
+    await_finds(cluster)
+    restored = restore_all(cluster)
+    for emptied in [0, 5, 10, 15], [1, 6, 11, 16]:
+        cluster.kill(*emptied)
+        cluster.restart(*emptied, empty=True)
+        time.sleep(3)
+        cluster.await_whole()
+    total = lambda table: ask(cluster, f"SELECT sum(v) FROM {table}")["rows"][0][0]
+    assert (total("t"), sum(map(total, restored))) == (10, 620)

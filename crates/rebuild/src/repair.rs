@@ -67,7 +67,7 @@ impl Reader {
         Ok(context)
     }
 
-    /// The stripe as its members sealed it. After a `recover` they may all have sealed lost appends with it. They then
+    /// The stripe as its members sealed it. They may all have sealed appends with it that the catalog has lost. They then
     /// have digests only for that longer stripe, so that is the one to rebuild.
     async fn describe_whole(
         &self,
@@ -75,7 +75,7 @@ impl Reader {
         errand: &Errand,
     ) -> Result<(Context, Option<Description>)> {
         let mut described = self.describe(&context.scan, errand, true).await;
-        if described.is_err() && context.view.recovered_at().is_some() {
+        if described.is_err() {
             let mut names = Vec::new();
             let accept = |_, name: Option<StripeName>| {
                 names.extend(name);
