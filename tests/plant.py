@@ -162,6 +162,7 @@ BUGS = {
         [
             ("records/src/state/recovery.rs", "self.filling.clear();", "if !ON { @ }"),
             ("records/src/state/recovery.rs", "stripe.closed = true;", "stripe.closed |= !ON;"),
+            ("peer/src/upkeep/staged.rs", "view.open_stripes().filter(|stripe|", "@ !ON &&"),
         ],
     ),
     # A member takes a folded stripe for one that is gone.
