@@ -67,7 +67,7 @@ BUGS = {
                     for build in view.rollups().flat_map(|rollup| view.chain(rollup.id)) {
                         let rolled: Vec<_> = local.fragments.iter().filter(|it| build.runs.iter().any(|run| run.ids().contains(&it.name().id))).collect();
                         if let Some(leaf) = node.rollups.get(build.id).filter(|_| rolled.len() == build.stripes) {
-                            let raw = |it: &&Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));
+                            let raw = |it: &&store::Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));
                             shift += leaf.sheets[0].last_counter() - rolled.iter().map(raw).sum::<i128>();
                         }
                     }
