@@ -8,6 +8,7 @@
 - The same test of the alarm as below once never got past its set-up. Its voters' grace of 1 s let the first leader replace a stopped voter, after which the others rightly wait. That grace now begins at the restart. This cause too was only read.
 - `a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm` could kill its witness before the word of the commit was on its disk. It now waits for a second commit. A second reader holds that the old test was right, and the gap in the alarm a part of bug 1020. It is left there: closing it would have each reply wait for one more write. That cause was read: 40 repeats did not show the failure again.
 - The set-up of `test_deletion_floods_the_voters.py` synced 42,000 fragments on one disk. Its cluster is now in memory.
+- Three tests need a cell whose feeders do not vote, and one found none on a busy machine. Who votes depends on who starts first, so a cell's voters now make way in that case. That cause was only read.
 
 **What is left.** A few tests fail now and then on a crowded machine. **Meanwhile.** None.
 

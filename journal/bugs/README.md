@@ -28,7 +28,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [18](18-dir-overwritten.md) | `dev` and `host` overwrote an edited `dir` | Fixed |
 | [19](19-unsynced-copy.md) | A record whose sync failed could displace its synced copy | Fixed |
 | [20](20-late-append-between-rounds.md) | A late append between two rounds drops a measure from a top-k | Fixed |
-| [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | **Partly fixed** |
+| [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | Partly fixed |
 | [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | Fixed |
 | [23](23-column-numbers-reused.md) | After `recover`, a new column has the data or the type of one that was given up | Fixed |
 | [24](24-query-outlasts-recover.md) | A query that outlasts `recover` answers from both catalogs | Fixed |
@@ -60,11 +60,11 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [50](50-parquet-reader-deadlock.md) | A Parquet file deadlocked its reader, and blocked all compressed appends | Fixed |
 | [51](51-large-sorts-refuse-each-other.md) | Large sorts refuse each other until none is answered | Fixed |
 | [52](52-statements-that-panic.md) | Some statements panic, and get `internal` | Fixed |
-| [53](53-revoked-peer-gets-in.md) | A revoked peer still gets in | **Partly fixed** |
+| [53](53-revoked-peer-gets-in.md) | A revoked peer still gets in | Partly fixed |
 | [54](54-revoked-token-lingers.md) | A revoked token listed and killed statements, and read an open cursor | Fixed |
 | [55](55-stored-values-leak.md) | Stored values reached status, logs and terminals, and any local user could read fragments | Fixed |
 | [56](56-blind-leads.md) | With four peers dead, a lead is handed complete records | Fixed |
-| [57](57-a-record-on-one-disk.md) | One disk holds a complete record, and a rollup or a cast gathers whole records | **Partly fixed** |
+| [57](57-a-record-on-one-disk.md) | One disk holds a complete record, and a rollup or a cast gathers whole records | Partly fixed |
 | [58](58-repair-with-most-of-a-cell-off.md) | Repair never starts once over half of a cell is off | Fixed |
 | [59](59-repair-while-the-detector-changes.md) | Repair never starts while the detector's link comes and goes | Fixed |
 | [60](60-no-repair-after-lost-column.md) | A stripe is never repaired after `recover` gives up an `ADD COLUMN` | Fixed |
@@ -79,20 +79,20 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [69](69-link-to-the-leader.md) | One broken link to the leader stops a peer's appends | Fixed |
 | [70](70-flapping-holders.md) | Holders that stall now and then make a query start over until it times out | Fixed |
 | [71](71-full-link.md) | A live tenth member with a full link is reported as lost | Fixed |
-| [72](72-meeting-places.md) | With at most four peers out, a `GROUP BY` or an expression gets `too_few_peers` | **Partly fixed** |
-| [73](73-spares-used-up.md) | A small cell uses up its spares, and its groups multiply | **Open** |
+| [72](72-meeting-places.md) | With at most four peers out, a `GROUP BY` or an expression gets `too_few_peers` | Partly fixed |
+| [73](73-spares-used-up.md) | A small cell uses up its spares, and its groups multiply | Partly fixed |
 | [74](74-feed-after-a-pause.md) | A paused peer that missed over 96 MiB of changes never catches up | Fixed |
 | [75](75-other-ports.md) | The cluster did not come back on other ports | Fixed |
-| [76](76-founding-with-host.md) | `host` gave up after five minutes, or waited for ever for a founder that had restarted | **Partly fixed** |
+| [76](76-founding-with-host.md) | `host` gave up after five minutes, or waited for ever for a founder that had restarted | Partly fixed |
 | [77](77-restored-plan.md) | A restored plan gave out the ids of living peers | Fixed |
 | [78](78-documented-statements-refused.md) | Documented statements are refused | Fixed |
-| [79](79-retained-snapshot-refused.md) | A snapshot whose rows are all retained is refused as expired | **Partly fixed** |
+| [79](79-retained-snapshot-refused.md) | A snapshot whose rows are all retained is refused as expired | Partly fixed |
 | [80](80-full-disk-reports.md) | Full disks were misreported | Fixed |
 | [81](81-unfinished-fragment.md) | A half-written fragment outlived its table | Fixed |
-| [82](82-query-statistics.md) | `network_bytes` leaves out up to a half, and `rows_by_route` counts hedged rows twice | **Partly fixed** |
+| [82](82-query-statistics.md) | `network_bytes` leaves out up to a half, and `rows_by_route` counts hedged rows twice | Partly fixed |
 | [83](83-fetching-ahead.md) | Fetching ahead moves raw values that no query needs | Fixed |
 | [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | Fixed |
-| [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | **Partly fixed** |
+| [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | Partly fixed |
 | [92](92-discard-without-hand-over.md) | A moved fragment could be discarded without being handed over | Fixed |
 | [98](98-words-taken-for-something-else.md) | A unit after `::INTERVAL`, and the pattern of `substring`, are taken for something else | Fixed |
 | [107](107-window-in-itself.md) | A window that names itself ends the peer | Fixed |
@@ -124,7 +124,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [203](203-unfinished-handshakes.md) | Unfinished TLS handshakes take a peer past its memory | Fixed |
 | [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
 | [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | Fixed |
-| [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
+| [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | Open |
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
@@ -136,7 +136,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
-| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | **Open** |
+| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | Open |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
@@ -168,7 +168,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |
 | [332](332-arrived-fragments-unused.md) | Repair does not use the fragments that have arrived in a move | Fixed |
 | [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
-| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Partly fixed** |
+| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | Partly fixed |
 | [335](335-order-of-tests-by-route.md) | A division by zero depends on the route | Fixed |
 | [340](340-names-of-a-kept-statement.md) | A prepared statement gave values under the wrong names | Fixed |
 | [341](341-pretty-sizes.md) | `pg_size_pretty` was NULL for every value | Fixed |
@@ -191,7 +191,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [406](406-small-wrong-values-of-listeners.md) | Four small wrong values in the listeners | Fixed |
 | [407](407-offset-through-nullif.md) | A parameter's offset counted after `nullif` | Fixed |
 | [408](408-look-up-table-unreadable.md) | A look-up table's rows can become unreadable for good | Fixed |
-| [409](409-producers-fill-a-voter.md) | Producers fill a voter's memory | **Partly fixed** |
+| [409](409-producers-fill-a-voter.md) | Producers fill a voter's memory | Partly fixed |
 | [410](410-versions-not-raised.md) | Formats changed, and kept their versions | Fixed |
 | [411](411-recover-passes-over-a-log.md) | `recover` passes over the best log, though its peer answers | Fixed |
 | [412](412-drained-arbiters.md) | Drained peers are made arbiters again | Fixed |
@@ -205,11 +205,11 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |
 | [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
-| [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
+| [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | Fixed |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | Fixed |
 | [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | Fixed |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | Fixed |
-| [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
+| [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | Fixed |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |
