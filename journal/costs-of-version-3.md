@@ -75,3 +75,32 @@ Old to new, by the median of each commit's three runs:
 Run 2 had the worst p99, and its stripes, degraded from 25 s, were not yet repaired at 76 s. Run 1 had the slowest query, and runs 1 and 2 the slowest appends (5.4 s each). Run 3 had the worst append p99 (234.5 ms), run 4 the slowest loading by small appends (399,000 rows a second), and run 6 the worst median append (43.1 ms). Every run refused 0.000% of append attempts, and none reported an unreadable stripe.
 
 Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Runs 1, 5 and 6 had two peer deaths, the others one; a death emptied a disk in all but run 4, and faults hit the catalog's leader only in runs 3 (once) and 6 (twice). The causes of the worse figures were not looked for.
+
+## What all the fixes cost
+
+The same method: `./shardcount bench --rough --rows 20M --queries 400 2>/dev/null`, release builds, on a fresh 32-core AMD EPYC virtual machine on a shared host. The old commit (5a180357) and the new (f17558dd) ran in turn, three times each, with no warm-up. All 2,400 answers were checked: none was wrong, and no query failed.
+
+| Run | Commit | p99 (ms) | Median (ms) | Slowest (ms) | CPU seconds | Wrong / failed | Wall (s) | Wait for host CPUs (s) | Seed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 124.6 | 19.3 | 418.1 | 910 | 0 / 0 | 94.7 | 1 | 1584534252 |
+| 2 | new | 105.8 | 21.0 | 707.3 | 1018 | 0 / 0 | 97.4 | 5 | 3374386266 |
+| 3 | old | 100.3 | 19.7 | 114.9 | 986 | 0 / 0 | 96.0 | 8 | 1159690306 |
+| 4 | new | 200.6 | 31.0 | 412.0 | 1394 | 0 / 0 | 97.6 | 75 | 165412934 |
+| 5 | old | 148.1 | 20.0 | 377.8 | 990 | 0 / 0 | 97.2 | 11 | 2527284962 |
+| 6 | new | 90.3 | 19.8 | 192.6 | 1099 | 0 / 0 | 103.3 | 6 | 3609184788 |
+
+Old to new, by the median of each commit's three runs:
+- p99: 124.6 to 105.8 ms (-15%), **within** the old range (100.3 to 148.1), so it does not count as a gain; one new run lies above it and one below.
+- Median latency: 19.7 to 21.0 ms (+7%), **above** the old range (19.3 to 20.0); one new run lies within it.
+- Slowest query: 377.8 to 412.0 ms, **within** the old range (114.9 to 418.1); one new run lies above it.
+- CPU seconds: 986 to 1099 (+12%), **above** the old range (910 to 990), as is every new run. In the timed part the peers used 8.2 to 12.5 cores (old: 7.4 to 8.1).
+- Wall time: 96.0 to 97.6 s (+2%), **above** the old range (94.7 to 97.2), as is every new run, one by only 0.2 s. The timed part went from 73.9 to 75.0 s.
+- Appends: the median wait went from 42.1 to 42.2 ms (old range: 41.9 to 42.7), their p99 from 167.7 to 159.0 ms (145.7 to 170.3) and the slowest from 2.4 to 2.1 s (1.7 to 2.9), all **within** the old range.
+- Loading by small appends: 418,000 to 379,000 rows a second (-9%), **below** the old range (404,000 to 491,000); one new run lies within it.
+- The largest peer's private memory in the timed part: 127 to 163 MiB (+28%), **above** the old range (126 to 137), as is every new run.
+- Disk bytes a CSV byte, at the end: 0.637 for both, **within** the old range (0.605 to 0.646). Just after loading: 0.560 to 0.581 (+4%), **above** the old range (0.560 to 0.573), as is every new run.
+- Degraded stripes: the longest spell went from 38 to 45 s, **within** the old range (25 to 50). The most degraded in it went from 99 to 112, just **above** the old range (97 to 111); one new run lies within it.
+
+Run 4 had the worst p99, median latency and CPU time, and the worst appends: 105.1 ms at the median, 647.7 ms at p99 and 5.8 s at the slowest. Its stripes, degraded from 10 s (247 at worst), were not yet repaired at 74 s. Run 2 had the slowest query. Run 6 had the longest wall time and timed part (80.1 s), and the slowest loading by small appends (378,000 rows a second). Every run refused 0.000% of query and append attempts, and none reported an unreadable stripe.
+
+Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Run 4 had two peer deaths, the others one, and it waited longest for the host's CPUs (75 s; the others: 1 to 11), so these runs cannot tell whether its figures came from the faults, the host or the fixes. A death emptied a disk in all but runs 2 and 3, and no fault hit the catalog's leader. The causes of the worse figures were not looked for.
