@@ -16,6 +16,6 @@ Refusing both for good would stop the job, and giving both the first reply would
 
 **What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer or one that is not among the 19,000 most recent of dropped tables, follows another copy, or comes on a connection that has carried a statement other than a query since the drop. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
 
-**Cost.** A producer that begins again in the next table of a name sends its first append twice, unless it made the table over the same connection. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do.
+**Cost.** A producer that begins again in the next table of a name sends its first append twice, unless it made the table over the same connection. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do. By a tester's reading, a connection with over 64 such producers may still have each append of a refill refused once.
 
 **Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`, `producers/test_producers_across_a_replacement.py`.

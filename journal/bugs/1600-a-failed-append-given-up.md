@@ -10,4 +10,4 @@ That is right after the alarm for lost commits. But a recovery's salvage stays o
 
 **Fix.** Only the alarm's search is told of withheld pieces that are younger than it. It costs nothing.
 
-**Tests.** `a_later_piece_in_doubt_is_listed_only_for_forgotten_commits` in `store`. `golden/test_golden_trash_and_listeners.py` shows it now and then.
+**Tests.** `a_later_piece_in_doubt_is_listed_only_for_forgotten_commits` in `store`. `golden/test_golden_trash_and_listeners.py` shows it now and then. So did seeds 41 and 88 of the simulation, which are the same runs with the fix, but for that find.

@@ -430,3 +430,4 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
+| [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
