@@ -22,8 +22,8 @@ def unpack(n: Nemesis, kept: int, is_emptied: bool) -> None:
                 shutil.copytree(n.cluster.home / f"{peer}.old", n.cluster.directory(peer), dirs_exist_ok=True)
         return {"status": 200, "body": {"kept": kept}}
 
-    n.kill(n.everyone())
     with n.run.quiet():
+        n.kill(n.everyone())
         n.run.history.operation("order", perform, recovers=True, restores=True)
     n.mend(repaired=True)
 

@@ -60,8 +60,8 @@ async fn a_sealed_piece_that_a_restart_stages_again_is_known_to_be_spent() {
 #[tokio::test]
 async fn a_later_piece_in_doubt_is_listed_only_for_forgotten_commits() {
     let (store, sample) = (open(&MemoryDisk::new()).await, Sample::new(1, 3, &[5]));
-    sample.commit(&store).await;
-    store.withhold(sample.entries.iter().map(|entry| entry.append));
+    store.put(sample.staged[0].clone()).await.unwrap();
+    store.withhold([sample.entries[0].append]);
     for (with_withheld, listed) in [(false, 0), (true, 1)] {
         assert_eq!(store.inventory(Snapshot(0), with_withheld, |_| None).await.pieces.len(), listed);
     }
