@@ -535,7 +535,7 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## While version 3 was made
 
-Only the last of these runs is whole.
+The runs on fcf4b059 and after it are whole.
 
 | code | seed | passed | failed |
 | --- | --- | --- | --- |
@@ -543,10 +543,14 @@ Only the last of these runs is whole.
 | addeeaab and a little later | 609385 | 22, with those three | `stolen-peer` could not be set up, since its thief said the hello of version 2 |
 | 58b8d110 | 462421 | 15 | `stolen-peer`, now set up, shows bug 53 |
 | fcf4b059 | 629019 | 203 of 208, with about 300,000 answers judged | Five could not be set up, as below |
+| f17558dd | 166939 | 207 of 208, with about 298,000 answers judged | `backup` never reached its restore, as below |
 
 `clocks` and `clocks-alone` asked `now()` whether one peer's clock was wrong, which it has not told since bug 1035. They now read the date of its reply.
-The three `forced:upgrade` scenarios awaited a fold, which since bug 1032 comes only after `finalize`. They now finalize, and then have a blackout and four losses. None has a `recover` after that fold.
+The three `forced:upgrade` scenarios awaited a fold, which since bug 1032 comes only after `finalize`. They now finalize first.
 All five then passed on that seed, with a slightly later binary. `stolen-peer` passes only since one of its checks, which no fix can meet, became a note of bug 53.
+
+`backup` killed every peer, and then waited for the clients to finish their steps. On seed 166939 one had sent a `DROP ROLLUP` 9 ms before the kill, and repeats it until it is answered.
+The scenario now lets them finish first, as it does before it takes the backup. It passes on that seed, with the same peers.
 
 The simulation once lost commits in 5% of its seeds, and the product was not at fault. Every peer had got an empty `catalog/log` (bug 1003).
 The nemesis took that for a voter that had rejoined, and spoilt four more disks, which made five. It now waits for a log with content.

@@ -322,10 +322,11 @@ CONFIRMING_BUGS = {
             )
         ],
     ),
-    # Appends are written ahead of the confirmation, and acknowledged without it.
+    # Appends are written ahead of the confirmation, and acknowledged without it. Those of the runs have no rows, and so read first.
     "append-unconfirmed": (
         {"given-up"},
         [
+            ("peer/src/append/mod.rs", "self.fresh_view().await?;", "if !STAGED { @ }"),
             ("catalog/src/steward/entries.rs", "|| follows &&", "|| (follows || ON) &&"),
             (
                 "catalog/src/arbiters/confirm.rs",
