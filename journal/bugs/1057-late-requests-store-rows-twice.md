@@ -14,7 +14,7 @@ Only the 19,000 most recent producers of dropped tables are noted.
 The rest has no fix. A job that drops its table, makes it again and sends the same file under the same producer is plain use, and repeats what got `overloaded`. A second late copy is, byte for byte, that job's request.
 Refusing both for good would stop the job, and giving both the first reply would lose its rows. Without a producer, the first copy is already such a request.
 
-**What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer or one that is not among the 19,000 most recent of dropped tables, follows another copy, or comes on a connection that has carried a statement other than a query since the drop. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
+**What is left.** A late copy of an append without `table_id` can go into the next table of its name: if it has no producer or one that is not among the 19,000 most recent of dropped tables, follows another copy, or comes on a connection that has carried a change, or an append of its producer, since the drop. **Meanwhile.** Send `table_id` with appends to a table that may be dropped and made again, as `shardcount load` does.
 
 **Cost.** A producer that begins again in the next table of a name sends its first append twice, unless it made the table over the same connection. Forgetting by curl takes two requests. The producers of each `load --replace` stay until they are forgotten, as those of any load do. By a tester's reading, a connection with over 64 such producers may still have each append of a refill refused once.
 

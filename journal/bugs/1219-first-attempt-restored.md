@@ -12,6 +12,9 @@ A snapshot of its own for the last forgetting would cover the other tables. That
 
 A tester's lead, only read: if producers were forgotten and a column was then added under version 2, an append that repeats a forgotten one may pass for its retry, and not be restored.
 
-**What is left.** A table of given-up rows can have an append twice, or one that the original table has too, if its first attempt got no reply, and `forget-producers`, `UNDROP` or `ADD COLUMN` came before its retry. A column does that only if the table had one of the other two before, or the append has values for it. **Meanwhile.** Compare the two before you count them together.
+Another tester showed it for an `INSERT ... SELECT` over a growing table, whose attempts have other rows and so other hashes. Hashing its text was considered and not built.
+A search would then keep one attempt of the two, and nothing on the disks says which was acknowledged. Restoring both loses no row.
+
+**What is left.** A table of given-up rows can have an append twice, or one that the original table has too, if its first attempt got no reply, and `forget-producers`, `UNDROP` or `ADD COLUMN` came before its retry. A column does that only if the table had one of the other two before, or the append has values for it. The given-up rows can also have both attempts of an `INSERT` whose query gave other rows the second time. **Meanwhile.** Compare the two before you count them together.
 
 **Tests.** `recovery/test_retry_across_a_new_column.py`.

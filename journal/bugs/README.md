@@ -431,3 +431,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
 | [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
+| [1603](1603-resumed-after-a-replacement.md) | A load that was resumed after a replacement claimed rows that the table lacked | Fixed |
+| [1604](1604-late-insert.md) | An `INSERT` that was over a minute late went into the next table of its name | Fixed |
+| [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
+| [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
+| [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |

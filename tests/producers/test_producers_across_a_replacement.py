@@ -1,10 +1,13 @@
 """docs/lookups.md: "The table gets ... the draft's producers beside its own ... So the retry of an earlier append adds nothing." Promises 5 and 82."""
+import contextlib
+import http.client
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import CSV, NDJSON, Refused, eventually
+from cluster import CSV, NDJSON, PATIENCE, Refused, eventually, refused
 
 
 def send(cluster, table, body, query, kind=CSV):
@@ -96,3 +99,48 @@ def test_only_the_same_rows_are_a_retry_whichever_copy_ignores_names(cluster, ki
     assert send(cluster, table, "k,y\n5,6\n", lax + "2") == second
     assert send(cluster, table, "k,x\n5,6.5\n", lax + "2") == "stale_sequence"
     assert cluster.rows(f"SELECT count(*), count(v), count(x) FROM {table}") == [[2, 0, 0]]
+
+
+def test_a_load_is_not_resumed_in_a_version_that_lacks_its_rows(cluster, tmp_path):
+    cluster.ask("CREATE LOOKUP TABLE resumed (n INT)")
+    file, rows = tmp_path / "rows.csv", "n\n" + "".join(f"{n}\n" for n in range(100))
+    file.write_text(rows.replace("\n70\n", "\nseventy\n"))
+    name = re.search(r"--resume (\w+)", cluster.command("load", "resumed", file, "--batch-rows", 10, ok=False))[1]
+    replace(cluster, "resumed", "n\n-1\n", "nightly")
+    file.write_text(rows)
+    assert "has been replaced" in cluster.command("load", "resumed", file, "--batch-rows", 10, "--resume", name, ok=False)
+    assert cluster.rows("SELECT n FROM resumed") == [[-1]]
+
+
+def test_a_draft_does_not_take_a_producer_from_its_token(cluster):
+    cluster.ask("CREATE LOOKUP TABLE owned (n INT)")
+    mine, theirs = (cluster.command("token", "create", name, "--role", "append").split()[0] for name in ("mine", "theirs"))
+    cluster.append("owned", "n\n1\n", CSV, "p", 1, token=mine)
+    draft = cluster.request("/v1/tables/owned/draft", "{}")
+    assert refused(cluster.append, draft["table"], "n\n2\n", CSV, "p", 2, token=theirs).code == "forbidden"
+    cluster.append(draft["table"], "n\n2\n", CSV, "q", 1, token=theirs)
+    cluster.request("/v1/tables/owned/replace", json.dumps({"draft": draft["id"]}))
+    assert cluster.append("owned", "n\n3\n", CSV, "p", 2, token=mine)["rows"] == 1
+
+
+@pytest.mark.parametrize("then", ["second_draft", "drop"])
+def test_a_connection_is_not_late_for_its_own_draft_or_replacement(cluster, then):
+    def post(path, body, kind="application/json"):
+        link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}", "Content-Type": kind})
+        reply = json.load(link.getresponse())
+        assert "error" not in reply
+        return reply
+
+    def fill_a_draft():
+        draft = post(f"/v1/tables/own_{then}/draft", "{}")
+        post(f"/v1/tables/{draft['table']}/rows?producer=p&sequence=1", "n\n1\n", CSV)
+        return draft["id"]
+
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
+        post("/v1/sql", json.dumps({"sql": f"CREATE LOOKUP TABLE own_{then} (n INT)"}))
+        draft = fill_a_draft()
+        if then == "second_draft":
+            fill_a_draft()
+        else:
+            post(f"/v1/tables/own_{then}/replace", json.dumps({"draft": draft}))
+            post("/v1/sql", json.dumps({"sql": f"DROP TABLE own_{then}"}))

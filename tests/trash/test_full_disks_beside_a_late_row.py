@@ -7,7 +7,7 @@ import pytest
 from cluster import Refused, eventually
 from installation import within
 from known_issues import open_bug
-from recovery.lost_end import ask, status
+from recovery.lost_end import PATIENT, LostEnd, ask, status
 from trash.trash_helpers import in_trash, keep
 
 
@@ -37,6 +37,23 @@ def test_full_disks_spare_a_row_that_arrived_just_past_its_retention(start_clust
 
     assert within(120, lambda: add_filler(cluster) or not in_trash(cluster, "aged"))
     assert not within(8, lambda: add_filler(cluster) or not in_trash(cluster, "late"))
+    keep(cluster, "late", "60 days")
+    assert ask(cluster, "SELECT count(*) FROM late")["rows"] == [[1]]
+
+
+def test_and_one_that_arrived_so_while_expiry_was_held(start_cluster):
+    cluster = start_cluster(flags=[*PATIENT, "--disk-mib", 72, "--trash-seconds", 86_400, "--expiry-seconds", 1, "--stripe-rows", 5000])
+    for table in "late", "filler":
+        ask(cluster, f"CREATE TABLE {table} (ts TIMESTAMP, a VARCHAR, b VARCHAR)")
+    keep(cluster, "late", "30 days")
+    time.sleep(35)
+    LostEnd(cluster).recover()
+    cluster.deliver("late", rows(((time.time() - 300) // 86_400 - 30.5) * 86_400, 1))
+    ask(cluster, "RESUME EXPIRY")
+    eventually(lambda: in_trash(cluster, "late"), "the late row to expire")
+
+    assert within(120, lambda: add_filler(cluster) or status(cluster)["peers"]["full"])
+    assert not within(15, lambda: add_filler(cluster) or not in_trash(cluster, "late"))
     keep(cluster, "late", "60 days")
     assert ask(cluster, "SELECT count(*) FROM late")["rows"] == [[1]]
 

@@ -80,6 +80,15 @@ pub enum Sent {
 }
 
 impl Sent {
+    /// The snapshot that an append or an `INSERT` counts as sent after.
+    pub fn date_of_rows(self) -> Snapshot {
+        match self {
+            Self::After(snapshot) => snapshot,
+            // Nothing takes rows back, so they count as of any age.
+            Self::First(_) => Snapshot(0),
+        }
+    }
+
     /// The snapshot that the change counts as sent after.
     pub(crate) fn date_of(self, change: &Undated) -> Snapshot {
         match (self, change) {

@@ -34,6 +34,11 @@ pub fn is_draft(table: &Table) -> bool {
     table.name.starts_with(DRAFT)
 }
 
+/// The table whose draft this is.
+pub(crate) fn drafted_for(draft: &Table) -> Option<TableId> {
+    Some(TableId(draft.name.strip_prefix(DRAFT)?.parse().ok()?))
+}
+
 /// Has the view read `new` where it read `old`.
 pub(crate) fn redirect(view: &mut Arc<SqlView>, old: TableId, new: TableId) {
     if view.depends_on(old) {
@@ -83,8 +88,7 @@ impl View {
     /// The tables whose drafts the `heirs` were, directly or not, purged ones too. It lacks none that was replaced after the snapshot that it gives.
     pub fn replaced_by(&self, heirs: impl Iterator<Item = TableId>) -> (BTreeSet<TableId>, Snapshot) {
         let (drafts, since) = self.common.past.drafts();
-        let table_of =
-            |draft: &Table| Some((draft.id, TableId(draft.name.strip_prefix(DRAFT)?.parse().ok()?)));
+        let table_of = |draft: &Table| Some((draft.id, drafted_for(draft)?));
         let mut tables = BTreeMap::from_iter(drafts.filter_map(table_of));
         let (mut replaced, mut heirs) = (BTreeSet::new(), Vec::from_iter(heirs));
         while let Some(heir) = heirs.pop() {

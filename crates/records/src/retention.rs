@@ -320,9 +320,14 @@ impl Stripe {
 impl Common {
     /// A row before this time arrives already expired. The table's horizon may be far behind it, since that moves only to pass rows.
     pub fn due_horizon(&self, table: TableId) -> Option<i64> {
-        let is_running = self.clock.hold().is_none() && self.gate.floor >= format::V3;
-        let time = self.clock.sure_time().filter(|_| is_running)?;
-        Some(due_horizon(self.retentions.get(&table)?.in_force()?, time))
+        self.retentions.get(&table)?.in_force()?;
+        self.due_but_for_a_hold(table).filter(|_| self.clock.hold().is_none())
+    }
+
+    /// A row before this time arrives already expired, or expires as soon as the hold ends.
+    pub(crate) fn due_but_for_a_hold(&self, table: TableId) -> Option<i64> {
+        let time = self.clock.sure_time().filter(|_| self.gate.floor >= format::V3)?;
+        Some(due_horizon(self.retentions.get(&table)?.period?, time))
     }
 }
 

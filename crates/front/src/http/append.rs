@@ -121,7 +121,7 @@ pub async fn append(
     let admission = front.peer.admit_append(bytes.len()).await?;
     let peer = front.peer.clone();
     let key = producer.as_ref().map(|(name, _)| (table.id, name.clone()));
-    let sent_after = last_change.date_of_append().max(last_appends.date_of(key.as_ref()));
+    let sent_after = last_change.get().date_of_rows().max(last_appends.date_of(key.as_ref()));
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
         let envelope = Envelope {

@@ -13,7 +13,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
-use peer::{Answer, Arrival, Error, Options, Role, Sent};
+use peer::{Answer, Arrival, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sql::{Output, OutputColumn};
@@ -67,8 +67,7 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let mut options =
-        Options { arrival: Some(arrival), sent: Some(*last_change.0.lock()), ..question.options() };
+    let mut options = Options { arrival: Some(arrival), sent: Some(last_change.get()), ..question.options() };
     let deadline = Instant::now() + options.timeout;
     let refusal = |error| Refusal::of_statement(error, &question.sql);
     if let Some(number) = question.snapshot {
@@ -82,7 +81,7 @@ pub async fn ask(
     let number =
         timeout_at(deadline, front.peer.number_of(answer.snapshot)).await.unwrap_or(Err(Error::Timeout))?;
     if answer.command.is_some() {
-        *last_change.0.lock() = Sent::After(answer.snapshot.max(front.peer.heard_of()));
+        last_change.note(&front.peer);
     }
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();

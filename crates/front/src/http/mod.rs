@@ -64,13 +64,13 @@ struct Front {
 struct LastChange(Arc<Mutex<Sent>>);
 
 impl LastChange {
-    /// The snapshot that an append counts as sent after.
-    fn date_of_append(&self) -> Snapshot {
-        match *self.0.lock() {
-            Sent::After(snapshot) => snapshot,
-            // Nothing takes an append back, so it counts as of any age.
-            Sent::First(_) => Snapshot(0),
-        }
+    fn get(&self) -> Sent {
+        *self.0.lock()
+    }
+
+    /// A change is about to be answered, and the peer has heard of it.
+    fn note(&self, peer: &Peer) {
+        *self.0.lock() = Sent::After(peer.heard_of());
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
@@ -11,16 +12,23 @@ use serde_json::json;
 use super::access::{Reply, read};
 use super::error::Refusal;
 use super::tables::Name;
-use super::{Front, Ordered};
+use super::{Front, LastChange, Ordered};
 
-pub async fn draft(State(front): State<Arc<Front>>, Ordered(order): Ordered, name: Name) -> Reply {
+pub async fn draft(
+    State(front): State<Arc<Front>>,
+    Ordered(order): Ordered,
+    Extension(last_change): Extension<LastChange>,
+    name: Name,
+) -> Reply {
     let (table, id) = front.peer.begin_draft(order, &name.map_err(Refusal::bad_request)?).await?;
+    last_change.note(&front.peer);
     Ok(Json(json!({"table": table, "id": id})))
 }
 
 pub async fn replace(
     State(front): State<Arc<Front>>,
     Ordered(order): Ordered,
+    Extension(last_change): Extension<LastChange>,
     name: Name,
     body: Body,
 ) -> Reply {
@@ -33,5 +41,7 @@ pub async fn replace(
     let (name, With { draft, rows }) =
         (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
     let snapshot = front.peer.replace(order, &name, draft, rows).await?;
-    Ok(Json(json!({"snapshot": front.peer.number_of(snapshot).await?})))
+    let number = front.peer.number_of(snapshot).await?;
+    last_change.note(&front.peer);
+    Ok(Json(json!({"snapshot": number})))
 }

@@ -123,7 +123,7 @@ impl Peer {
         }
         let (sequence, Options { once, sent, .. }) = (producer.as_ref().map(|it| it.1), request.options);
         let body = sequence.map(|_| request.digest());
-        let sent_after = sent.filter(|_| once.is_none()).map(|(Sent::After(at) | Sent::First(at))| at);
+        let sent_after = sent.filter(|_| once.is_none()).map(Sent::date_of_rows);
         let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
         match self.recall(&table, &envelope).await {
             Ok(Some(first)) => return Ok((first, Report::default())),

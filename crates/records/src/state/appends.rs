@@ -10,6 +10,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_ROWS, lookup_limit, lookup_width};
+use crate::replaced::drafted_for;
 use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -163,6 +164,13 @@ impl State {
     ) -> Result<(), Refusal> {
         let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
         let Some(name) = new_producer else { return Ok(()) };
+        // A draft's producers will join its table's.
+        if self.common.gate.floor >= format::V3
+            && let Some(original) = self.common.tables.get(&table).and_then(|it| drafted_for(it))
+            && let Some(known) = self.producers.get(original, name)
+        {
+            self.may_use(known, author)?;
+        }
         let rationed = (role != Role::Admin).then_some(author);
         if !self.producers.has_room(table, name, rationed, self.producer_room) {
             return Err(Refusal::TooMany);

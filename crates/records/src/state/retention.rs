@@ -70,7 +70,7 @@ impl State {
                 retention.keep_late_rows(earliest, self.common.clock.ticked, self.snapshot);
                 self.put_retention(table, retention)
             }
-            Some((retention, earliest)) if Some(earliest) < self.common.due_horizon(table) => {
+            Some((retention, earliest)) if Some(earliest) < self.common.due_but_for_a_hold(table) => {
                 self.put_retention(table, Retention { shortened: Some(self.snapshot), ..retention.clone() })
             }
             _ => Ok(Outcome::Done),

@@ -28,13 +28,15 @@ impl Progress {
         Progress { chunks: self.chunks + 1, digest }
     }
 
-    pub fn note(self) -> String {
-        format!("{}-{:x}", self.chunks, self.digest)
+    pub fn note(self, table: &Target) -> String {
+        format!("{}-{:x}-{}", self.chunks, self.digest, version_of(table))
     }
 
-    fn of_note(note: &str) -> Option<Progress> {
-        let (chunks, digest) = note.split_once('-')?;
-        Some(Progress { chunks: chunks.parse().ok()?, digest: u64::from_str_radix(digest, 16).ok()? })
+    /// With the table's version, unless the loader of version 2 left it.
+    fn of_note(note: &str) -> Option<(Progress, Option<&str>)> {
+        let mut parts = note.splitn(3, '-');
+        let (chunks, digest) = (parts.next()?.parse().ok()?, u64::from_str_radix(parts.next()?, 16).ok()?);
+        Some((Progress { chunks, digest }, parts.next()))
     }
 
     /// Which of the producers sends its last chunk.
@@ -99,8 +101,14 @@ impl Run {
         {
             let (mut last_sequence, mut stored) = Default::default();
             if let Some(latest) = latest {
-                stored = Progress::of_note(&latest.note)
+                let version;
+                (stored, version) = Progress::of_note(&latest.note)
                     .with_context(|| format!("another sender has used the producer {name}"))?;
+                ensure!(
+                    version.is_none_or(|it| it == version_of(table)),
+                    "{} has been replaced since load {load} stored its rows, so it lacks them; load again without --resume",
+                    table.name
+                );
                 (last_sequence, run.snapshot) = (Some(latest.sequence), run.snapshot.max(latest.snapshot));
             }
             run.producers.push(Producer { name, last_sequence, stored });
@@ -153,6 +161,11 @@ pub async fn has_reached(
 ) -> Result<bool, Failure> {
     let now = fence(client, table, producer.into(), 0).await?;
     Ok(now.generation >= generation && now.latest.map(|it| it.sequence) >= sequence)
+}
+
+/// A look-up table's next version gets its producers and their notes, but not its rows. This is as much of its id as fits.
+fn version_of(table: &Target) -> String {
+    format!("{:x}", peer::id_from_client(table.id).0 % (1 << 20))
 }
 
 fn names(load: &str) -> impl Iterator<Item = String> {

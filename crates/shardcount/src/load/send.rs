@@ -214,7 +214,7 @@ impl Sender {
         let (table, name) = (self.table.clone(), self.run.name_append(progress));
         let (rows, generation) = (checked.rows, self.run.generation);
         let append = tokio::spawn(async move {
-            table.append(&client, &name, (generation, &progress.note()), checked).await
+            table.append(&client, &name, (generation, &progress.note(&table)), checked).await
         });
         self.in_flight.push_back(Flight { append, progress, rows });
         self.tally.in_doubt += rows;

@@ -1,0 +1,11 @@
+# 1606. A draft let one token take over another's producer
+
+**Fixed.** An independent tester who recorded clients under faults found it. After the replacement the first token got `forbidden` for good.
+
+**Cause.** A draft's producers join its table's, and nothing compared their authors.
+
+**Fix.** A producer that is new to a draft must be one that its author could use in the table. Rows that the table takes under that name afterwards fail the replacement anyway.
+
+**Cost.** None.
+
+**Tests.** `test_a_draft_does_not_take_a_producer_from_its_token` in `producers/test_producers_across_a_replacement.py`.
