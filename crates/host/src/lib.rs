@@ -39,7 +39,7 @@ pub use disk::{Disk, File, LocalDisk, Version, is_shortage};
 pub use flow::{Priority, Tier, Timetable};
 pub use haste::{gives_up_haste, is_in_haste, lock_unless_in_haste};
 pub use machine::{Job, LocalMachine, Machine};
-pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
+pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation, Rivals};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use permits::Permit;
 pub use pool::give_way;

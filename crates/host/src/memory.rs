@@ -56,6 +56,7 @@ struct Shared {
     standing: AtomicUsize,
     shed: AtomicU64,
     refusals: Mutex<Refusals>,
+    rivals: Mutex<Vec<Weak<Rivals>>>,
 }
 
 #[derive(Default)]
@@ -64,6 +65,12 @@ struct Refusals {
     /// The query that got the latest, and how many in a row. See [`Account`].
     query: u64,
     in_a_row: u64,
+}
+
+/// Adds up the room that is given to all work but one query's, trifles aside. See [`Memory::rivals_of`].
+pub struct Rivals {
+    query: u64,
+    given: AtomicUsize,
 }
 
 /// Counts as in use until it is dropped.
@@ -94,7 +101,7 @@ pub struct MemoryUsage {
 
 impl Memory {
     pub fn new(budget: usize, in_use: impl Fn() -> usize + Send + Sync + 'static) -> Memory {
-        let (caches, reserved, reserving, standing, shed, refusals) = Default::default();
+        let (caches, reserved, reserving, standing, shed, refusals, rivals) = Default::default();
         Memory(Arc::new(Shared {
             budget,
             in_use: Box::new(in_use),
@@ -104,6 +111,7 @@ impl Memory {
             standing,
             shed,
             refusals,
+            rivals,
         }))
     }
 
@@ -152,7 +160,7 @@ impl Memory {
 
     /// Like [`Memory::try_room`], however much that is. A peer at rest may refuse it too.
     pub(crate) fn try_all_of(&self, bytes: usize) -> Result<(), NoRoom> {
-        if self.make_room(bytes) { Ok(()) } else { Err(self.refuse()) }
+        self.make_room(bytes).then(|| self.give(bytes)).ok_or_else(|| self.refuse())
     }
 
     /// Like [`Memory::try_room`], and keeps the room from others. Drop the result once the memory has been taken.
@@ -177,6 +185,7 @@ impl Memory {
             }
             sleep(POLL).await;
         }
+        self.give(self.at_most(bytes));
         Ok(())
     }
 
@@ -203,6 +212,28 @@ impl Memory {
         let MemoryUsage { in_use, cached, .. } = self.usage();
         let taken = (in_use + self.0.reserved.load(Relaxed)).saturating_sub(cached + self.standing());
         taken <= self.for_work() / PARTS_AT_REST
+    }
+
+    /// It counts from now on, for as long as it lives.
+    pub fn rivals_of(&self, query: u64) -> Arc<Rivals> {
+        let (rivals, mut all) = (Arc::new(Rivals { query, given: 0.into() }), self.0.rivals.lock());
+        all.retain(|rivals| rivals.strong_count() > 0);
+        all.push(Arc::downgrade(&rivals));
+        rivals
+    }
+
+    /// Whether they have been given no more, all told, than a peer [at rest](Memory::is_at_rest) has in use.
+    pub fn are_slight(&self, rivals: &Rivals) -> bool {
+        rivals.given.load(Relaxed) <= self.for_work() / PARTS_AT_REST
+    }
+
+    fn give(&self, bytes: usize) {
+        if bytes >= TRIFLE {
+            let query = Account::current().query;
+            for rivals in self.0.rivals.lock().iter().filter_map(Weak::upgrade) {
+                rivals.given.fetch_add(if rivals.query == query { 0 } else { bytes }, Relaxed);
+            }
+        }
     }
 
     fn refuse(&self) -> NoRoom {

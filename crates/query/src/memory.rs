@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::Measure;
-use host::{Account, Memory, Reservation};
+use host::{Account, Memory, Reservation, Rivals};
 use pack::Selection;
 use tokio::time::{sleep, timeout};
 
@@ -38,9 +38,9 @@ const POLL: Duration = Duration::from_millis(10);
 /// Those whose answers grow side by side find it full at the same moment, and may all give up. So the first to do so lets
 /// the others end, and tries once more.
 ///
-/// Memory is measured, so a refusal does not say whose work has filled the peer. But if nobody else was refused, and the peer
-/// is at rest as soon as the query has let go, it was the query's own, and asking again is vain. Other work may have ended
-/// at just that moment, so this must be seen twice.
+/// Memory is measured, so a refusal does not say whose work has filled the peer. But if nobody else was refused or given much,
+/// and the peer is at rest as soon as the query has let go, it was the query's own, and asking again is vain. Work that got
+/// its room earlier may have ended at just that moment, so this must be seen twice.
 #[derive(Default)]
 pub(crate) struct Crowd {
     /// Each query at its first try holds a clone.
@@ -67,9 +67,12 @@ impl Crowd {
     ) -> Result<T, QueryError> {
         let try_once = || async {
             let (query, refusals) = (new_id(), memory.refusals());
+            let rivals = memory.rivals_of(query);
             let outcome = Account::of_root(query).scope(attempt(query)).await;
             let end = match outcome {
-                Err(QueryError::Aborted) if has_outgrown(memory, query, refusals).await => End::Outgrown,
+                Err(QueryError::Aborted) if has_outgrown(memory, query, refusals, &rivals).await => {
+                    End::Outgrown
+                }
                 Err(QueryError::Overloaded | QueryError::Aborted) if memory.refusals() > refusals => {
                     End::CrowdedOut
                 }
@@ -100,8 +103,8 @@ impl Crowd {
 }
 
 /// Of a `query` that has just given up for want of memory, and began when there had been so many `refusals`.
-async fn has_outgrown(memory: &Memory, query: u64, refusals: u64) -> bool {
-    let was_alone = || memory.has_refused_only(query, refusals);
+async fn has_outgrown(memory: &Memory, query: u64, refusals: u64, rivals: &Rivals) -> bool {
+    let was_alone = || memory.has_refused_only(query, refusals) && memory.are_slight(rivals);
     was_alone() && timeout(TO_LET_GO, until(|| memory.is_at_rest())).await.is_ok() && was_alone()
 }
 
@@ -259,5 +262,33 @@ mod tests {
         for (left, is_refused_too) in [(&[30][..], false), (&[10, 30], false), (&[10], true)] {
             assert!(matches!(told(left, is_refused_too).await, QueryError::Aborted));
         }
+    }
+
+    /// What a query is told if at every try the work of some `account` is given so many KiB 20 times, of 60 MiB, and the peer is
+    /// full for just the moment in which the query asks.
+    async fn told_beside(account: fn() -> Account, kib: usize) -> QueryError {
+        let in_use = Arc::new(AtomicUsize::new(0));
+        let measured = in_use.clone();
+        let memory = Memory::new(60 << 20, move || measured.load(Relaxed));
+        let attempt = |_| async {
+            for _ in 0..10 {
+                account().scope(async { memory.try_room(kib << 10).unwrap() }).await;
+                account().scope(memory.room(kib << 10, MOST_WAIT)).await.unwrap();
+            }
+            in_use.store(60 << 20, Relaxed);
+            memory.try_room(8 << 20).unwrap_err();
+            in_use.store(0, Relaxed);
+            Err::<(), _>(QueryError::Aborted)
+        };
+        Crowd::default().run(&memory, || 1, attempt).await.unwrap_err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_is_not_blamed_for_work_that_comes_and_goes_and_is_never_refused() {
+        let another_query = || Account::of_root(2);
+        assert!(matches!(told_beside(another_query, 1024).await, QueryError::Aborted));
+        assert!(matches!(told_beside(Account::default, 1024).await, QueryError::Aborted));
+        assert!(matches!(told_beside(another_query, 1023).await, QueryError::Outgrown));
+        assert!(matches!(told_beside(Account::current, 1024).await, QueryError::Outgrown));
     }
 }
