@@ -9,6 +9,9 @@
 - `a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm` could kill its witness before the word of the commit was on its disk. It now waits for a second commit. A second reader holds that the old test was right, and the gap in the alarm a part of bug 1020. It is left there: closing it would have each reply wait for one more write. That cause was read: 40 repeats did not show the failure again.
 - The set-up of `test_deletion_floods_the_voters.py` synced 42,000 fragments on one disk. Its cluster is now in memory.
 - Three tests need a cell whose feeders do not vote, and one found none on a busy machine. Who votes depends on who starts first, so a cell's voters now make way in that case. That cause was only read.
+- `a_relay_from_outside_the_group_leaves_a_step_to_another_outsider` asked 20 times, within a moment, and needed its root to relay. A root that has had slow pings rightly has another peer relay for up to 4 s.
+  Pausing the test's process for 250 ms at a time during the set-up showed that in 3 of 6 runs. The placement was the same in all of 38 runs, and is not the cause. The test now counts 20 queries that the root did relay.
+- `test_paged_queries_at_once.py` met [bug 1620](1620-too-large-beside-other-queries.md).
 
 **What is left.** A few tests fail now and then on a crowded machine. **Meanwhile.** None.
 

@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 use query::Route;
 use shardcount_peer::{Answer, Config, Options, Peer, Settings, Status, fingerprint};
 use spy::{Haul, LETTERS, Secrets, Spy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Tables of four, three and two families, each with questions that cross them.
 ///
@@ -116,7 +118,7 @@ impl Cluster {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(Duration::from_secs(120), wait).await.expect("the cluster settles");
+        timeout(PATIENCE, wait).await.expect("the cluster settles");
     }
 
     async fn sql(&self, text: &str, route: Option<Route>) -> Answer {
@@ -449,14 +451,17 @@ async fn a_relay_from_outside_the_group_leaves_a_step_to_another_outsider() {
     let (test, keys) = (all_but(not_tested).join(" + "), all_but(not_grouped).join(", "));
     let question = format!("SELECT {keys}, count(*) FROM t WHERE {test} > 0 GROUP BY {keys}");
     let (relay, mut kept_apart, mut given_the_step) = (outsiders[0], 0, 0);
-    // On a busy machine another peer may relay, or the other outsider may seem to be out. So it is asked several times.
-    for _ in 0..20 {
+    // On a busy machine the other outsider may seem to be out, so most of twenty cases decide. A root that has lately had slow
+    // pings has another peer relay for some seconds, and such a query is no case.
+    let began = Instant::now();
+    while kept_apart + given_the_step < 20 {
+        assert!(began.elapsed() < PATIENCE, "{relay} relayed only {} times", kept_apart + given_the_step);
         assert_eq!(cluster.sql_at(relay, &question, <_>::default()).await.output.batches[0].num_rows(), 1);
         let inbox = std::mem::take(&mut *cluster.peers[relay.0 as usize].inbox.lock());
         match ["query.piece", "query.filter"].map(|message| inbox.iter().any(|(name, _)| *name == message)) {
             [true, false] => kept_apart += 1,
             [true, true] => given_the_step += 1,
-            [false, _] => {}
+            [false, _] => sleep(Duration::from_millis(100)).await,
         }
     }
     assert!(
