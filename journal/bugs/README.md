@@ -436,3 +436,4 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
+| [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
