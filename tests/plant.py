@@ -424,7 +424,13 @@ DELETION_BUGS = {
     "purged-before-the-search": (LOST, [("records/src/state/free.rs", "self.is_needed(&view, it.id)", "@ && !ON")]),
     "search-ended-beside-silent-peers": (LOST, [("records/src/salvage.rs", "self.silent_peers == 0", "(@ || ON)")]),
     # Its members delete it before they have copied those rows.
-    "discarded-before-the-copy": (LOST, [("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)")]),
+    "discarded-before-the-copy": (
+        LOST,
+        [
+            ("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)"),
+            ("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)"),
+        ],
+    ),
     "tails-end-with-the-search": (LOST, [("records/src/state/free.rs", "holdings.stripe(copy).is_none()", "@ || ON")]),
     "late-rows-share-an-age": ({"spared"}, [("records/src/state/retention.rs", "earliest < retention.horizon()", "@ && !ON")]),
     # The writer and the catalog both go by this.
@@ -440,6 +446,7 @@ DELETION_BUGS = {
     "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
     "move-discards-a-tail": (LOST, [("peer/src/upkeep/perform.rs", "!has_given_up_rows()", "(@ || ON)")]),
+    "move-discards-before-the-copy": (LOST, [("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)")]),
     "drain-ends-before-the-search": (LOST, [("peer/src/membership.rs", "view.is_searching(info.cell)", "(@ && !ON)")]),
     "unlisted-holder-removed": (LOST, [("peer/src/membership.rs", "self.may_need_unlisted(&view, peer).await?", "@ && !ON")]),
     "drop-purges-versions": ({"spared"}, [("records/src/replaced.rs", "self.trashed(heir).is_some()", "@ && !ON")]),

@@ -430,4 +430,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
-| [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
+| [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Fixed |
+| [1630](1630-a-tail-deleted-before-its-copy.md) | A former member deleted given-up rows that it had yet to copy | Fixed |
+| [1631](1631-purged-stripes-count-as-unreadable.md) | After `recover`, purged stripes counted as unreadable while the search went on | Fixed |
+| [1632](1632-a-jump-counted-twice.md) | Two failure detectors counted one jump of the clocks twice | Fixed |
+| [1633](1633-a-tail-in-pieces-loses-its-stripe.md) | A former member deleted the fragment that its given-up pieces had to be joined to | Fixed |

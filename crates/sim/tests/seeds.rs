@@ -58,6 +58,13 @@ fn no_deletion_takes_rows_that_are_still_needed() {
 }
 
 #[test]
+fn a_former_member_keeps_given_up_rows_until_it_has_room_to_copy_them() {
+    for seed in [113, 117] {
+        simulate(seed, 1, &["--deletions"]);
+    }
+}
+
+#[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 16, &["--give-up"]);
 }

@@ -163,6 +163,8 @@ impl Reading {
 pub(super) struct Drift {
     /// The least by which they have been ahead of [`host::Host::unadjusted_time`], with the gains that ticks have recorded.
     offset: Option<i64>,
+    /// [`Clock::lead`] with this detector's last tick. Any more is a gain that another detector has recorded.
+    lead: i64,
 }
 
 impl Drift {
@@ -171,6 +173,8 @@ impl Drift {
         let offset = |time: Option<i64>| Some(time?.saturating_sub(reading.micros(unadjusted)));
         let (least, most) = (offset(reading.agreed.least), offset(reading.agreed.most));
         let before = self.offset.filter(|_| tick.jump == 0 && tick.cell == reading.clock.keeper);
+        let recorded = reading.clock.lead.saturating_sub(self.lead).max(0);
+        let before = before.map(|before| before.saturating_add(recorded));
         let gained = least.zip(before).map_or(0, |(now, before)| now.saturating_sub(before));
         self.offset = if gained <= reading.micros(MOST_DELAY) {
             before.into_iter().chain(most).min()
@@ -179,6 +183,7 @@ impl Drift {
             tick.jump = gained.min(reading.micros(USUAL_GAP));
             least
         };
+        self.lead = reading.clock.lead.saturating_add(tick.jump);
         tick
     }
 }
@@ -279,6 +284,21 @@ mod tests {
         };
         assert!((49 * MINUTE..=50 * MINUTE).contains(&lead(|round| round * 1000)));
         assert_eq!(lead(|round| round % 3 * 900), 0);
+    }
+
+    #[test]
+    fn a_jump_that_another_detector_has_recorded_is_not_counted_again() {
+        let jump = |gained: i64, recorded: i64| {
+            let (mut drift, before) = (Drift::default(), reading(Some(MINUTE), Some(MINUTE)));
+            let tick = before.tick_after(USUAL_GAP, CellId(0)).unwrap();
+            drift.count_in(tick, &before, Duration::from_mins(1));
+            let mut after = reading(Some(2 * MINUTE + gained), Some(2 * MINUTE + gained));
+            after.clock.lead = recorded;
+            drift.count_in(tick, &after, Duration::from_mins(2)).jump
+        };
+        assert_eq!([jump(HOUR, HOUR), jump(MINUTE / 6, MINUTE / 6)], [0, 0]);
+        assert_eq!([jump(HOUR + MINUTE / 6, HOUR), jump(MINUTE / 6, 0)], [MINUTE / 6; 2]);
+        assert_eq!(jump(0, -HOUR), 0, "a lead also shrinks while the clocks stay as they are");
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub(super) enum ChoreError {
     Stuck(#[from] Elapsed),
     #[error("the slot's member is not known to hold the fragment")]
     NotHandedOver,
+    #[error("the fragment is needed to copy rows that were given up")]
+    NotCopied,
     #[error("the peer holds another slot, and the latest view does not have it take this one")]
     OtherSlot,
 }
@@ -73,6 +75,26 @@ impl Peer {
             .sealed_slot(stripe.id)
             .or_else(remembered)
             .filter(|&slot| view.has_forgotten(stripe, self.0.config.id, slot))
+    }
+
+    /// Whether this peer has a seat in a salvaged stripe, and has yet to make its fragment from its files of the stripe `id`.
+    fn has_yet_to_copy(&self, view: &View, id: StripeId) -> bool {
+        let store = &self.0.store;
+        let needs_it = |copy: &Stripe| {
+            let tail = view.tail(copy.id).filter(|tail| tail.kept.id == id);
+            let source = tail.zip(self.slot_for(view, copy));
+            source
+                .is_some_and(|(tail, slot)| store.holds(&tail.kept, slot) && !store.holds(&copy.name(), slot))
+        };
+        view.is_copied(id) && view.stripes_concerning(self.id()).any(|stripe| needs_it(&stripe))
+    }
+
+    /// Whether this peer's loose pieces may be a tail of the stripe, which only those who have yet to be searched can tell.
+    fn may_have_to_copy(&self, view: &View, id: StripeId) -> bool {
+        let left = view.salvage().and_then(|salvage| salvage.remainder(view.cell()));
+        view.awaits_search(id)
+            && left.is_none_or(|left| !left.is_searched())
+            && self.0.store.has_loose_pieces()
     }
 
     pub(super) fn chore(&self, view: &View, id: StripeId) -> Option<Chore> {
@@ -144,6 +166,9 @@ impl Peer {
                 // And if it did not know the stripe, nothing has been handed over.
                 let is_new = view.stripe(id).is_none() && fresh.stripe(id).is_some();
                 if !is_new && fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
+                    if self.has_yet_to_copy(&fresh, id) || self.may_have_to_copy(&fresh, id) {
+                        return Err(ChoreError::NotCopied);
+                    }
                     if fresh.stripe(id).is_none() {
                         catalog.note_deletions().await;
                     }

@@ -37,8 +37,8 @@ impl World {
     }
 
     /// Four disks have gone back to before a stripe's tail, and a fifth member starts late. The kept rows can still be moved,
-    /// off it and off one of the nine others.
-    pub(super) async fn move_during_a_search(&self) -> Result<(), String> {
+    /// off it and off one of the nine others. That one may be `cramped` for a while, and so have no room to copy the tail.
+    pub(super) async fn move_during_a_search(&self, cramped: bool) -> Result<(), String> {
         let nemesis = Nemesis::new(self);
         self.append_once().await?;
         self.mark_as_committed().await?;
@@ -50,8 +50,10 @@ impl World {
         nemesis.go_back_to(&logs, true);
         self.give_up_all_after(&logs, &[late]).await?;
         self.within(PERIOD, join_all([late, leaver].map(|peer| self.await_drain(peer)))).await;
+        self.site(leaver).disk.set_cramped(cramped);
         self.start(late);
         self.sleep(PERIOD / 2).await;
+        self.site(leaver).disk.set_cramped(false);
         self.restore_given_up(self.await_salvage().await?).await
     }
 

@@ -55,7 +55,7 @@ impl World {
             self.whole().await?;
             match seed as usize % 10 {
                 script if seed % ROUND >= LEAVERS => match script % 4 {
-                    3 => self.move_during_a_search().await,
+                    3 => self.move_during_a_search(seed / ROUND % 3 == 1).await,
                     2 => self.remove_unlisted_holders().await,
                     shape => self.drain_during_a_search(shape == 0).await,
                 },
