@@ -430,10 +430,14 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
-| [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
+| [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Fixed |
 | [1603](1603-resumed-after-a-replacement.md) | A load that was resumed after a replacement claimed rows that the table lacked | Fixed |
 | [1604](1604-late-insert.md) | An `INSERT` that was over a minute late went into the next table of its name | Fixed |
 | [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
 | [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
+| [1630](1630-a-tail-deleted-before-its-copy.md) | A former member deleted given-up rows that it had yet to copy | Fixed |
+| [1631](1631-purged-stripes-count-as-unreadable.md) | After `recover`, purged stripes counted as unreadable while the search went on | Fixed |
+| [1632](1632-a-jump-counted-twice.md) | Two failure detectors counted one jump of the clocks twice | Fixed |
+| [1633](1633-a-tail-in-pieces-loses-its-stripe.md) | A former member deleted the fragment that its given-up pieces had to be joined to | Fixed |
