@@ -6,12 +6,14 @@
 
 **Fix.** The check knows all the table's columns, also after a `#`, and looks at the surplus fields. Digits in a first field of text show no further row.
 A line that cannot be a row, and is mostly known names beside unknown ones, ends a load too. So does a joined header that differs only in its first name.
+So does a line of different words, some of them names, if most are names in their own places, or if two stand where no word can be stored. A date that is alone in its line shows no further row.
 
 **Wrong guesses.** A second tester found those two gaps, and that the first fix stopped too much: it took `port #` for `port`, and one surplus word for a joined header.
 
 **Cost.** A true row that consists mostly of its table's column names needs NDJSON or Arrow, even `r1,errors,packets` under `host,metric,unit` if the table has columns `errors` and `packets`.
-No attempt was made on what is left: `site,src,via` in a table of text and a date before empty fields may be true rows, and a line of unknown names looks like any bad row.
+In `load` so does `a,b,x` under `a,b,c` in a table of text, as `b,a,x` did before.
+No attempt was made on what is left: `site,from,to` in a table of text may be a true row, and a line of unknown names looks like a bad row such as `c,failed,timeout`.
 
-**What is left.** A second header with names that the table lacks is missed if it fits the columns as a row, or with `--bad-rows` if about half of its names or more are unknown, and the rows below it go into the first header's columns. Totals without a usual label are stored if they end an append and a footer begins with a bare date. **Meanwhile.** Load each part of such a file by itself, and delete totals and footers.
+**What is left.** A second header with names that the table lacks is missed if half of its names or more are unknown and it fits the columns as a row. With `--bad-rows` it is also missed if all are unknown, or if half are and under two stand over columns that are not text. The rows below it go into the first header's columns. **Meanwhile.** Load each part of such a file by itself.
 
 **Tests.** `tests/files/test_files_misread.py`.

@@ -6,7 +6,8 @@
 
 **Fix.** Such a file is refused with its cause: one whose supposed header has a space after each comma, and in which another separator begins further down, with a line of names over a line with a number or a time.
 To refuse any file whose later lines fit a second separator was weighed, but sound files have semicolons in their text, such as user agents. So a file of nothing but text is still read as RFC 4180.
+A second tester found that it missed a title that a spreadsheet had padded, as in `Oslo, Norway;;`. Only filled fields count now.
 
 **Cost.** `--create` reads 32 lines before it trusts a header with spaces after its commas. By a tester's reading, it also refuses a sound file with such a header whose rows happen to look like that.
 
-**Tests.** The last two of `tests/files/test_files_misread.py`.
+**Tests.** `test_a_title_with_commas_over_semicolons` and the one before it in `tests/files/test_files_misread.py`.

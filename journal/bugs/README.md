@@ -431,3 +431,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
 | [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
+| [1640](1640-last-report-overtakes-the-first.md) | A running total was counted twice if a flow's last report overtook its first | Partly fixed |
+| [1641](1641-a-small-share-of-the-datagrams.md) | Two listeners both count running totals if the first keeps a small share | Open |
+| [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
+| [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
+| [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |

@@ -99,7 +99,7 @@ def test_a_value_may_be_the_name_of_a_column(cluster, tmp_path, text):
     assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]
 
 
-@pytest.mark.parametrize("footer", ["Exported 2027-01-09", '"Exported Jan 9, 2027"', pytest.param("2027-01-09 12:00", marks=open_bug(1542))])
+@pytest.mark.parametrize("footer", ["Exported 2027-01-09", '"Exported Jan 9, 2027"', "2027-01-09 12:00", '"09.01.2027"'])
 def test_totals_that_end_an_append_above_a_dated_footer(cluster, tmp_path, footer):
     text = f"site,rx,tx\na,1234,11\nb,2345,12\nc,3456,14\nAll sites,7035,37\n{footer},,\n"
     table, is_loaded = load(cluster, tmp_path, COUNTERS, text, "--batch-rows", "4")
@@ -112,8 +112,9 @@ def test_semicolons_in_the_text_below_a_padded_header(cluster, tmp_path, rows):
     assert is_loaded and cluster.rows(f"SELECT count(agent) FROM {table}") == [[3]]
 
 
-def test_a_title_with_commas_over_semicolons(cluster, tmp_path):
-    text = "Traffic, January\nOslo, Norway\nsite;port;owner (last, first)\nOslo;1;Berg, Ann\nBergen;2;Dahl, Per\n"
+@pytest.mark.parametrize("padding", ["", ";;"])
+def test_a_title_with_commas_over_semicolons(cluster, tmp_path, padding):
+    text = f"Traffic, January{padding}\nOslo, Norway{padding}\nsite;port;owner (last, first)\nOslo;1;Berg, Ann\nBergen;2;Dahl, Per\n"
     table, is_loaded = load(cluster, tmp_path, None, text)
     assert not is_loaded or len(cluster.request(f"/v1/tables/{table}")["columns"]) == 3
 
@@ -121,8 +122,10 @@ def test_a_title_with_commas_over_semicolons(cluster, tmp_path):
 @pytest.mark.parametrize("columns, text", [
     pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,rx,errors\nb,1,77\n", id="unknown_name"),
     pytest.param(COUNTERS, "tx,site,rx\n1,z,3\n1,a,2drops,site,rx\n77,b,2\n", id="joined_with_another_first_name"),
-    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,sent,lost\nb,1,77\n", id="mostly_unknown_names", marks=open_bug(1542)),
-    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,src,via\nb,x,hop\n", id="text", marks=open_bug(1542)),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,sent,lost\nb,1,77\n", id="mostly_unknown_names"),
+    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,src,via\nb,x,hop\n", id="text"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,sent,lost\nb,1,77\n", id="only_unknown_names", marks=open_bug(1542)),
+    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,from,to\nb,x,hop\n", id="text_mostly_unknown", marks=open_bug(1542)),
 ])
 def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, columns, text):
     table, _ = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -134,7 +137,25 @@ def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, co
     pytest.param('"#port" INT, port VARCHAR, bytes INT', 2 * "#port,port,bytes\n1,ge0,5\n", id="hash_before_a_name"),
     pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", id="surplus_word"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\na,1,2site,rx,tx\nb,3,4\n", id="the_same_header_joined"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nc,failed,timeout\nsite,error,error\nsite,n/a,down\nsite,down,4\nb,3,4\n", id="bad_rows_of_words"),
+    pytest.param("host VARCHAR, error VARCHAR, n INT", "host,error,n\nhost,error,5\nb,error,failed\nc,error,6\n", id="names_beside_a_number"),
+    pytest.param(COUNTERS, '"site","rx","tx"\r\n"z","1","2"\r\n"a","1","2"\ufeff"site","rx","tx"\r\n"b","3","4"\r\n', id="the_same_joined_to_a_quote"),
+    pytest.param(COUNTERS, "site,rx,tx\nz,1,2\nc,3site,rx,tx\nb,3,4\n", id="the_same_joined_to_a_torn_line"),
+    pytest.param(COUNTERS, "site,rx,tx,drops\nz,1,2,0\nsite,rx,,\nb,3,,\n", id="the_same_but_narrower"),
+    pytest.param(COUNTERS, "rx\n1\nRX\nfailed\n2\n", id="the_same_of_one_column"),
 ])
 def test_these_have_no_other_header(cluster, tmp_path, columns, text):
     table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
     assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]
+
+
+@pytest.mark.parametrize("text", [
+    pytest.param('"site","rx","tx"\r\n"a","1","200"\ufeff"site","tx","rx"\r\n"b","400","3"\r\n', id="joined_with_a_byte_order_mark"),
+    pytest.param('rx,tx,site\n1,200,"Oslo, N"tx,rx,site\n400,3,b\n', id="joined_to_a_quote"),
+    pytest.param("site,rx,tx\na,1,200\nc,3site,tx,rx\nb,400,3\n", id="joined_to_a_torn_line"),
+    pytest.param("site,rx,tx,drops\na,1,200,0\nsite,tx,,\nb,400,,\n", id="narrower_in_a_spreadsheet"),
+    pytest.param("rx\n1\n2\ntx\n400\n", id="one_column"),
+])
+def test_a_second_header_of_the_tables_columns_ends_a_load(cluster, tmp_path, text):
+    table, is_loaded = load(cluster, tmp_path, COUNTERS, text, "--bad-rows", tmp_path / "bad.csv")
+    assert not is_loaded and cluster.rows(f"SELECT count(*) FROM {table} WHERE rx = 400") == [[0]]

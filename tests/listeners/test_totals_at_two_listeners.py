@@ -122,6 +122,22 @@ def test_a_balancer_and_a_flow_that_begins_and_ends_during_a_trial(cluster, seco
         assert total(len(turns)) <= 100 * seconds
 
 
+@pytest.mark.parametrize("active_timeout", [2, 20])
+def test_a_short_flow_counts_during_a_trial_only_if_it_is_too_young_for_an_earlier_report(cluster, active_timeout):
+    """Bug 1541. The second listener learns the active timeout from another flow, whose counts it leaves to the first."""
+    idle = {SRC_PORT: 2, START: (THEN - 60) * 1000, TOTAL: 0}
+    another = {SRC_PORT: 3, START: (THEN + 2 - active_timeout) * 1000}
+    turns = [(0, -15, idle), (0, -10, idle), (1, -5, idle), (0, 2, {} if active_timeout == 2 else idle), (1, 2, another), (0, 3, idle), (1, 4, {REASON: 3})]
+    with two_listeners(cluster) as (send, total):
+        for number, (to, second, fields) in enumerate(turns):
+            if REASON in fields:
+                # A flow is new only to a listener that has been hearing its exporter for longer than it is old.
+                total(number)
+                time.sleep(6)
+            send(to, flows(10, report(second) | fields, sequence=number, sent=THEN + second))
+        assert total(len(turns)) == {2: 200, 20: 400}[active_timeout]
+
+
 @pytest.mark.parametrize("records", [1, 2])
 def test_one_of_two_listeners_counts_whatever_the_first_message_holds(cluster, records):
     """Bug 1540. One hears the templates, the other the first so many records, and then they take turns."""

@@ -91,6 +91,10 @@ impl Sequence {
             if self.behind < BEHIND_AT_RESTART {
                 return;
             }
+        } else if (step, takes) == (0, Some(0)) && self.taken.is_some() {
+            // It has only templates, and may have been overtaken by the records that took its number.
+            self.behind = 0;
+            return;
         } else if let Some(taken) = self.taken
             && step < LONGEST_GAP
             && !follows_on(step, self.taken, takes)

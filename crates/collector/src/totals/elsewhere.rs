@@ -42,6 +42,8 @@ pub struct Position {
     pub is_on_trial: bool,
     /// The second of the latest message that followed a gap, or 0.
     pub missed_until: u32,
+    /// The least age, in seconds, at which the exporter has reported a flow that went on. That is about its active timeout.
+    pub soonest_report: Option<u8>,
 }
 
 impl Return {
@@ -56,17 +58,31 @@ impl Return {
 }
 
 impl Running {
-    /// A short flow that is not known is taken to have only this report, as nearly all have.
+    /// Its age in seconds, if it has counts of a flow that goes on.
+    pub fn age_in_midflow(&self) -> Option<u8> {
+        let age = self.age.filter(|_| self.report.goes_on == Some(true) && self.report.totals != [0; 2])?;
+        (age / 1_000_000).try_into().ok()
+    }
+
+    /// A short flow that is not known is taken to have only this report, as nearly all have, unless it is old enough for another.
     fn may_have_missed_a_report(&self, last: Option<Report>) -> bool {
         let missed_until = self.position.missed_until;
         let micros = |seconds: u32| Some(i128::from(seconds) * 1_000_000);
         match last {
             Some(last) => last.sent < missed_until,
             None => {
-                self.duration >= micros(AWAY_SECONDS)
+                let soonest = self.position.soonest_report;
+                (self.duration >= micros(AWAY_SECONDS)
+                    || soonest.is_some_and(|it| self.age >= micros(it.into())))
                     && self.age > micros(self.report.sent.saturating_sub(missed_until))
             }
         }
+    }
+
+    /// Whether an earlier report of a flow that is not known may still be on its way.
+    pub(super) fn may_have_overtaken(&self) -> bool {
+        self.report.sent.abs_diff(self.position.missed_until) <= AWAY_SECONDS
+            && self.may_have_missed_a_report(None)
     }
 
     /// It is so during a trial, and for the first report since a return of a flow that began before.

@@ -207,7 +207,10 @@ impl Totals {
             _ => (report, Some([0; 2])),
         };
         // A flow that ends with its first report is the usual kind, and would push out the long ones.
-        if latest.goes_on != Some(false) || last.is_some() {
+        if latest.goes_on != Some(false)
+            || last.is_some()
+            || counted.is_some() && running.may_have_overtaken()
+        {
             self.note(key, latest);
             variants.into_iter().for_each(|variants| self.note_variant(variants, running));
         }

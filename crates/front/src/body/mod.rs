@@ -125,7 +125,11 @@ pub fn decode_within(
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => csv::decode(as_text(body)?, reading, room),
+        Format::Csv => {
+            let text = as_text(body)?;
+            let rows = csv::decode(text, reading, room)?;
+            csv::unused::check(text, text.len() < body.len(), reading, &rows).map(|()| rows)
+        }
         Format::Ndjson => json::decode(as_text(body)?, reading, room),
         // The library asserts much of what it should check.
         Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, reading, room)))

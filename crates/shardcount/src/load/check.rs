@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
-use front::body::csv::{Remark, Remarks, part};
+use front::body::csv::{Remark, Remarks, part, unused};
 use front::body::{self, BodyError, EmptyRows, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
@@ -95,6 +95,9 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
             }
             if remarks.contains_key(&Remark::TotalsStored) {
                 chunk.body = with_seeming_totals_first(&chunk, &rules.reading)?.into();
+            }
+            if chunk.format == body::Format::Csv && rules.reading.empty_rows == EmptyRows::Store {
+                chunk.body = unused::as_rows(&chunk.body).into();
             }
             Ok(Checked {
                 chunk,

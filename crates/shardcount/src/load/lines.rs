@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use arrow::datatypes::Schema;
 use front::body::csv::{Layout, SUMMARY, SUMMARY_NAMES};
 use front::body::json_array::{ArrayLines, is_array};
-use front::body::{self, BodyError};
+use front::body::{self, BodyError, text};
 
 use super::cut::{Chunk, FULL_BODY, Sink};
 
@@ -98,7 +98,7 @@ fn cut(
     }
 }
 
-/// Digits in a first field of text do not count, since a footer may have a date.
+/// Digits in a first field of text do not count, nor does a date that is alone in its line, since a footer may have either.
 fn has_numbers(lines: &[u8], separator: u8) -> bool {
     lines.split(|&byte| byte == b'\n').any(|line| {
         let mut is_quoted = false;
@@ -107,7 +107,11 @@ fn has_numbers(lines: &[u8], separator: u8) -> bool {
             byte == separator && !is_quoted
         });
         let (first, rest) = line.split_at(end.unwrap_or(line.len()));
-        let fields = if first.iter().any(u8::is_ascii_alphabetic) { rest } else { line };
+        let is_lone_date = || {
+            rest.trim_ascii().iter().all(|&byte| byte == separator)
+                && str::from_utf8(first).is_ok_and(|it| text::timestamp(it.trim().trim_matches('"')).is_ok())
+        };
+        let fields = if first.iter().any(u8::is_ascii_alphabetic) || is_lone_date() { rest } else { line };
         fields.iter().any(u8::is_ascii_digit)
     })
 }

@@ -15,6 +15,10 @@ pub struct Presence {
     trial: Option<Trial>,
     /// See [`crate::totals::elsewhere::Position::missed_until`].
     pub missed_until: u32,
+    /// See [`crate::totals::elsewhere::Position::soonest_report`].
+    pub soonest_report: Option<u8>,
+    /// The second since which records have been missed, and none heard.
+    without_records_since: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,12 +50,15 @@ impl Presence {
         let former = self.returned.as_ref().and_then(|former| former.standing());
         let former = former.map(|(second, has_trial)| (second, has_trial && self.is_on_trial()));
         let returned = Some(Arc::new(Return { second: at.second, former, resumed, ..Return::default() }));
-        *self = Self {
-            returned,
-            gap: None,
-            missed_until: self.missed_until,
-            trial: Some(Trial { since: at, missed: 0 }),
-        };
+        *self = Self { returned, gap: None, trial: Some(Trial { since: at, missed: 0 }), ..*self };
+    }
+
+    /// The seconds from the message `before` until `now`. Templates alone end no silence in which records were missed,
+    /// since another listener may have heard every record.
+    pub fn silence(&mut self, before: u32, now: u32, has_gap: bool, takes: Option<u32>) -> u32 {
+        let since = self.without_records_since.take().or(has_gap.then_some(before));
+        self.without_records_since = since.filter(|_| takes == Some(0));
+        now.saturating_sub(since.unwrap_or(before))
     }
 
     /// The message with the latest number has come, after so many seconds of `silence`. A `gap` is a first number and a length.

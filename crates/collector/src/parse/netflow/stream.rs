@@ -291,6 +291,9 @@ impl Stream {
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
         let position = self.note_number(message, records, others, &mut context);
+        let ages = flows_in(&mut rows).filter_map(|flow| flow.running.as_ref()?.age_in_midflow());
+        self.presence.soonest_report = ages.chain(self.presence.soonest_report).min();
+        let position = Position { soonest_report: self.presence.soonest_report, ..position };
         for running in flows_in(&mut rows).filter_map(|flow| flow.running.as_mut()) {
             (running.returned, running.position) = (self.presence.returned.clone(), position);
         }
@@ -326,7 +329,7 @@ impl Stream {
         if self.sequence.latest == number {
             if let Some(then) = self.clocks.replace(Clocks::of(message)) {
                 let gap = (*missed != missed_before).then(|| self.sequence.latest_gap()).or(missed_start);
-                let silence = at.second.saturating_sub(then.seconds);
+                let silence = self.presence.silence(then.seconds, at.second, gap.is_some(), takes);
                 self.presence.note_latest(at, silence, gap, partner.is_some());
                 // Not every gap can be measured.
                 if may_have_missed_some && gap.is_none() && silence > AWAY_SECONDS {

@@ -138,8 +138,10 @@ fn is_above_a_header_without_commas(line: &Reader) -> bool {
             let mut reader = header.clone();
             let (names, row) = (fields(&mut reader, separator), fields(&mut reader, separator));
             let has_value = |line: &[Field]| filled(line).any(|(_, text)| is_value(&text.replace(',', ".")));
+            let title = fields(&mut above.clone(), separator);
             separator != b','
-                && fields(&mut above.clone(), separator).len() == 1
+                && !title.is_empty()
+                && filled(&title).count() <= 1
                 && !has_value(&names)
                 && has_value(&row)
         })

@@ -12,6 +12,7 @@ mod records;
 mod saved;
 mod spelling;
 mod sums;
+pub mod unused;
 
 use arrow::array::RecordBatch;
 use fields::Reader;

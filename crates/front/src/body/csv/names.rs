@@ -19,6 +19,10 @@ fn folded(text: &str) -> impl Iterator<Item = u8> + Clone {
     text.trim_matches(is_wrapping).bytes().map(|byte| byte.to_ascii_lowercase())
 }
 
+fn is_word(text: &str) -> bool {
+    text.trim_start_matches(['#', '@', '_']).starts_with(char::is_alphabetic)
+}
+
 impl Names {
     pub fn new<'a>(header: impl Iterator<Item = &'a str>, table: &'a Schema) -> Self {
         let mut names = Vec::from_iter(header);
@@ -78,13 +82,65 @@ impl Names {
             && named.iter().any(|&(at, text)| is_misfit(at, text))
     }
 
+    /// Whether a line of different words, of which some are names, has a header's form. Either most of them are names in
+    /// their own places, or two or more are misfits at theirs.
+    pub fn are_beside_words_in<'a>(
+        &self,
+        values: impl Iterator<Item = (usize, &'a str)>,
+        is_misfit: impl Fn(usize, &str) -> bool,
+    ) -> bool {
+        let words = Vec::from_iter(values.take_while(|(_, text)| is_word(text)));
+        if words.len() < self.width {
+            return false;
+        }
+        let places = Vec::from_iter(words.iter().map(|&(at, text)| (at, self.place_of(text))));
+        let in_own = places.iter().filter(|&&(at, place)| place == Some(at)).count();
+        let misfits = words.iter().filter(|&&(at, text)| is_misfit(at, text)).count();
+        (1..self.width).contains(&places.iter().filter(|(_, place)| place.is_some()).count())
+            && (2 * in_own > self.width || misfits > 1)
+            && BTreeSet::from_iter(words.iter().map(|(_, text)| text)).len() == self.width
+    }
+
+    /// Whether all the values, two or more, are names, and one `is_misfit` in another's place.
+    pub fn are_a_narrower_header_in<'a>(
+        &self,
+        values: impl Iterator<Item = (usize, &'a str)>,
+        is_misfit: impl Fn(usize, &str) -> bool,
+    ) -> bool {
+        let named: Option<Vec<_>> = values.map(|(at, text)| Some((at, text, self.place_of(text)?))).collect();
+        named.is_some_and(|named| {
+            named.len() > 1
+                && BTreeSet::from_iter(named.iter().map(|(.., place)| place)).len() == named.len()
+                && named.iter().any(|&(at, text, place)| at != place && is_misfit(at, text))
+        })
+    }
+
+    /// Whether a line that cannot be read ends in another header, which was joined to a quote or to a torn line.
+    pub fn are_at_the_end_of(&self, line: &str, separator: u8) -> bool {
+        let pieces = line.rsplit(char::from(separator)).skip_while(|piece| piece.trim().is_empty());
+        let mut places = Vec::from_iter(pieces.clone().map_while(|piece| self.place_of(piece)));
+        let Some(first) = pieces.clone().nth(places.len()).and_then(|piece| self.ending(piece)) else {
+            return false;
+        };
+        let is_most = 2 * places.len() >= self.width;
+        places.push(first);
+        is_most
+            && BTreeSet::from_iter(&places).len() == places.len()
+            && !places.into_iter().rev().eq(0..self.width)
+    }
+
+    /// The place of the longest name that ends this text.
+    fn ending(&self, text: &str) -> Option<usize> {
+        let text = Vec::from_iter(folded(text));
+        let endings = self.places.iter().filter(|(name, _)| text.ends_with(name));
+        endings.max_by_key(|(name, _)| name.len()).map(|&(_, place)| place)
+    }
+
     /// Whether a row's `last` value and those past it hold another header, which was joined to a file without a last line end.
     pub fn are_joined_in<'a>(&self, last: &str, surplus: impl Iterator<Item = (usize, &'a str)>) -> bool {
         let rest: Option<Vec<_>> = surplus.map(|(_, text)| self.place_of(text)).collect();
         let Some(rest) = rest.filter(|rest| 2 * rest.len() >= self.width) else { return false };
-        let last = Vec::from_iter(folded(last));
-        let endings = self.places.iter().filter(|(name, _)| last.ends_with(name));
-        let first = endings.max_by_key(|(name, _)| name.len()).map(|&(_, place)| place);
+        let first = self.ending(last);
         let is_a_mere_word = first.is_none() && matches!(rest[..], [place] if place > 0);
         !is_a_mere_word && (first != Some(0) || !rest.into_iter().eq(1..self.width))
     }

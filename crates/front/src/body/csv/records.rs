@@ -50,6 +50,8 @@ pub struct Record<'a> {
     /// The fields past the header's last name.
     pub surplus: Vec<Field<'a>>,
     pub shape: Shape,
+    /// Its text, also past a flaw.
+    pub written: &'a str,
 }
 
 impl Record<'_> {
@@ -111,14 +113,15 @@ impl<'a> Iterator for Records<'a> {
         let layout = self.layout;
         let mut fields = Vec::with_capacity(layout.padded.len());
         while !self.reader.rest.is_empty() {
-            let line = self.reader.line;
+            let (line, start) = (self.reader.line, self.reader.rest);
             let shape = match self.reader.record(layout.separator, |at| layout.is_padded(at), &mut fields) {
                 Ok(()) => self.shape(&fields),
                 Err(flaw) => Some(Shape::Broken(fields.len().min(layout.names.len() - 1), flaw)),
             };
             if let Some(shape) = shape {
                 let surplus = fields.split_off(layout.names.len().min(fields.len()));
-                return Some(Record { line, fields, surplus, shape });
+                let written = &start[..start.len() - self.reader.rest.len()];
+                return Some(Record { line, fields, surplus, shape, written });
             }
         }
         None

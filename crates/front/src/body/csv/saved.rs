@@ -112,7 +112,7 @@ pub fn decode(
         let has_label = is_labelled(&record, kinds);
         let is_totals = (has_label || has_totals) && conventions.sums.are_in(&record, kinds);
         let may_be_unused = record.may_be_unused();
-        let Record { line, fields, surplus, shape } = record;
+        let Record { line, fields, surplus, shape, written } = record;
         let place = Place::Line(line);
         let last = fields.last().and_then(|it| it.as_deref()).unwrap_or_default();
         let is_misfit = |at: usize, name: &str| {
@@ -121,10 +121,20 @@ pub fn decode(
                 && !is_missing(name)
                 && !kinds[at].reads(name)
         };
+        let is_broken = matches!(shape, Shape::Broken(..));
+        let is_another_column = |(at, name): (usize, &str)| {
+            shape != Shape::Header
+                && is_misfit(at, name)
+                && reading.schema.fields().iter().any(|column| column.name().eq_ignore_ascii_case(name))
+        };
         // It is no bad row that could be set aside, since the rows below it would be misread.
         if file.is_some()
             && (names.are_rearranged_in(filled(&fields))
                 || names.are_among_others_in(filled(&fields), is_misfit)
+                || !is_broken && names.are_beside_words_in(filled(&fields), is_misfit)
+                || is_broken && names.are_at_the_end_of(written, layout.separator)
+                || names.are_a_narrower_header_in(filled(&fields), is_misfit)
+                || kinds.len() == 1 && !is_broken && filled(&fields).any(is_another_column)
                 || names.are_joined_in(last, filled(&surplus)))
         {
             let reason =

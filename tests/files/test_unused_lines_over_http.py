@@ -1,0 +1,49 @@
+"""Promises 9, 122 and 124 (bug 1049): a spreadsheet's unused line is refused over HTTP, and a program's row of NULLs is stored."""
+import itertools
+
+import pytest
+
+from cluster import refused
+
+NUMBERS = itertools.count()
+COLUMNS = "site VARCHAR, bytes BIGINT"
+SAVED = {
+    "byte_order_mark": "\ufeffsite,bytes\r\nOslo,1\r\n,\r\n,\r\n",
+    "semicolons": "site;bytes\r\nOslo;1\r\n;\r\nBergen;2\r\n",
+    "title": "Traffic,\r\nsite,bytes\r\n,\r\nOslo,1\r\n,",
+    "unused_columns": "site;bytes;;\r\nOslo;1;;\r\n;;;\r\nBergen;2;;\r\n",
+}
+
+
+def new_table(cluster, columns=COLUMNS):
+    cluster.ask(f"CREATE TABLE {(name := f't{next(NUMBERS)}')} ({columns})")
+    return name
+
+
+@pytest.mark.parametrize("form", SAVED)
+def test_a_spreadsheets_unused_line_is_refused(cluster, form):
+    table = new_table(cluster)
+    error = refused(cluster.append, table, SAVED[form])
+    assert error.code == "bad_rows" and "line 3," in str(error) and "spreadsheet" in str(error)
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
+
+
+@pytest.mark.parametrize("form", SAVED)
+@pytest.mark.parametrize("batch_rows", ["1", "100"])
+def test_load_stores_them_if_it_is_told_to(cluster, tmp_path, form, batch_rows):
+    table = new_table(cluster)
+    (file := tmp_path / "rows.csv").write_bytes(SAVED[form].encode())
+    cluster.command("load", table, str(file), "--empty-rows", "store", "--batch-rows", batch_rows)
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[3]]
+
+
+@pytest.mark.parametrize("columns, body, rows", [
+    pytest.param(COLUMNS, "site,bytes\r\nOslo,1\r\n,\r\n", 2, id="rfc_4180"),
+    pytest.param(COLUMNS, "site\tbytes\r\nOslo\t1\r\n\t\r\n", 2, id="tabs"),
+    pytest.param(COLUMNS, "\ufeffsite;bytes\nOslo;1\n;\n", 2, id="a_data_frame"),
+    pytest.param(COLUMNS, "\ufeffsite\r\nOslo\r\n\r\nBergen\r\n", 3, id="one_column"),
+    pytest.param(COLUMNS, '\ufeffsite,bytes\r\n,1\r\n"",\r\n"a\r\n,\r\nb",\r\n\r\n', 3, id="no_empty_line"),
+    pytest.param("site VARCHAR NOT NULL, bytes BIGINT", SAVED["byte_order_mark"], 1, id="skipped_for_not_null"),
+])
+def test_other_bodies_are_taken(cluster, columns, body, rows):
+    assert cluster.append(new_table(cluster, columns), body)["rows"] == rows

@@ -1,0 +1,75 @@
+"""Promises 67 and 223: no part of a running total is counted twice, and none is lost while no datagram is."""
+import random
+
+import pytest
+
+from known_issues import open_bug
+from listeners.datagrams import flows, message, template
+from listeners.test_totals_at_two_listeners import END, REASON, THEN, TOTAL, report, two_listeners
+from listening import Listener
+
+
+def templates(second, version=10, sequence=0):
+    return message(version, 1, template(version, 300, report(0)), sequence=sequence, sent=THEN + second)
+
+
+@pytest.mark.parametrize("version", [9, 10])
+@pytest.mark.parametrize("order", [pytest.param([0, 1, 3, 2], id="swapped"), pytest.param([0, 1, 2, 3], id="control")])
+def test_a_flows_last_report_overtakes_its_first(cluster, order, version):
+    """Bug 1640. The active timeout reports it at 60 s, and a FIN ends it 0.2 s later."""
+    last = report(60) | {END: (THEN + 60) * 1000 + 200, TOTAL: 6040, REASON: 3}
+    reports = [report(60, port=2), report(60, port=3), report(60), last]
+    listener = Listener(cluster, "netflow")
+    listener.send(*(flows(version, reports[n], sequence=n, sent=THEN + 60) for n in order))
+    assert listener.answer("SELECT sum(bytes) FROM t WHERE src_port = 1") == [[6040]]
+
+
+@open_bug(1640)
+def test_so_does_that_of_a_short_flow_whose_exporters_active_timeout_is_not_known(cluster):
+    reports = [report(9, port=2) | {REASON: 3}, report(9, port=3) | {REASON: 3}, report(10), report(11) | {REASON: 3}]
+    listener = Listener(cluster, "netflow")
+    listener.send(*(flows(10, reports[n], sequence=n, sent=THEN + 11) for n in (0, 1, 3, 2)))
+    assert listener.answer("SELECT sum(bytes) FROM t WHERE src_port = 1") == [[1100]]
+
+
+@pytest.mark.parametrize("share", [pytest.param(0.1, marks=open_bug(1641)), pytest.param(0.5, id="control")])
+def test_a_balancer_leaves_the_first_listener_a_small_share(cluster, share):
+    """100 flows, each reported every 20 s. After 20 s a second listener gets all but that share."""
+    luck = random.Random(1)
+    with two_listeners(cluster) as (send, total):
+        for n in range(1500):
+            second = 20 + n // 5
+            send(int(n >= 100 and luck.random() >= share), flows(10, report(second, n % 100), sequence=n, sent=THEN + second))
+        assert total(1500) <= sum(100 * (20 + n // 5) for n in range(1400, 1500))
+
+
+@pytest.mark.parametrize("version", [10, pytest.param(9, id="control")])
+def test_one_listener_gets_the_templates_and_the_other_the_records(cluster, version):
+    """Bug 1642. A balancer deals both out in turn, every 20 s. Twice there is one more datagram, which shifts the turns."""
+    with two_listeners(cluster) as (send, total):
+        number = turn = rows = 0
+        for second in range(20, 620, 20):
+            extra = [[report(second, port=2) | {TOTAL: 0}]] * (second in (100, 580))
+            for records in [[], *extra, [report(second)]][::-1 if second == 20 else 1]:
+                send(turn % 2, flows(version, *records, sequence=number, sent=THEN + second) if records else templates(second, version, number))
+                turn, rows, number = turn + 1, rows + len(records), number + (len(records) if version == 10 else 1)
+        assert 0 < total(rows) <= 60_000
+
+
+def test_templates_show_that_one_datagram_of_records_is_lost(cluster):
+    """The gap is under 30 seconds, so it costs no counts, however long the templates are then alone."""
+    listener = Listener(cluster, "netflow")
+    listener.send(*(flows(10, report(second), sequence=n, sent=THEN + second) for n, second in enumerate([10, 20, 30])),
+                  *(templates(second, sequence=4) for second in (50, 70, 90)), flows(10, report(100), sequence=4, sent=THEN + 100))
+    assert listener.answer("SELECT sum(bytes) FROM t") == [[10_000]]
+
+
+@pytest.mark.parametrize("order", [pytest.param([0, 2, 1, 3, 4], id="swapped"), pytest.param([0, 1, 2, 3, 4], id="control")])
+def test_records_overtake_repeated_templates(cluster, order):
+    """Bug 1643."""
+    sent = [templates(0), templates(60)]
+    for second, number, count in (60, 0, 5), (120, 5, 4), (180, 9, 4):
+        sent.append(flows(10, *(report(second, port) for port in range(count)), sequence=number, sent=THEN + second))
+    listener = Listener(cluster, "netflow")
+    listener.send(*(sent[n] for n in order))
+    assert listener.answer("SELECT sum(bytes) FROM t WHERE src_port < 4") == [[72_000]]
