@@ -441,3 +441,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1631](1631-purged-stripes-count-as-unreadable.md) | After `recover`, purged stripes counted as unreadable while the search went on | Fixed |
 | [1632](1632-a-jump-counted-twice.md) | Two failure detectors counted one jump of the clocks twice | Fixed |
 | [1633](1633-a-tail-in-pieces-loses-its-stripe.md) | A former member deleted the fragment that its given-up pieces had to be joined to | Fixed |
+| [1640](1640-last-report-overtakes-the-first.md) | A running total was counted twice if a flow's last report overtook its first | Partly fixed |
+| [1641](1641-a-small-share-of-the-datagrams.md) | Two listeners both count running totals if the first keeps a small share | Open |
+| [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
+| [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
+| [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |
