@@ -110,7 +110,7 @@ BUGS = {
         [
             (
                 "consensus/src/seat/mod.rs",
-                "match self.rejoin(&mut waiting).await {",
+                "match self.rejoin(owner, &mut waiting).await {",
                 "if ON && let Ok(Some(image)) = self.own_image().await { return Permit { image, barrier: None }; } @",
             )
         ],

@@ -10,6 +10,7 @@ With nine, and earlier logs that are enough to go on from, the late voter sets i
 A paused peer then answered from its view of the undone recovery, for the same reason. It now starts afresh before it goes back to the earlier voters.
 A paused voter could also win an election as it woke, and send its checkpoint over all logs. A follower now leaves Raft rather than take a checkpoint that does not continue its own log, so such a leader commits nothing.
 A tester then killed the peer that ran `recover` while its new log named only itself. A peer with such a log now asks the caller's leader first, as any other does.
+It took its seat meanwhile, and in a blackout found no leader. [1610](1610-sole-voter-outruns-its-check.md) mends both.
 
 **Cost.** If five to eight voters go back to disks from before a recovery, it takes `recover` again.
 
@@ -19,6 +20,9 @@ A peer now takes a view of a recovery that is new to it only once most voters ha
 That costs one read after each `recover`, and at each start in a cluster that has had one. With under seven voters such a peer gets no view.
 It does not help if the late peers are most of that recovery's voters, as while it has only one.
 
-**What is left.** A peer that was stopped during a `recover`, and left out of a later restore, takes the cluster back to that recovery if it starts in a blackout or wakes from a pause. The rows since the restore go to the trash. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
+**The paused sole voter.** 1610 asks whether others know of the recovery, which tells nothing once its list has spread. A running peer tells of that at once, and so does one that starts with only the claim.
+Any peer also tells one with an empty disk. A running peer could check anew for each caller from before the recovery, but not before it has a log. That has not been built.
+
+**What is left.** A peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too. The rows since the restore go to the trash. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
 
 **Tests.** `recovery/test_paused_leader_of_an_undone_recover.py` and `recovery/test_interrupted_recover_then_restore.py`. The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

@@ -431,3 +431,4 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
 | [1602](1602-seeds-that-do-not-finish.md) | Some simulated clusters do not finish their work | Open |
+| [1610](1610-sole-voter-outruns-its-check.md) | The sole voter of an undone `recover` outran its check, and the restored cluster lost rows | Fixed |

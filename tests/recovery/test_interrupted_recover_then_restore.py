@@ -5,16 +5,14 @@ from pathlib import Path
 
 import pytest
 
-from cluster import eventually, program
+from cluster import Refused, eventually, program
 from known_issues import open_bug
 
 ALL, ROWS = range(16), "k,v\n" + "a,1\n" * 10
 
 
-@pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, every_time=False, raises=AssertionError)),
-                                     pytest.param("with_its_new_log_into_a_blackout", marks=open_bug(1400, every_time=False, raises=pytest.fail.Exception)),
-                                     "control_after_the_command"])
-def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
+def crash_in_recover(start_cluster, tmp_path, crashes):
+    """Leaves a backup from before in `tmp_path`."""
     cluster = start_cluster(peers=16, flags=["--grace-seconds", 900])
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     cluster.ask("CREATE TABLE t (k VARCHAR, v BIGINT)")
@@ -37,8 +35,18 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
             assert command.wait() == 0
         eventually(lambda: file.read_bytes() != before, "the recovery to begin", every=0.0002)
         time.sleep(0.05 if crashes.startswith("with_its_new_log") else 0)
-        cluster.kill(late)
+        (cluster.freeze if crashes.endswith("only_paused") else cluster.kill)(late)
+    return cluster
 
+
+@pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, every_time=False, raises=AssertionError)),
+                                     "with_its_new_log_into_a_blackout", "with_its_new_log_while_the_others_pause",
+                                     pytest.param("with_its_new_log_only_paused",
+                                                  marks=open_bug(1400, every_time=False, raises=(pytest.fail.Exception, AssertionError, Refused))),
+                                     "control_after_the_command"])
+def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
+    cluster = crash_in_recover(start_cluster, tmp_path, crashes)
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
     restored = cluster.healthy()
     cluster.kill(*restored)
     for peer in restored:
@@ -51,7 +59,24 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     assert cluster.rows("SELECT count(*) FROM t") == [[60]]
 
     cluster.kill(*restored if crashes.endswith("blackout") else ())
+    if crashes.endswith("the_others_pause"):
+        log = directory(*cluster.dead) / "catalog" / "log"
+        before = log.read_bytes()
+        with cluster.while_frozen(*restored):
+            cluster.restart(*cluster.dead, wait=False)
+            time.sleep(5)
+            assert log.read_bytes() == before, "it went on with its log before anybody could tell it of the restore"
+    cluster.thaw(*cluster.frozen)
     cluster.restart(*cluster.dead, wait=False)
     time.sleep(20)
     if (rows := eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer")) != [[60]]:
         pytest.fail(f"a wrong answer, which no mark excuses: {rows}")
+
+
+@pytest.mark.parametrize("blackout", [False, True])
+def test_without_a_restore_the_recovery_goes_on(start_cluster, tmp_path, blackout):
+    cluster = crash_in_recover(start_cluster, tmp_path, "with_its_new_log")
+    cluster.kill(*cluster.healthy() if blackout else ())
+    cluster.restart(*cluster.dead)
+    eventually(lambda: len(cluster.status()["catalog"]["voters"]) == 13, "all voters")
+    cluster.ask("CREATE TABLE since (a INT, b INT)")

@@ -7,11 +7,13 @@ mod entries;
 mod leap;
 mod room;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use consensus::{Link, Owner};
+use net::PeerId;
 
 pub(crate) use self::choice::are_needlessly_crowded;
 pub(crate) use self::room::Rooms;
@@ -47,6 +49,15 @@ impl Owner<Replicated> for Steward {
 
     async fn look_for_voters(&self) {
         self.routes.look_for_voters().await;
+    }
+
+    fn told_of_recoveries(&self, state: Option<&Replicated>) -> BTreeSet<PeerId> {
+        let mut peers = BTreeSet::from_iter(self.routes.seeds());
+        for panels in self.arbiters.stored_panels().iter().chain(state.map(|it| &it.0.panels)) {
+            panels.arbiters().for_each(|it| self.link.net.suggest(it.id, it.address.clone()));
+            peers.extend(panels.ids());
+        }
+        peers
     }
 
     async fn mend_files(&self) -> io::Result<()> {

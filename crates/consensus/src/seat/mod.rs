@@ -13,9 +13,10 @@ mod outlived;
 pub(crate) mod rejoin;
 mod serve;
 pub(crate) mod survey;
+mod unfinished;
 mod watch_files;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,9 @@ pub trait Owner<S: StateMachine>: Send + Sync + 'static {
 
     /// Surveys a few peers that may know of later voters.
     fn look_for_voters(&self) -> impl Future<Output = ()> + Send;
+
+    /// The peers that a recovery would have told of itself, by this peer's disk and by the `state` of that recovery's log.
+    fn told_of_recoveries(&self, state: Option<&S>) -> BTreeSet<PeerId>;
 
     /// Writes the owner's files anew if they are not as it left them.
     fn mend_files(&self) -> impl Future<Output = io::Result<()>> + Send;
@@ -104,7 +108,7 @@ impl<S: StateMachine> Seat<S> {
             self.link.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
-        self.doubt_rosters();
+        self.doubt_rosters(&owner);
         serve::all(self, &owner);
         self.link.spawn(self.clone().keep_seat(owner.clone(), orders.0));
         self.link.spawn(watch_files::run(self.clone(), owner));
@@ -224,7 +228,7 @@ impl<S: StateMachine> Seat<S> {
                 let _ = rosters.changed().await;
                 (warned, pause, waiting) = (Instant::now(), Backoff::up_to(4 * RETRY), Waiting::default());
             }
-            match self.rejoin(&mut waiting).await {
+            match self.rejoin(owner, &mut waiting).await {
                 Ok(permit) => return permit,
                 Err(error) if warned.elapsed() > WARN_EVERY => {
                     warned = Instant::now();

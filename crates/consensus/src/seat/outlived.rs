@@ -4,7 +4,8 @@
 //! 4 disks went back. A peer then raises the alarm, and goes back to the roster of that log. It can learn so in three ways.
 //!
 //! - Before it first tells of the roster that it found on its disk, it asks the caller's leader to commit an entry. As a rule a lost
-//!   roster therefore never spreads. Without a leader the news is only late, as any message may be.
+//!   roster therefore never spreads. Without a leader the news is only late, as any message may be. That of an
+//!   `unfinished` recovery waits for a leader, unless others know of it already.
 //! - If it has spread, the voter with the best log finds the proof by a survey (see `abandoned`).
 //! - A peer that keeps calling with an older roster is asked whether it has gone back.
 //!
@@ -21,6 +22,7 @@ use net::{PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::unfinished::Unfinished;
 use super::{Owner, Seat};
 use crate::{GAP, RETRY, Roster, StateMachine};
 
@@ -28,6 +30,9 @@ use crate::{GAP, RETRY, Roster, StateMachine};
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
 /// News of a change of voters has reached a caller by then.
 const NEWS_SPREADS: Duration = Duration::from_millis(500);
+
+/// How often the roster of an unfinished recovery is checked, while nobody can judge it.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// Asks a voter whether its catalog has gone on without the roster at this index.
 #[derive(Serialize, Deserialize)]
@@ -50,27 +55,41 @@ impl Request for WentBack {
 
 impl<S: StateMachine> Seat<S> {
     /// Comes after the disk has been read, and before any call is answered.
-    pub(super) fn doubt_rosters(self: &Arc<Self>) {
+    pub(super) fn doubt_rosters(self: &Arc<Self>, owner: &Arc<impl Owner<S>>) {
         let log_end = self.standing().ledger.map(|own| own.last.index);
         if let Some(roster) = self.link.roster().filter(|it| it.may_be_doubted(log_end)) {
             self.link.unchecked.roster.send_replace(Some(roster.index));
-            self.link.spawn(self.clone().check_saved_roster(roster));
+            self.link.spawn(self.clone().check_saved_roster(owner.clone(), roster));
         }
         self.link.spawn(self.clone().follow_callers_back());
     }
 
-    async fn check_saved_roster(self: Arc<Self>, saved: Arc<Roster>) {
-        let mut callers = self.link.unchecked.caller.subscribe();
-        let caller = callers.wait_for(Option::is_some).await.ok().and_then(|caller| *caller);
+    async fn check_saved_roster(self: Arc<Self>, owner: Arc<impl Owner<S>>, saved: Arc<Roster>) {
+        let _ = self.link.unchecked.caller.subscribe().wait_for(Option::is_some).await;
+        self.go_back_if_outlived(&saved).await;
+        if let Some(recovery) = Unfinished::of_roster(&saved) {
+            let state = self.own_image().await.ok().flatten().map(|own| own.checkpoint.state);
+            while self.link.roster().as_ref() == Some(&saved)
+                && !self.is_remembered(&*owner, &recovery, state.as_ref()).await
+            {
+                sleep(CHECK_EVERY).await;
+                self.go_back_if_outlived(&saved).await;
+            }
+        }
+        self.link.unchecked.roster.send_replace(None);
+    }
+
+    /// Asks the leader of the last caller.
+    async fn go_back_if_outlived(&self, saved: &Arc<Roster>) {
+        let caller = *self.link.unchecked.caller.borrow();
         let living = async {
-            self.link.roster().filter(|known| *known == saved)?;
+            self.link.roster().filter(|known| known == saved)?;
             let leader = self.leader_that_outlived(saved.index, caller).await?;
             self.survey([leader]).await.remove(&leader)?.roster
         };
         if let Ok(Some(living)) = timeout(CHECK_LIMIT, living).await {
-            self.go_back(&saved, living).await;
+            self.go_back(saved, living).await;
         }
-        self.link.unchecked.roster.send_replace(None);
     }
 
     async fn follow_callers_back(self: Arc<Self>) {

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use super::fence::MARGIN;
 use super::survey::{Doubt, Heard, holders, surely_best};
+use super::unfinished::Unfinished;
 use super::{Owner, Seat};
 use crate::raft::Vote;
 use crate::raft::ids::log_id;
@@ -90,6 +91,10 @@ pub(crate) enum RejoinError {
         "no leader can commit, and the voters {0:?} may still run where they were; if they are off for good, run `shardcount recover`"
     )]
     MayRunElsewhere(BTreeSet<PeerId>),
+    #[error(
+        "the best log is of an unfinished `recover` that under five other peers know of; a restore may have undone it"
+    )]
+    MayBeUndone,
     #[error("the log could not be copied from {0:?}")]
     CopyFailed(Vec<PeerId>),
 }
@@ -122,7 +127,11 @@ impl<S: StateMachine> Seat<S> {
     }
 
     /// One attempt. `waiting` covers the attempts since nothing but silent or slow voters has kept this one out.
-    pub(crate) async fn rejoin(&self, waiting: &mut Waiting) -> Result<Permit<S>, RejoinError> {
+    pub(crate) async fn rejoin(
+        &self,
+        owner: &impl Owner<S>,
+        waiting: &mut Waiting,
+    ) -> Result<Permit<S>, RejoinError> {
         let mut so_far = std::mem::take(waiting);
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
@@ -157,7 +166,13 @@ impl<S: StateMachine> Seat<S> {
         if !matches!(outcome, Ok(_) | Err(RejoinError::Unsure(_))) {
             *waiting = so_far;
         }
-        outcome
+        let permit = outcome?;
+        if let Some(recovery) = Unfinished::of_log(&permit.image)
+            && !self.is_remembered(owner, &recovery, Some(&permit.image.checkpoint.state)).await
+        {
+            return Err(RejoinError::MayBeUndone);
+        }
+        Ok(permit)
     }
 
     async fn rejoin_without_leader(
