@@ -10,8 +10,6 @@ A snapshot of its own for the last forgetting would cover the other tables. That
 
 **Cost.** None was measured. The mark is written once version 3 is finalized.
 
-A tester's lead, only read: if producers were forgotten and a column was then added under version 2, an append that repeats a forgotten one may pass for its retry, and not be restored.
-
 Another tester showed it for an `INSERT ... SELECT` over a growing table, whose attempts have other rows and so other hashes. Hashing its text was considered and not built.
 A search would then keep one attempt of the two, and nothing on the disks says which was acknowledged. Restoring both loses no row.
 

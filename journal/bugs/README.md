@@ -447,3 +447,4 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
 | [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
 | [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |
+| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Fixed |

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId, Type};
+use layout::{Entry, GroupId, Snapshot, StripeId, Summary, Table, TableId, Type};
 use net::PeerId;
 
 use super::producers::Producer;
@@ -249,16 +249,29 @@ impl State {
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {
-        let table = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let table = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.clone();
         let forgotten = self.producers.forget(table.id, prefix, born, self.snapshot);
         if forgotten > 0 && self.common.gate.floor >= format::V3 {
-            let table = layout::Table {
-                schema: table.schema.touched_at(self.snapshot),
-                ..layout::Table::clone(table)
-            };
-            self.change_common(crate::change::CommonChange::Table(table.into()));
+            self.mark_forgetting(&table);
         }
         Ok(Outcome::Forgot(forgotten))
+    }
+
+    /// Comes before the gate's `floor` is set. Version 2 left no mark when it forgot producers.
+    pub(super) fn mark_earlier_forgettings(&mut self, floor: format::Version) {
+        if self.common.gate.floor < format::V3 && floor >= format::V3 {
+            for (id, table) in self.common.tables.clone() {
+                if self.producers.may_have_forgotten(id, Snapshot(0)) {
+                    self.mark_forgetting(&table);
+                }
+            }
+        }
+    }
+
+    /// See [`crate::View::era_of_producers`].
+    fn mark_forgetting(&mut self, table: &Table) {
+        let table = Table { schema: table.schema.touched_at(self.snapshot), ..table.clone() };
+        self.change_common(CommonChange::Table(table.into()));
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {

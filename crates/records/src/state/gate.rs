@@ -60,6 +60,7 @@ impl State {
         };
         if gate != self.common.gate {
             self.note_earlier_finds(gate.floor);
+            self.mark_earlier_forgettings(gate.floor);
             self.change_common(CommonChange::Gate(gate));
         }
         Ok(Outcome::Done)

@@ -44,6 +44,19 @@ fn only_a_peer_that_is_down_and_has_no_vote_may_be_passed_over_and_then_it_stays
 }
 
 #[test]
+fn a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3() {
+    for (prefix, is_forgotten) in [("a", true), ("b", false)] {
+        let mut script = upgraded(0..15);
+        script.run(script.commit_as("a", 1));
+        script.run(Command::ForgetProducers { table: script.table, prefix: prefix.into() });
+        script.run(activate(false));
+        assert_eq!(script.followed.era_of_producers(script.table), None);
+        script.run(Command::Upgrade(UpgradeStep::Finalize(NEW)));
+        assert_eq!(script.followed.era_of_producers(script.table).is_some(), is_forgotten);
+    }
+}
+
+#[test]
 fn the_floor_rises_only_to_the_active_version_and_never_falls() {
     let mut script = upgraded(0..15);
     let mut step = |step| (script.run(Command::Upgrade(step)), script.followed.gate());

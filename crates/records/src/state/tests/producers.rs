@@ -7,7 +7,7 @@ fn tight() -> Script {
 }
 
 impl Script {
-    fn commit_as(&self, name: &str, sequence: u64) -> Command {
+    pub(super) fn commit_as(&self, name: &str, sequence: u64) -> Command {
         let Command::Commit(commit) = self.commit(self.home().id, 1, None) else { unreachable!() };
         Command::Commit(Commit { producer: Some((name.into(), sequence)), ..commit })
     }
