@@ -5,7 +5,7 @@
 **Cause.** A search tells retries by their batch, a hash that has covered the table's last change since [bug 1015](1015-forgotten-producer-taken-for-a-retry.md). A retry that gets no answer cannot disown its pieces.
 
 **Fix.** A column no longer changes the batch of most tables ([1219](1219-first-attempt-restored.md)). Where it may still differ, a writer asks the catalog for the first reply before it stores any piece, until it has seen the producer
-commit a lower sequence since the change (`recall_across_batches`). So such a retry stores nothing. Writers already did so after a `recover` under version 2. A *first* attempt that got no answer is bug 1219.
+commit a lower sequence since the change (`ask_before_storing`). So such a retry stores nothing. Writers already did so after a `recover` under version 2. A *first* attempt that got no answer is bug 1219.
 
 **Cost.** One more round to the catalog for a producer's first append at each peer, in a table whose producers were ever forgotten or that was brought back, and with `ignore=*` after `ADD COLUMN`. A peer remembers 4,096 producers.
 Without a quorum, such an append gets `no_quorum` where it might have got `too_few_peers`.

@@ -2,13 +2,15 @@
 import json
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from cluster import PATIENCE, eventually
 from installation import Installation
 from known_issues import open_bug
-from trash.trash_helpers import FAKETIME, count, create, keep
+from recovery.lost_end import status
+from trash.trash_helpers import FAKETIME, TimeServer, count, create, keep
 
 
 @pytest.fixture
@@ -82,3 +84,22 @@ def test_it_does_set_one_that_brings_rows_back(found, binary):
     eventually(lambda: count(cluster, "t") == 0, "the row to expire")
     subprocess.run([binary, "sql", "--cluster", cluster.directory, "ALTER TABLE t SET (retention = '3000 days')"], check=True, timeout=PATIENCE)
     eventually(lambda: count(cluster, "t") == 1, "the row to be back")
+
+
+@pytest.mark.parametrize("days", [200, 365])
+def test_a_step_back_does_not_end_a_later_hold_if_only_init_was_ahead(start_cluster, tmp_path, days):
+    cluster = start_cluster()
+    for file in (Path(peer["argv"][-1]) for peer in cluster.peers):
+        content = json.loads(file.read_text())
+        content["peer"]["settings"]["planned_at"] = int(time.time()) + 365 * 86400
+        file.write_text(json.dumps(content))
+    clocks, lead = TimeServer(cluster, tmp_path), lambda: status(cluster)["clock_lead_seconds"]
+    create(cluster, "t", 0)
+    keep(cluster, "t", "90 days")
+    jump = days * 86400
+    clocks.set(f"+{jump}")
+    eventually(lambda: lead() > jump - 60, "the jump to be recorded")
+    clocks.set(f"+{jump - 600}")
+    eventually(lambda: lead() < jump - 60, "the step back to be recorded")
+    assert status(cluster)["expiry_held"] == "clocks"
+    assert count(cluster, "t") == 1

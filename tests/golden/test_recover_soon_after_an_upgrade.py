@@ -1,10 +1,13 @@
 """A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
+import os
+
 import pytest
 from golden_cluster import RELEASES, Golden, tended
 
 from cluster import eventually, refused
+from known_issues import open_bug
 from operator_tools import outcome
-from recovery.lost_end import LostEnd, ask, by_every_route
+from recovery.lost_end import PATIENT, LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, keep
 
 STRIPE_ROWS = 3000
@@ -79,3 +82,75 @@ def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery
         end.recover()
         ask(golden, "UNDROP TABLE t AS lost")
         assert by_every_route(golden, "SELECT k, count(*) FROM lost GROUP BY 1") == [[3, 10]]
+
+
+@pytest.mark.parametrize("finalized", ["before_the_purge", "after_it", pytest.param("never", marks=open_bug(1655))])
+def test_an_old_snapshot_does_not_lose_restored_rows_that_expired_before_the_upgrade_was_final(binary, tmp_path_factory, finalized):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
+        serve(golden)
+        ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
+        end = LostEnd(golden)
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+
+        def finalize_if(when):
+            for step in ("activate", "finalize") if when == finalized else ():
+                eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
+
+        golden.deliver("timed", aged(40, 1))
+        end.recover()
+        ask(golden, "UNDROP TABLE timed AS back")
+        first = ask(golden, "SELECT count(*) FROM back")
+        keep(golden, "back", "30 days")
+        eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "back") == 1, "the old row to expire")
+        later = ask(golden, "SELECT count(*) FROM back")
+        finalize_if("before_the_purge")
+        assert count(golden, "back", snapshot=first["snapshot"]) == 2
+        ask(golden, "PURGE EXPIRED FROM back")
+        finalize_if("after_it")
+        assert count(golden, "back") == count(golden, "back", snapshot=later["snapshot"]) == 1
+        assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
+
+
+@pytest.mark.parametrize("why", ["expired", pytest.param("overtaken_at_another_peer", marks=open_bug(1653))])
+def test_an_append_that_was_refused_before_the_activation_is_not_given_up(binary, tmp_path_factory, why):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
+        serve(golden)
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+        other, writer = golden.facts["cells"][0][-2:]
+        ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
+        golden.deliver("timed", aged(40, 1), peer=writer)
+        keep(golden, "timed", "30 days")
+        eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "timed", peer=writer) == 1, "the old row to expire")
+        end = LostEnd(golden)
+        send = lambda body, sequence, peer=writer: golden.append("timed", body, producer="p", sequence=sequence, peer=peer)
+        body = aged(1)
+        eventually(lambda: send(body, 5), "a reply")
+        if why == "expired":
+            assert refused(send, aged(50, 2), 6).code == "bad_rows"
+        else:
+            eventually(lambda: send(body, 7, other), "a reply")
+            assert refused(send, aged(2, 2), 6).code == "stale_sequence"
+        end.recover()
+        ask(golden, "UNDROP TABLE timed AS lost")
+        assert count(golden, "lost") == (1 if why == "expired" else 2)
+
+
+@pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
+def test_nor_is_a_stale_one_in_a_cluster_that_was_never_recovered(start_cluster, binary):
+    """The golden cluster has been, so its writers ask the catalog first in any case."""
+    cluster = start_cluster(binary=os.environ["SHARDCOUNT_VERSION_2"], flags=PATIENT)
+    ask(cluster, "CREATE TABLE t (k INT, v INT)")
+    cluster.kill(*(everyone := cluster.healthy()))
+    cluster.binary = str(binary)
+    for peer in cluster.peers:
+        peer["argv"][0] = cluster.binary
+    cluster.restart(*everyone)
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all voters")
+    end = LostEnd(cluster)
+    send = lambda k, sequence: cluster.append("t", f"k,v\n{k},1\n", producer="p", sequence=sequence, peer=0)
+    first = eventually(lambda: send(1, 5), "a reply")
+    assert [refused(send, 2, sequence).code for sequence in (4, 5)] == ["stale_sequence"] * 2
+    assert send(1, 5) == first
+    end.recover()
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert by_every_route(cluster, "SELECT k, count(*) FROM lost GROUP BY 1") == [[1, 1]]

@@ -1,10 +1,13 @@
 """A drain ends, and loses nothing, also after a restore that was followed by `recover`. Or it says what it waits for (bug 1560)."""
+import time
+
 import pytest
 
 from cluster import eventually, program
 from installation import within
 from operator_tools import copy_out, put_back
-from recovery.lost_end import PATIENT, LostEnd, ask, await_search, recover_without_logs, status, voters_now
+from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, files, recover_without_logs, status, voters_now
+from recovery.test_commits_that_five_voters_forgot import alarm
 
 PEERS, ROWS = 18, 1000
 BODY = "ts,a,n\n" + "".join(f"2026-01-01 00:00:00,1,{n}\n" for n in range(ROWS))
@@ -52,3 +55,37 @@ def test_a_drain_ends_after_a_restore_and_a_recovery(start_cluster, tmp_path, ho
         cluster.command("remove", f"p{leaver}")
         cluster.kill(leaver)
     assert ask(cluster, "SELECT sum(a) FROM t")["rows"] == [[5 * ROWS]]
+
+
+def test_a_drain_after_the_alarm_names_both_of_its_remedies(start_cluster, tmp_path):
+    """The peer that a restore left out raises the alarm, and no purge ends the search while that lasts (bug 1651)."""
+    cluster, everyone = start_cluster(peers=16, flags=["--stripe-rows", ROWS, *PATIENT]), list(range(16))
+    ask(cluster, "CREATE TABLE IF NOT EXISTS t (ts TIMESTAMP, a INT, n BIGINT)")
+    load(cluster, 2)
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all voters")
+    await_sealed(cluster)
+    cluster.kill(*everyone)
+    copy_out(cluster, tmp_path / "backup", everyone)
+    fragments = lambda peer: len(files(cluster, peer, "fragments/[0-9]*"))
+    before = [*map(fragments, everyone)]
+    cluster.restart(*everyone)
+    load(cluster, 10)
+    await_sealed(cluster)
+    late = max(voters_now(cluster), key=lambda peer: fragments(peer) - before[peer])
+    others = [peer for peer in everyone if peer != late]
+    time.sleep(3)
+    cluster.kill(*everyone)
+    put_back(cluster, tmp_path / "backup", others)
+    cluster.restart(*others)
+    cluster.restart(late)
+    eventually(lambda: alarm(cluster), "the alarm")
+    await_search(cluster)
+    said = tmp_path / "said"
+    with said.open("w") as file, program(cluster.binary, "drain", f"p{late}", "--cluster", cluster.directory, stderr=file) as drain:
+        eventually(lambda: "PURGE TRASH" in said.read_text() and said.read_text().endswith("\n"), "the drain to name its remedy")
+        assert "RESUME EXPIRY" in said.read_text()
+        await_search(cluster)
+        ask(cluster, "RESUME EXPIRY")
+        ask(cluster, "PURGE TRASH")
+        assert drain.wait(60) == 0
+    assert ask(cluster, "SELECT sum(a) FROM t")["rows"] == [[2 * ROWS]]

@@ -1,5 +1,6 @@
 """After the alarm for lost commits, each acknowledged append is in its table or among the given-up rows, once. Purged rows are in neither."""
 import contextlib
+import http.client
 import shutil
 import threading
 import time
@@ -104,6 +105,64 @@ def test_purged_rows_stay_purged(start_cluster, tmp_path, stripe_rows, members_n
     lose_commits(cluster, tmp_path, notes_get=2)
     await_finds(cluster)
     assert given_up(cluster) == [("t", 1)]
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["purged_at_once", "restored_and_purged_later"])
+def test_a_purged_tail_does_not_return_at_the_next_alarm(start_cluster, tmp_path, is_restored):
+    cluster = start_cluster(flags=[*PATIENT, "--stripe-rows", 45])
+    ask(cluster, "CREATE TABLE t (b INT, v INT)")
+    send = lambda batches: [cluster.deliver("t", "b,v\n" + f"{b},1\n" * 10) for b in batches]
+    census = lambda table: ask(cluster, f"SELECT b, count(*) FROM {table} GROUP BY 1 ORDER BY 1")["rows"]
+
+    def lose(batches, shelf):
+        forget_on_all(cluster, tmp_path / shelf, lambda: send(batches))
+        cluster.restart(*cluster.dead)
+        await_finds(cluster)
+
+    send([1, 2])
+    lose(range(10, 20), "first")
+    restored = restore_all(cluster) if is_restored else []
+    ask(cluster, "RESUME EXPIRY")
+    ask(cluster, "PURGE TRASH")
+    for table in restored:
+        ask(cluster, f"DROP TABLE {table} PURGE")
+    assert not status(cluster)["salvage"]
+    time.sleep(3)
+    lose([100], "second")
+    assert [row for table in restore_all(cluster) for row in census(table)] == [[100, 10]]
+    assert census("t") == [[1, 10], [2, 10]]
+
+
+@pytest.mark.parametrize("is_ended", [True, pytest.param(False, marks=open_bug(1654, every_time=False))], ids=["after_the_alarm", "during_it"])
+def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ended):
+    cluster = start_cluster(flags=PATIENT)
+    ask(cluster, "CREATE TABLE t (b INT, v INT)")
+    cluster.deliver("t", "b,v\n0,0\n")
+    forget_on_all(cluster, tmp_path, lambda: [cluster.deliver("t", "b,v\n1,1\n") for _ in range(10)])
+    cluster.restart(*cluster.dead)
+    await_finds(cluster)
+    assert given_up(cluster) == [("t", 10)]
+    if is_ended:
+        ask(cluster, "RESUME EXPIRY")
+        eventually(lambda: not alarm(cluster), "the alarm to end")
+
+    def write(peer):
+        with contextlib.suppress(Refused, OSError, http.client.HTTPException):
+            while True:
+                cluster.append("t", "b,v\n2,1\n", peer=peer)
+
+    for _ in range(2):
+        with ThreadPoolExecutor(12) as pool:
+            writers = pool.map(write, range(12))
+            time.sleep(1.5)
+            # The appends that wait for this member are whole on the others, and not committed.
+            cluster.freeze(13)
+            time.sleep(0.1)
+            cluster.kill(*range(14))
+            list(writers)
+        cluster.restart(*cluster.dead)
+        time.sleep(6)
+    assert given_up(cluster) == [("t", 10)]
 
 
 @open_bug(1581, every_time=False)

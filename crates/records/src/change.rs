@@ -234,7 +234,10 @@ impl Holdings {
                 (self.floors_at_cut, self.lost_serials, self.salvaged, self.tails) = Default::default();
             }
             CellChange::SearchEnded => {
-                (self.floors_at_cut, self.lost_serials, self.salvaged) = Default::default();
+                (self.floors_at_cut, self.lost_serials) = Default::default();
+                // A kept stripe's files still have its tail, which the search after an alarm must not take again.
+                let cut = self.cut.iter().map(|(name, _)| name.id);
+                self.salvaged = cut.filter(|id| self.salvaged.contains(id)).collect();
             }
             CellChange::Cut(id) => {
                 self.stripes.update(id, |it| it.keeps_name = true);

@@ -285,6 +285,14 @@ impl Retention {
         }
     }
 
+    /// Notes that the horizons so far may have passed rows of any time, which snapshots saw from `first` on.
+    pub(crate) fn outlive_unknown(&mut self, first: Snapshot) {
+        if let Some(&(moved, _)) = self.horizons.last().filter(|&&(moved, _)| first < moved) {
+            self.earliest = FIRST_TIME;
+            self.outlive(first, moved);
+        }
+    }
+
     /// The time before which a query of `window` at `snapshot` must leave rows out, if there is one. The error is the
     /// span of the rows that it would have to see, and that may be gone.
     pub fn horizon_for(&self, snapshot: Snapshot, window: Option<Span>) -> Result<Option<i64>, Span> {

@@ -234,7 +234,7 @@ impl View {
             && (was_undecided || self.has_lost(born) || self.common.salvages_forgotten())
     }
 
-    /// Whether the open salvage has taken what was given up of this stripe.
+    /// Whether the open salvage has taken what was given up of this stripe, or one since the last recovery has taken its tail.
     pub fn has_salvaged(&self, id: StripeId) -> bool {
         self.holdings.salvaged.contains(&id)
     }

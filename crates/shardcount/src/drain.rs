@@ -110,7 +110,9 @@ fn explain_wait(id: &str, status: &Value) {
         eprintln!(
             "{rows} given-up rows cannot be restored yet, and {id} stays while it has any given-up rows. \
              Start every peer that still has its disk. If that does not help, restore what you need from the trash, \
-             and then run PURGE TRASH, which deletes those rows and all of the trash for good"
+             and then run PURGE TRASH, which deletes those rows and all of the trash for good. \
+             It ends this wait only if status shows no cell searching and no peer silent. \
+             If status shows the alarm for lost commits, end that first with RESUME EXPIRY"
         );
     }
 }

@@ -114,7 +114,8 @@ impl Peer {
 
     /// A retry may have another batch than its first copy, so its pieces would pass for given-up rows unless they were disowned.
     /// That takes an answer, and version 3. So the catalog is asked before any is stored, until the producer has gone on.
-    pub(super) async fn recall_across_batches(
+    /// Before version 3 a refused append's pieces would pass for such rows too, so it is also asked if a refusal is foreseen.
+    pub(super) async fn ask_before_storing(
         &self,
         table: &Table,
         rows: u64,
@@ -122,12 +123,22 @@ impl Peer {
         envelope: &Envelope,
         times: &Times<'_>,
     ) -> Result<Option<Ack>, Error> {
-        let Some((_, sequence)) = &envelope.producer else { return Ok(None) };
-        let has_gone_on = |key| self.0.writer.gone_on.lock().get(&key).is_some_and(|seen| seen < sequence);
-        if self.key_of_gone_on(table, envelope).is_none_or(has_gone_on) {
+        let disowns = self.0.net.gate().active >= format::V3;
+        let keeps_batches = !disowns && self.0.catalog.view().recovered_at().is_none();
+        let may_be_used = |(key, (_, sequence)): (_, &(String, u64))| {
+            self.0.writer.gone_on.lock().get(&key).map_or(!keeps_batches, |seen| seen >= sequence)
+        };
+        let is_closed = !disowns && times.check(self.closed_times(table)).is_err();
+        if !is_closed
+            && !self.key_of_gone_on(table, envelope).zip(envelope.producer.as_ref()).is_some_and(may_be_used)
+        {
             return Ok(None);
         }
         match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
+            Err(Error::TooFewPeers) if is_closed => {
+                Box::pin(self.fresh_view()).await?;
+                times.check(self.closed_times(table)).map(|()| None)
+            }
             Err(Error::TooFewPeers) => Ok(None),
             first => first.map(Some),
         }
@@ -135,7 +146,7 @@ impl Peer {
 
     fn key_of_gone_on(&self, table: &Table, envelope: &Envelope) -> Option<(Snapshot, TableId, String)> {
         let ((name, _), view, gate) = (envelope.producer.as_ref()?, self.0.catalog.view(), self.0.net.gate());
-        let recovered = view.recovered_at().filter(|_| gate.active < format::V3);
+        let recovered = (gate.active < format::V3).then(|| view.recovered_at().unwrap_or_default());
         let widened = Some(table.schema.altered()).filter(|&at| envelope.ignores_unknown && at > Snapshot(0));
         let changed = view.era_of_producers(table.id).max(widened).filter(|_| gate.floor >= format::V3);
         Some((recovered.or(changed)?, table.id, name.clone()))

@@ -231,7 +231,7 @@ impl Peer {
         let runs = self.runs_of_times(table, &rows).await;
         let digest = self.digest_to_commit(digests, envelope);
         if let Some(first) =
-            self.recall_across_batches(table, rows.num_rows() as u64, digest, envelope, &times).await?
+            self.ask_before_storing(table, rows.num_rows() as u64, digest, envelope, &times).await?
         {
             return Ok(first);
         }

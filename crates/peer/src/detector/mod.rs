@@ -259,6 +259,8 @@ impl Peer {
         let (is_first, is_steady) = (most(|lap| lap.is_first), most(|lap| lap.is_steady));
         let planned =
             self.0.config.settings.planned_at.and_then(|it| i64::try_from(it).ok()?.checked_mul(1_000_000));
+        // If the cluster has been sure of an earlier time, then `init` ran on a clock that was ahead, and no lead is measured from it.
+        let planned = planned.filter(|&planned| clock.sure_time().is_none_or(|sure| planned <= sure));
         let trash_period = Duration::from_millis(self.0.config.settings.trash_ms);
         Reading {
             clock,

@@ -85,6 +85,7 @@ impl State {
     pub fn keep_gate(&mut self, noted: Option<Version>) {
         let floor = noted.into_iter().fold(self.common.gate.floor, Version::max);
         self.note_earlier_finds(floor);
+        self.changes.clear();
         self.common.gate = Gate::at(floor);
     }
 }

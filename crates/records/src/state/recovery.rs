@@ -56,6 +56,7 @@ impl State {
     /// Goes on after the entry `kept`, which is this state's last. Nothing expires, and nothing that was given up is deleted,
     /// until an administrator says so.
     pub fn recover(&mut self, kept: EntryId, gap: u64) {
+        self.forget_ended_salvage();
         let earlier = self.common.salvage.take();
         for (cell, before) in self.holdings.clone() {
             let floors =
@@ -77,6 +78,15 @@ impl State {
         self.common.salvage = Some(Salvage { since: self.snapshot, serials, ..Salvage::default() });
     }
 
+    /// A recovery may give those stripes other tails.
+    fn forget_ended_salvage(&mut self) {
+        if self.common.salvage.is_none() {
+            for cell in Vec::from_iter(self.holdings.keys().copied()) {
+                self.holdings[&cell].salvaged.clear();
+            }
+        }
+    }
+
     /// Follows [`Self::recover`], for a table that a lost entry had purged.
     pub fn keep_purged(&mut self, table: TableId) {
         _ = self.drop_table(table, true, true);
@@ -93,6 +103,7 @@ impl State {
     /// Gives up the appends after `cut`, where an earlier recovery cut this history, in a checkpoint that is past it.
     /// The tables and replacements that came with them go too. Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
     pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
+        self.forget_ended_salvage();
         for cell in Vec::from_iter(self.holdings.keys().copied()) {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();

@@ -96,6 +96,16 @@ impl State {
             let horizon = self.common.retentions.get(&table).or(trashed).map_or(i64::MIN, |it| it.horizon());
             Arc::make_mut(self.arrivals.entry(table).or_default()).note_earlier(rows, horizon);
         }
+        // The stripes that a horizon has passed may be gone, so any table that came from the trash since a recovery counts.
+        let recovered = self.common.lost.first().map(|lost| lost.end);
+        for (table, since) in self.restored.clone() {
+            if recovered.is_some_and(|recovered| recovered <= since)
+                && let Some(mut retention) = self.common.retentions.get(&table).cloned()
+            {
+                retention.outlive_unknown(since);
+                _ = self.put_retention(table, retention);
+            }
+        }
     }
 
     fn fits(&self, view: &View, find: &Find) -> bool {
