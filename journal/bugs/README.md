@@ -436,6 +436,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
+| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Fixed |
 | [1610](1610-sole-voter-outruns-its-check.md) | The sole voter of an undone `recover` outran its check, and the restored cluster lost rows | Fixed |
 | [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
 | [1630](1630-a-tail-deleted-before-its-copy.md) | A former member deleted given-up rows that it had yet to copy | Fixed |
@@ -447,4 +448,9 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
 | [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
 | [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |
-| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Fixed |
+| [1650](1650-hold-ended-by-a-step-back.md) | A small step back ended a clock hold, if `init` had run on a clock that was ahead | Fixed |
+| [1651](1651-drain-advises-a-purge-in-vain.md) | A drain advised a purge that emptied the trash and did not end the wait | Fixed |
+| [1652](1652-purged-tail-returns.md) | Given-up rows that were purged came back at the next alarm | Fixed |
+| [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Partly fixed |
+| [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Partly fixed |
+| [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
