@@ -12,8 +12,15 @@ They also leap when an upgrade from version 2 is finalized, so no number that ve
 
 **Attacked.** A second tester found that a ticket from an abandoned `recover` lay in the future, and was taken for a fresh one. Any ticket from the future is now refused, and so is a `recovered_at` that a restore has undone.
 
-**Left to try.** Until `finalize`, any peer may go back to version 2's binary, which shows clients the places in the log. So a number must be its place, and only the log could leap.
-Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry. That has not been built. [A leap of our own](../restores.md) destroyed the catalog.
+**Tried: a leap before `finalize`.** We built the program without the floor's condition in `State::may_leap_after`, and ran it on the golden cluster of version 2. The open test then passed.
+But a voter that was put back to 5a180357's binary no longer started, and asked for the program that wrote its files. Any blackout would so end the way back, which is promised until `finalize`. With the unchanged program that voter came back and answered. The change was undone.
+
+**Why no numbering mends it.** A backup from before `finalize` admits version 2's binary, which takes and gives each number as a place in the log.
+If the restored peers run that binary, no code of ours runs, on bytes from before the abandoned history. We ran that: a snapshot of today's program that had a sum of 100 answered 150,000.
+For numbers that version 2 gave out, and then gives out again, no fix is possible. And one peer of version 2 is enough to take an old number for its place, whatever the other peers do with numbers.
+
+So only the log itself could leap, and only where our program leads the restored cluster. Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry.
+That has not been built. [A leap of our own](../restores.md) destroyed the catalog.
 
 **What is left.** Snapshots and tables' ids that were given out before the upgrade to version 3 was finalized are used again after a restore, for other rows, until it is finalized. **Meanwhile.** Finalize the restored cluster before clients return.
 

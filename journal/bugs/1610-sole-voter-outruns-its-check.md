@@ -16,3 +16,4 @@ That also mends the start in a blackout, which was left of 1400.
 **Cost.** A peer that restarts in the first seconds after a `recover` surveys the arbiters and seeds once or twice more. If under five peers that know of the recovery are up, it waits for them. No format or message changes.
 
 **Tests.** The cases `with_its_new_log_while_the_others_pause` and `with_its_new_log_into_a_blackout` in that file, which both failed before. `test_without_a_restore_the_recovery_goes_on` there, and those of `seat::unfinished`.
+The case that CI failed then passed 21 runs of 21. Kills from 0 to 4 s after the new log passed too, with and without a blackout.
