@@ -9,6 +9,6 @@ To remember every flow after a gap was weighed, and not built: on a lossy path t
 
 **Cost.** After a gap, a few more flows take a place among the 110,000.
 
-**What is left.** A running total is counted twice if a flow's last datagram overtakes its first, and either the flow lasts under 30 seconds while the listener has not yet heard a running flow of that age or less, or the exporter sends from several ports. **Meanwhile.** Have exporters send deltas.
+**What is left.** A running total is counted twice if a flow's last datagram overtakes its first, and either the flow lasts under 30 seconds while the listener has not yet heard a running flow of that age or less, or the exporter changes its source port. **Meanwhile.** Have exporters send deltas.
 
 **Tests.** `tests/listeners/test_totals_overtaken_or_shared.py`.

@@ -24,7 +24,7 @@ def two_listeners(cluster):
     first, host = Listener(cluster, "netflow", default_sampling={"127.0.0.1": 1}), own_address()
     settings = {"protocol": "netflow", "listen": f"{host}:{PORT + 1}", "allow": ["127.0.0.1"], "default_sampling": {"127.0.0.1": 1}}
     cluster.reconfigure(PEER - 1, listeners=[settings | {"table": first.table}])
-    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
+    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(10)]
 
     def send(to, datagram, session=0):
         sockets[session].sendto(datagram, [(first.host, PORT), (host, PORT + 1)][to])

@@ -4,9 +4,9 @@ import random
 import pytest
 
 from known_issues import open_bug
-from listeners.datagrams import flows, message, template
+from listeners.datagrams import data, flows, message, template
 from listeners.test_totals_at_two_listeners import END, REASON, THEN, TOTAL, report, two_listeners
-from listening import Listener
+from listening import PEER, Listener, terminate
 
 
 def templates(second, version=10, sequence=0):
@@ -73,3 +73,55 @@ def test_records_overtake_repeated_templates(cluster, order):
     listener = Listener(cluster, "netflow")
     listener.send(*(sent[n] for n in order))
     assert listener.answer("SELECT sum(bytes) FROM t WHERE src_port < 4") == [[72_000]]
+
+
+def restart(cluster):
+    """The first listener's peer."""
+    assert terminate(cluster) == 0
+    cluster.restart(PEER)
+
+
+@pytest.mark.parametrize("version, messages", [(9, 1), (10, 1), pytest.param(9, 3, marks=open_bug(1645))])
+def test_a_restart_before_the_first_report_and_a_fail_over(cluster, version, messages):
+    """Bug 1645. The first listener hears only templates. The second takes over for ten minutes."""
+    with two_listeners(cluster) as (send, total):
+        for number in range(messages):
+            send(0, templates(0, version, number))
+        # Another source's row shows that they have been read.
+        send(0, message(version, 2, template(version, 300, report(0)), data(300, report(0)), sent=THEN))
+        total(1)
+        restart(cluster)
+        for n in range(12):
+            send(int(n < 10), flows(version, report(60 * n + 60), sequence=n + messages * (version == 9), sent=THEN + 60 * n + 60))
+        assert 0 < total(13) <= 72_000
+
+
+@pytest.mark.parametrize("version", [9, 10])
+def test_a_balancer_and_a_restart_after_number_0(cluster, version):
+    """Bug 1645."""
+    with two_listeners(cluster) as (send, total):
+        for n in range(60):
+            send(n % 2, flows(version, report(10 * n + 10), sequence=n, sent=THEN + 10 * n + 10))
+            if n == 1:
+                total(2)
+                restart(cluster)
+        assert 0 < total(60) <= 60_000
+
+
+@pytest.mark.parametrize("share", [0.5, pytest.param(0, id="control")])
+def test_a_balancer_and_an_exporter_with_two_ports(cluster, share):
+    """Bug 1646. After 20 s a second listener gets that share."""
+    luck, truth = random.Random(1), sum(100 * (20 + n // 5) for n in range(900, 1000))
+    with two_listeners(cluster) as (send, total):
+        for n in range(1000):
+            second, to = 20 + n // 5, int(n >= 100 and luck.random() >= 1 - share)
+            send(to, flows(9, report(second, n % 100), sequence=n, sent=THEN + second), session=int(2 * luck.random()))
+        assert total(1000) <= truth if share else total(1000) == truth
+
+
+@open_bug(1646)
+def test_a_balancer_and_a_port_for_each_datagram(cluster):
+    with two_listeners(cluster) as (send, total):
+        for n, to in enumerate([1, 1, 0, 0, 1, 0, 1, 0]):
+            send(to, flows(9, report(20 * n + 20) | {REASON: 3 if n == 7 else 2}, sequence=n, sent=THEN + 20 * n + 20), session=n)
+        assert total(8) <= 16_000

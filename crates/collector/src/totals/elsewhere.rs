@@ -29,6 +29,8 @@ pub struct Resumed {
     pub position: Position,
     /// Whether the saved templates show that no message is missing.
     pub follows_on: bool,
+    /// Whether they show that the exporter had only begun, with number 0 or 1.
+    pub had_only_begun: bool,
 }
 
 /// A message's place among its exporter's.
@@ -104,17 +106,22 @@ impl Totals {
         let Position { stream, number, takes, is_on_trial, .. } = running.position;
         let saved = self.get(stream);
         if let Some(returned) = &running.returned
-            && let Some(Resumed { position, follows_on }) = &returned.resumed
+            && let Some(Resumed { position, follows_on, had_only_begun }) = &returned.resumed
             && self.resumed.insert(stream)
         {
             let is_bridged = |Report { totals: [latest, taken], sent, goes_on, .. }| {
                 let step = position.number.wrapping_sub(latest as u32);
+                let has_no_gap =
+                    *follows_on || sequence::follows_on(step, taken.try_into().ok(), position.takes);
+                // The listener that has heard number 1 is not on trial.
+                let may_miss_the_start = latest.saturating_add(taken) <= 1;
                 match returned.second.saturating_sub(sent) > AWAY_SECONDS {
-                    true => *follows_on || sequence::follows_on(step, taken.try_into().ok(), position.takes),
-                    false => goes_on == Some(true),
+                    true => has_no_gap,
+                    false => goes_on == Some(true) && (has_no_gap || !may_miss_the_start),
                 }
             };
-            if saved.is_none_or(is_bridged) {
+            // Version 2 saved no positions, and its exporters must lose no counts at the upgrade.
+            if saved.map_or(*follows_on || !had_only_begun, is_bridged) {
                 returned.disprove();
             }
         }

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::fields::{Field, Fields};
 use super::flows::Reading;
 use super::message::{Message, Version};
-use super::presence::{Mark, Presence};
-use super::rates::{self, Rates, Samplers};
+use super::presence::{Mark, Ports, Presence};
+use super::rates::{self, Rates, Samplers, UNSAMPLED};
 use super::restart::{self, Clocks};
 use super::templates::Templates;
 use super::times::Times;
@@ -63,9 +63,9 @@ pub struct Stream {
     /// Whether it has sent a set whose template had not come.
     #[serde(skip)]
     has_unread_sets: bool,
-    /// It lives while flows that rest on it are queued.
+    /// One for each of [`UNSAMPLED`]. It lives while flows that rest on it are queued.
     #[serde(skip)]
-    presumption: Weak<Presumption>,
+    presumptions: [Weak<Presumption>; 2],
 }
 
 /// What a restart has ended. If that count goes on after all, only stray datagrams made it seem so.
@@ -115,7 +115,7 @@ impl Stream {
             presence: Presence::default(),
             counts_alone: false,
             has_unread_sets: false,
-            presumption: Weak::new(),
+            presumptions: Default::default(),
         }
     }
 
@@ -243,7 +243,7 @@ impl Stream {
             Some(Box::new(Life { began, first_sequence, latest: self.sequence.latest, booted_ms }));
         (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
         self.sequence = Sequence::starting_at(message.sequence);
-        self.presumption = Weak::new();
+        self.presumptions = Default::default();
         self.templates.doubt();
         self.samplers.forget_naming();
         *context.has_news = true;
@@ -316,6 +316,11 @@ impl Stream {
         let position =
             Position { stream: xxh3_64(&format::encode(&name)), number, takes, ..Position::default() };
         let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
+        let ports = match partner {
+            None => Ports::One,
+            Some(it) if it.sequence.is_followed_by(number, takes) => Ports::Unbroken,
+            Some(_) => Ports::Several,
+        };
         let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
         let may_have_missed_some = !self.sequence.is_followed_by(number, takes);
         if is_before(number, self.sequence.latest) {
@@ -330,17 +335,17 @@ impl Stream {
             if let Some(then) = self.clocks.replace(Clocks::of(message)) {
                 let gap = (*missed != missed_before).then(|| self.sequence.latest_gap()).or(missed_start);
                 let silence = self.presence.silence(then.seconds, at.second, gap.is_some(), takes);
-                self.presence.note_latest(at, silence, gap, partner.is_some());
+                self.presence.note_latest(at, silence, gap, ports);
                 // Not every gap can be measured.
                 if may_have_missed_some && gap.is_none() && silence > AWAY_SECONDS {
                     self.presence.note_return(at, None);
                 }
             } else {
-                self.presence.note_return(at, Some(Resumed { position, follows_on }));
+                self.presence
+                    .note_return(at, Some(Resumed { position, follows_on, had_only_begun: latest <= 1 }));
             }
         }
-        let leads_up_to_it = |it: &Self| it.sequence.is_followed_by(number, takes);
-        if *missed > missed_before && partner.is_some_and(leads_up_to_it) {
+        if *missed > missed_before && ports == Ports::Unbroken {
             self.sequence.excuse_gap(missed);
         }
         if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {
@@ -400,13 +405,17 @@ impl Stream {
             self.begin_anew(message, context);
         }
         rates::note_named(flows.iter().flat_map(|set| &set.records), self, others, context);
-        let presumption = self.presume(context);
+        let presumptions = self.presume(context);
         let (rates, heard_for) = (Rates::of(self, others, context.now), self.heard_for(others, context.now));
-        if let Some(queued) = self.presumption.upgrade() {
-            queued.revise(rates.show_sampling(self));
-        }
+        self.revise(&rates);
         // Flows that are unsampled in spite of such signs have a reason of their own.
-        let presumption = presumption.filter(|_| !rates.show_sampling(self));
+        let presumptions = Vec::from_iter(
+            presumptions
+                .into_iter()
+                .flatten()
+                .zip(UNSAMPLED)
+                .filter(|&(_, named)| !rates.show_sampling(self, named)),
+        );
         let may_have_missed_its_rate =
             heard_for.is_some() && self.first_sequence >= LONG_RUNNING && context.known_for < rates::PATIENCE;
         for set in flows {
@@ -417,8 +426,10 @@ impl Stream {
                 };
                 let first = rows.len();
                 self.value(fields, rate, heard_for, message, context.arrival, rows);
-                if presumption.is_some() && rate == Announced::Nothing && !rates::names_a_sampler(fields) {
-                    flows_in(&mut rows[first..]).for_each(|flow| flow.presumption.clone_from(&presumption));
+                if rate == Announced::Nothing
+                    && let Some((its, _)) = presumptions.iter().find(|it| it.1 == rates::sampler_of(fields))
+                {
+                    flows_in(&mut rows[first..]).for_each(|flow| flow.presumption = Some(its.clone()));
                 }
             }
         }
@@ -430,24 +441,34 @@ impl Stream {
         let now = self.heard;
         if self.samplers.any_announced_at(now) || self.templates.of_options().any(|it| it.first_sent == now) {
             for other in all.iter().filter(|it| !self.is(it)) {
-                if let Some(queued) = other.presumption.upgrade() {
-                    queued.revise(Rates::of(other, all, now).show_sampling(other));
+                if other.presumptions.iter().any(|it| it.strong_count() > 0) {
+                    other.revise(&Rates::of(other, all, now));
                 }
             }
         }
     }
 
+    fn revise(&self, rates: &Rates) {
+        for (presumption, named) in self.presumptions.iter().zip(UNSAMPLED) {
+            if let Some(queued) = presumption.upgrade() {
+                queued.revise(rates.show_sampling(self, named));
+            }
+        }
+    }
+
     /// `None` unless this stream is new, and the operator has given no rate for it.
-    fn presume(&mut self, context: &Context) -> Option<Arc<Presumption>> {
+    fn presume(&mut self, context: &Context) -> Option<[Arc<Presumption>; 2]> {
         let wait = presumption::WAIT.as_micros() as Moment;
         if context.now >= self.began + wait || !context.arrival.given.is_empty() {
             return None;
         }
         // An exporter that uses a new port for each datagram must not hold up every batch.
         let is_weak = !self.may_have_just_started() && context.known_for < wait;
-        let presumption = self.presumption.upgrade().unwrap_or_else(|| Presumption::new(is_weak));
-        self.presumption = Arc::downgrade(&presumption);
-        Some(presumption)
+        Some(self.presumptions.each_mut().map(|known| {
+            let presumption = known.upgrade().unwrap_or_else(|| Presumption::new(is_weak));
+            *known = Arc::downgrade(&presumption);
+            presumption
+        }))
     }
 
     fn value(

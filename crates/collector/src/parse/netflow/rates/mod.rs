@@ -23,6 +23,8 @@ pub const PATIENCE: Moment = 60 * MINUTE;
 /// has samplers every ten minutes. A flow that names a sampler waits for that sampler's rate, however long it takes.
 const PATIENCE_WITH_A_TABLE: Moment = 11 * MINUTE;
 const OF_A_SAMPLER: [Field; 2] = [Field::SelectorId, Field::SamplerId];
+/// What an exporter that does not sample may give as a flow's sampler.
+pub const UNSAMPLED: [Option<u64>; 2] = [None, Some(0)];
 const EGRESS: u8 = 1;
 
 /// Where a rate was announced, seen from the stream of a flow. The nearest is last.
@@ -88,9 +90,8 @@ pub fn note_named<'a>(
     }
 }
 
-/// Also if that is sampler 0.
-pub fn names_a_sampler(flow: &Fields) -> bool {
-    flow.number::<u64>(&OF_A_SAMPLER).is_some()
+pub fn sampler_of(flow: &Fields) -> Option<u64> {
+    flow.number(&OF_A_SAMPLER)
 }
 
 fn origin(stream: &Stream, other: &Stream) -> Option<Origin> {
@@ -176,7 +177,10 @@ impl<'a> Rates<'a> {
         if own != Announced::Nothing {
             return own;
         }
-        let named = flow.number(&OF_A_SAMPLER);
+        self.announced_for(flow, sampler_of(flow), template)
+    }
+
+    fn announced_for(&self, flow: &Fields, named: Option<u64>, template: u16) -> Announced {
         let is_egress = flow.number(&[Field::FlowDirection]) == Some(EGRESS);
         let interface = if is_egress { flow.out_interface() } else { flow.in_interface() };
         let fitting =
@@ -194,11 +198,11 @@ impl<'a> Rates<'a> {
         best.sampler.rate.filter(|_| is_sure).map_or(Announced::Unknown, Announced::Rate)
     }
 
-    /// Whether a flow of the stream that says nothing of itself would be taken as sampled, or be dropped.
-    pub fn show_sampling(&self, stream: &Stream) -> bool {
+    /// Whether a flow of the stream that says nothing of itself but its sampler would be taken as sampled, or be dropped.
+    pub fn show_sampling(&self, stream: &Stream, named: Option<u64>) -> bool {
         let borrowed = (!stream.has_flows()).then_some(0);
         let mut templates = stream.templates.of_flows().map(|it| it.number).chain(borrowed);
-        templates.any(|template| match self.of_flow(&Fields::default(), template) {
+        templates.any(|template| match self.announced_for(&Fields::default(), named, template) {
             Announced::Rate(rate) => !rate.agrees_with(Rate::UNSAMPLED),
             announced => announced != Announced::Nothing,
         })
