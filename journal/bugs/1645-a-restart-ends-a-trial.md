@@ -7,6 +7,7 @@ With one, it bridged any short gap, also at number 1, where the other listener i
 
 **Fix.** Both now begin a trial, the first if the saved templates show that the exporter was at number 0 or 1.
 To do so at any number was weighed, and not built. Version 2 saved no positions, so running flows would lose counts at the upgrade.
+In the tester's fuzzer of restarts, the exporters that were counted twice fell from 18 to 3. Those three were not traced.
 
 **Cost.** An exporter that has only just begun when its listener restarts may lose 30 seconds of its running totals, as `no_baseline`.
 
