@@ -1,5 +1,6 @@
 //! Notices when a stream may have gone to another listener. [`crate::totals::elsewhere`] says what follows from that.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use crate::totals::elsewhere::{AWAY_SECONDS, Resumed, Return};
@@ -10,15 +11,15 @@ const MOST_MISSED_PARTS: u32 = 8;
 #[derive(Clone, Default)]
 pub struct Presence {
     pub returned: Option<Arc<Return>>,
-    /// The one that showed it.
-    gap: Option<Gap>,
+    /// The one that showed it, or else an empty one.
+    gap: Gap,
     trial: Option<Trial>,
     /// See [`crate::totals::elsewhere::Position::missed_until`].
     pub missed_until: u32,
     /// See [`crate::totals::elsewhere::Position::soonest_report`].
     pub soonest_report: Option<u8>,
     /// The second since which records have been missed, and none heard.
-    without_records_since: Option<u32>,
+    without_records_since: Option<NonZero<u32>>,
 }
 
 #[derive(Clone, Copy)]
@@ -27,7 +28,7 @@ struct Trial {
     missed: u32,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Gap {
     first: u32,
     len: u32,
@@ -59,14 +60,14 @@ impl Presence {
         let former = self.returned.as_ref().and_then(|former| former.standing());
         let former = former.map(|(second, has_trial)| (second, has_trial && self.is_on_trial()));
         let returned = Some(Arc::new(Return { second: at.second, former, resumed, ..Return::default() }));
-        *self = Self { returned, gap: None, trial: Some(Trial { since: at, missed: 0 }), ..*self };
+        *self = Self { returned, gap: Gap::default(), trial: Some(Trial { since: at, missed: 0 }), ..*self };
     }
 
     /// The seconds from the message `before` until `now`. Templates alone end no silence in which records were missed,
     /// since another listener may have heard every record.
     pub fn silence(&mut self, before: u32, now: u32, has_gap: bool, takes: Option<u32>) -> u32 {
-        let since = self.without_records_since.take().or(has_gap.then_some(before));
-        self.without_records_since = since.filter(|_| takes == Some(0));
+        let since = self.without_records_since.map(NonZero::get).or(has_gap.then_some(before));
+        self.without_records_since = since.filter(|_| takes == Some(0)).and_then(NonZero::new);
         now.saturating_sub(since.unwrap_or(before))
     }
 
@@ -91,7 +92,7 @@ impl Presence {
         {
             let trial = self.trial;
             self.note_return(at, None);
-            self.gap = Some(Gap { first, len, unfilled: len });
+            self.gap = Gap { first, len, unfilled: len };
             // One that has heard only number 0 yields to this one, which needs nothing but baselines.
             if (first, len) == (0, 1) {
                 self.trial = trial;
@@ -101,7 +102,8 @@ impl Presence {
 
     /// A message that `takes` so many numbers has come after a later one.
     pub fn note_late(&mut self, number: u32, takes: Option<u32>) {
-        if let Some(gap) = self.gap.as_mut().filter(|gap| number.wrapping_sub(gap.first) < gap.len) {
+        let gap = &mut self.gap;
+        if number.wrapping_sub(gap.first) < gap.len {
             gap.unfilled = gap.unfilled.saturating_sub(takes.unwrap_or(0));
             self.returned.iter().filter(|_| gap.unfilled == 0).for_each(|it| it.disprove());
         }

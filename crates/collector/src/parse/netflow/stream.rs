@@ -65,7 +65,7 @@ pub struct Stream {
     has_unread_sets: bool,
     /// One for each of [`UNSAMPLED`]. It lives while flows that rest on it are queued.
     #[serde(skip)]
-    presumptions: [Weak<Presumption>; 2],
+    presumptions: Option<Box<[Weak<Presumption>; 2]>>,
 }
 
 /// What a restart has ended. If that count goes on after all, only stray datagrams made it seem so.
@@ -115,7 +115,7 @@ impl Stream {
             presence: Presence::default(),
             counts_alone: false,
             has_unread_sets: false,
-            presumptions: Default::default(),
+            presumptions: None,
         }
     }
 
@@ -243,7 +243,7 @@ impl Stream {
             Some(Box::new(Life { began, first_sequence, latest: self.sequence.latest, booted_ms }));
         (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
         self.sequence = Sequence::starting_at(message.sequence);
-        self.presumptions = Default::default();
+        self.presumptions = None;
         self.templates.doubt();
         self.samplers.forget_naming();
         *context.has_news = true;
@@ -441,15 +441,19 @@ impl Stream {
         let now = self.heard;
         if self.samplers.any_announced_at(now) || self.templates.of_options().any(|it| it.first_sent == now) {
             for other in all.iter().filter(|it| !self.is(it)) {
-                if other.presumptions.iter().any(|it| it.strong_count() > 0) {
+                if other.has_presumed_flows_queued() {
                     other.revise(&Rates::of(other, all, now));
                 }
             }
         }
     }
 
+    fn has_presumed_flows_queued(&self) -> bool {
+        self.presumptions.as_ref().is_some_and(|both| both.iter().any(|it| it.strong_count() > 0))
+    }
+
     fn revise(&self, rates: &Rates) {
-        for (presumption, named) in self.presumptions.iter().zip(UNSAMPLED) {
+        for (presumption, named) in self.presumptions.as_deref().into_iter().flatten().zip(UNSAMPLED) {
             if let Some(queued) = presumption.upgrade() {
                 queued.revise(rates.show_sampling(self, named));
             }
@@ -460,11 +464,14 @@ impl Stream {
     fn presume(&mut self, context: &Context) -> Option<[Arc<Presumption>; 2]> {
         let wait = presumption::WAIT.as_micros() as Moment;
         if context.now >= self.began + wait || !context.arrival.given.is_empty() {
+            if !self.has_presumed_flows_queued() {
+                self.presumptions = None;
+            }
             return None;
         }
         // An exporter that uses a new port for each datagram must not hold up every batch.
         let is_weak = !self.may_have_just_started() && context.known_for < wait;
-        Some(self.presumptions.each_mut().map(|known| {
+        Some(self.presumptions.get_or_insert_default().each_mut().map(|known| {
             let presumption = known.upgrade().unwrap_or_else(|| Presumption::new(is_weak));
             *known = Arc::downgrade(&presumption);
             presumption
