@@ -4,7 +4,7 @@
 
 **Cause.** Only statements dated a connection.
 
-**Fix.** So do the two requests of a replacement.
+**Fix.** So do the two requests of a replacement. A second tester showed that this failed 18 times in 60: the request for a draft was answered before its body had come, which closes the connection. It now reads that first.
 
 **Cost.** On a proxy's connection they vouch for another client's late request, as statements do.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A draft's producers join its table's, and nothing compared their authors.
 
-**Fix.** A producer that is new to a draft must be one that its author could use in the table. Rows that the table takes under that name afterwards fail the replacement anyway.
+**Fix.** A producer that is new to a draft must be one that its author could use in the table. A second tester went the other way, with a fence in the table, so the same holds there.
 
-**Cost.** None.
+**Cost.** Two administrators' tokens that fill drafts in turn need different producers, as they do for the table.
 
 **Tests.** `test_a_draft_does_not_take_a_producer_from_its_token` in `producers/test_producers_across_a_replacement.py`.

@@ -1,12 +1,15 @@
 # 1608. A given-up append was not restored if version 2 had forgotten its producer
 
-**Fixed.** An independent tester who recorded clients under faults found it, from a lead in [bug 1219](1219-first-attempt-restored.md). The same rows were appended under one sequence, before the upgrade and after it, with a `forget-producers` under 5a180357 in between.
+**Partly fixed.** An independent tester who recorded clients under faults found it, from a lead in [bug 1219](1219-first-attempt-restored.md). The same rows were appended under one sequence, before the upgrade and after it, with a `forget-producers` under 5a180357 in between.
 A `recover` gave the second up, and the trash had nothing.
 
 **Cause.** The fix of [bug 1015](1015-forgotten-producer-taken-for-a-retry.md) marks a table when producers are forgotten, and version 2 left no mark. So the search took the second append for a retry of the first.
 
-**Fix.** Finalizing marks each table that has had producers forgotten.
+**Fix.** Finalizing marks each table that has had producers forgotten. A second tester showed that this missed those in the trash, so `UNDROP` does it too.
+No mark can be made sooner: the effects of version 2 are frozen, and its views say nothing of a forgetting. A writer could give every attempt a hash of its own, but then every unanswered attempt would be restored beside its retry. That was not built.
 
 **Cost.** In those tables, an unanswered attempt whose retry comes after the finalizing can be restored beside it, as in 1219.
 
-**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`. The tester's script needs the program of 5a180357, so it is not in the suite.
+**What is left.** Until the upgrade to version 3 is finalized, `recover` does not restore a given-up append that repeats the producer, sequence and rows of one from before a `forget-producers`. **Meanwhile.** Finalize before you forget producers whose names will be used again.
+
+**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_version_2_forgot_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`.

@@ -1,4 +1,5 @@
 """A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
+import json
 import os
 
 import pytest
@@ -8,7 +9,7 @@ from cluster import eventually, refused
 from known_issues import open_bug
 from operator_tools import outcome
 from recovery.lost_end import PATIENT, LostEnd, ask, by_every_route
-from trash.trash_helpers import aged, count, keep
+from trash.trash_helpers import aged, count, in_trash, keep
 
 STRIPE_ROWS = 3000
 
@@ -133,6 +134,28 @@ def test_an_append_that_was_refused_before_the_activation_is_not_given_up(binary
         end.recover()
         ask(golden, "UNDROP TABLE timed AS lost")
         assert count(golden, "lost") == (1 if why == "expired" else 2)
+
+
+@pytest.mark.parametrize("finalized", ["in_use", "in_the_trash", pytest.param("never", marks=open_bug(1608))])
+def test_an_append_that_repeats_one_whose_producer_version_2_forgot_comes_back(binary, tmp_path_factory, finalized):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
+        serve(golden)
+        golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+        send = lambda: eventually(lambda: golden.append("t", "k,v\n1,1\n", producer="p", sequence=1, peer=golden.members[-1]), "a reply")
+        ask(golden, "CREATE TABLE t (k INT, v INT)")
+        forget = json.dumps({"prefix": "p", "as_of": send()["snapshot"]})
+        eventually(lambda: golden.request("/v1/tables/t/producers/forget", forget), "the producer to be forgotten")
+        if finalized == "in_the_trash":
+            ask(golden, "DROP TABLE IF EXISTS t")
+        for step in ("activate", "finalize") if finalized != "never" else ():
+            eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
+        if finalized == "in_the_trash":
+            ask(golden, "UNDROP TABLE t")
+        end = LostEnd(golden)
+        assert count(golden, "t", peer=golden.members[-1]) == 1
+        send()
+        end.recover()
+        assert [entry["rows"] for entry in in_trash(golden, "t")] == [1]
 
 
 @pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")

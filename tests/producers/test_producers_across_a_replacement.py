@@ -119,6 +119,8 @@ def test_a_draft_does_not_take_a_producer_from_its_token(cluster):
     draft = cluster.request("/v1/tables/owned/draft", "{}")
     assert refused(cluster.append, draft["table"], "n\n2\n", CSV, "p", 2, token=theirs).code == "forbidden"
     cluster.append(draft["table"], "n\n2\n", CSV, "q", 1, token=theirs)
+    fence = json.dumps({"producer": "q", "generation": 1})
+    assert refused(cluster.request, "/v1/tables/owned/producers/fence", fence, token=mine).code == "forbidden"
     cluster.request("/v1/tables/owned/replace", json.dumps({"draft": draft["id"]}))
     assert cluster.append("owned", "n\n3\n", CSV, "p", 2, token=mine)["rows"] == 1
 

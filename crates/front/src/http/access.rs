@@ -48,6 +48,12 @@ pub async fn read_as<T: DeserializeOwned>(
     parse(&front.intake.question(permit, body, MAX_BODY_BYTES).await?.0)
 }
 
+/// A reply that comes before the end of the body would close the connection.
+pub async fn discard(front: &Front, permit: Permit, body: Body) -> Result<(), Refusal> {
+    permit.require(Role::Admin)?;
+    front.intake.question(permit, body, MAX_BODY_BYTES).await.map(drop)
+}
+
 async fn tokens(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Reply {
     let tokens =
         front.peer.tokens(permit).await?.into_iter().map(|(name, role)| json!({"name": name, "role": role}));

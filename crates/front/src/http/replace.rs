@@ -9,7 +9,7 @@ use axum::response::Json;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::access::{Reply, read};
+use super::access::{Reply, discard, read};
 use super::error::Refusal;
 use super::tables::Name;
 use super::{Front, LastChange, Ordered};
@@ -19,7 +19,9 @@ pub async fn draft(
     Ordered(order): Ordered,
     Extension(last_change): Extension<LastChange>,
     name: Name,
+    body: Body,
 ) -> Reply {
+    discard(&front, order.permit, body).await?;
     let (table, id) = front.peer.begin_draft(order, &name.map_err(Refusal::bad_request)?).await?;
     last_change.note(&front.peer);
     Ok(Json(json!({"table": table, "id": id})))

@@ -10,7 +10,6 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_ROWS, lookup_limit, lookup_width};
-use crate::replaced::drafted_for;
 use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -164,10 +163,8 @@ impl State {
     ) -> Result<(), Refusal> {
         let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
         let Some(name) = new_producer else { return Ok(()) };
-        // A draft's producers will join its table's.
         if self.common.gate.floor >= format::V3
-            && let Some(original) = self.common.tables.get(&table).and_then(|it| drafted_for(it))
-            && let Some(known) = self.producers.get(original, name)
+            && let Some(known) = self.shares_producers_with(table).and_then(|it| self.producers.get(it, name))
         {
             self.may_use(known, author)?;
         }
@@ -249,29 +246,22 @@ impl State {
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {
-        let table = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.clone();
-        let forgotten = self.producers.forget(table.id, prefix, born, self.snapshot);
-        if forgotten > 0 && self.common.gate.floor >= format::V3 {
-            self.mark_forgetting(&table);
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let forgotten = self.producers.forget(table, prefix, born, self.snapshot);
+        if forgotten > 0 {
+            self.mark_forgetting(table);
         }
         Ok(Outcome::Forgot(forgotten))
     }
 
-    /// Comes before the gate's `floor` is set. Version 2 left no mark when it forgot producers.
-    pub(super) fn mark_earlier_forgettings(&mut self, floor: format::Version) {
-        if self.common.gate.floor < format::V3 && floor >= format::V3 {
-            for (id, table) in self.common.tables.clone() {
-                if self.producers.may_have_forgotten(id, Snapshot(0)) {
-                    self.mark_forgetting(&table);
-                }
-            }
+    /// Begins another [era](crate::View::era_of_producers) if the table has ever had producers forgotten. Version 2 did not,
+    /// so this is also done when the floor rises, and for a table that may have been in the trash then.
+    pub(super) fn mark_forgetting(&mut self, id: TableId) {
+        if self.common.gate.floor >= format::V3 && self.producers.may_have_forgotten(id, Snapshot(0)) {
+            let table = &self.common.tables[&id];
+            let table = Table { schema: table.schema.touched_at(self.snapshot), ..Table::clone(table) };
+            self.change_common(CommonChange::Table(table.into()));
         }
-    }
-
-    /// See [`crate::View::era_of_producers`].
-    fn mark_forgetting(&mut self, table: &Table) {
-        let table = Table { schema: table.schema.touched_at(self.snapshot), ..table.clone() };
-        self.change_common(CommonChange::Table(table.into()));
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {

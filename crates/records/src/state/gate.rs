@@ -60,8 +60,10 @@ impl State {
         };
         if gate != self.common.gate {
             self.note_earlier_finds(gate.floor);
-            self.mark_earlier_forgettings(gate.floor);
             self.change_common(CommonChange::Gate(gate));
+        }
+        if floor < format::V3 {
+            self.common.tables.clone().keys().for_each(|&table| self.mark_forgetting(table));
         }
         Ok(Outcome::Done)
     }

@@ -8,6 +8,7 @@ use layout::{Schema, Table, TableId, Type};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
+use crate::replaced::drafted_for;
 use crate::{Outcome, Purged, Refusal, draft_name};
 
 fn columns_of(table: &Table) -> Vec<(String, Type, bool)> {
@@ -18,6 +19,12 @@ impl State {
     fn draft_of(&self, table: TableId) -> Option<TableId> {
         let name = draft_name(table);
         self.common.tables.values().find(|it| it.name == name).map(|draft| draft.id)
+    }
+
+    /// A draft's table, or a table's draft. A replacement joins their producers.
+    pub(super) fn shares_producers_with(&self, id: TableId) -> Option<TableId> {
+        let table = self.common.tables.get(&id).filter(|it| it.schema.is_lookup())?;
+        drafted_for(table).or_else(|| self.draft_of(id))
     }
 
     pub(super) fn begin_draft(&mut self, id: TableId) -> Decision {

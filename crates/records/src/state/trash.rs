@@ -60,6 +60,7 @@ impl State {
         })));
         self.define_since(id, self.snapshot);
         self.restored.insert(id, self.snapshot);
+        self.mark_forgetting(id);
         if let Some(contents) = lookup {
             self.change_common(CommonChange::Lookup(id, contents));
         }
