@@ -133,7 +133,22 @@ def test_a_purged_tail_does_not_return_at_the_next_alarm(start_cluster, tmp_path
     assert census("t") == [[1, 10], [2, 10]]
 
 
-@pytest.mark.parametrize("is_ended", [True, pytest.param(False, marks=open_bug(1654, every_time=False))], ids=["after_the_alarm", "during_it"])
+def test_a_second_loss_is_searched_though_the_alarm_is_ended_at_once(start_cluster, tmp_path):
+    cluster = start_cluster(flags=PATIENT)
+    ask(cluster, "CREATE TABLE t (b INT, v INT)")
+    cluster.deliver("t", "b,v\n0,0\n")
+    forget_on_all(cluster, tmp_path / "first", lambda: [cluster.deliver("t", "b,v\n1,1\n") for _ in range(10)])
+    cluster.restart(*cluster.dead)
+    await_finds(cluster)
+    forget_on_all(cluster, tmp_path / "second", lambda: [cluster.deliver("t", "b,v\n2,1\n") for _ in range(20)])
+    cluster.restart(*cluster.dead)
+    eventually(lambda: alarm(cluster), "the alarm")
+    ask(cluster, "RESUME EXPIRY")
+    eventually(lambda: sum(rows for _, rows in given_up(cluster)) == 30, "the rows of both losses")
+
+
+@open_bug(1654, every_time=False)
+@pytest.mark.parametrize("is_ended", [True, False], ids=["after_the_alarm", "during_it"])
 def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ended):
     cluster = start_cluster(flags=PATIENT)
     ask(cluster, "CREATE TABLE t (b INT, v INT)")

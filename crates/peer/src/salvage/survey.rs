@@ -124,12 +124,8 @@ impl Peer {
         let kept = move |stripe| {
             same.salvages_after(stripe).or((is_own && CellId::of_stripe(stripe) != cell).then_some(0))
         };
-        // What a later blackout has left in doubt is not among the rows that a recovery gave up, nor among those of an alarm
-        // that has been dealt with. If that blackout lost commits too, it raises another, whose search begins anew.
-        let is_over = view.salvage()?.remainder(cell).is_some_and(|left| left.is_nothing())
-            && !view.common().has_unconfirmed_loss();
-        let mut found =
-            self.0.store.inventory(until, view.common().salvages_forgotten() && !is_over, kept).await;
+        // What a later blackout has left in doubt is not among the rows that a recovery gave up.
+        let mut found = self.0.store.inventory(until, view.common().salvages_forgotten(), kept).await;
         if own.cell() != cell {
             found.pieces.retain(|_, it| view.salvages_piece(it.group, it.born));
             found.spent.retain(|it| it.stripe.0 == 0 || CellId::of_stripe(it.stripe) == cell);
