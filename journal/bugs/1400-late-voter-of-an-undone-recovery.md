@@ -21,8 +21,8 @@ That costs one read after each `recover`, and at each start in a cluster that ha
 It does not help if the late peers are most of that recovery's voters, as while it has only one.
 
 **The paused sole voter.** 1610 asks whether others know of the recovery, which tells nothing once its list has spread. A running peer tells of that at once, and so does one that starts with only the claim.
-Any peer also tells one with an empty disk. A running peer could check anew for each caller from before the recovery, but not before it has a log. That has not been built.
+Any peer also tells one with an empty disk: a tester of 1610 lost the rows in one of five blackouts with one such disk, and in two of four with four. A running peer could check anew for each caller from before the recovery, but not before it has a log. That has not been built.
 
-**What is left.** A peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too. The rows since the restore go to the trash. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
+**What is left.** A peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
 
 **Tests.** `recovery/test_paused_leader_of_an_undone_recover.py` and `recovery/test_interrupted_recover_then_restore.py`. The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

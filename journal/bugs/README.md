@@ -437,6 +437,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
 | [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Partly fixed |
+| [1609](1609-refused-before-its-detour.md) | An append was refused while its detour was still on its way | Fixed |
 | [1610](1610-sole-voter-outruns-its-check.md) | The sole voter of an undone `recover` outran its check, and the restored cluster lost rows | Fixed |
 | [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
 | [1630](1630-a-tail-deleted-before-its-copy.md) | A former member deleted given-up rows that it had yet to copy | Fixed |

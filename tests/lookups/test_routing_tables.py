@@ -52,7 +52,9 @@ def test_a_large_table_of_names_is_sent_once_too(cluster):
     cluster.deliver("subscribers", "id,plan\n" + "".join(f"{id},{plan}\n" for id, plan in plans.items()))
     cluster.ask("CREATE TABLE calls (ts TIMESTAMP, id INT, seconds INT)")
     cluster.deliver("calls", "id\n" + "".join(f"{id}\n" for id in range(0, 100_000, 100)))
-    answers = [cluster.ask("SELECT sum(plan) FROM calls JOIN subscribers USING (id)", peer=0) for _ in range(6)]
+    # On a busy machine each query may have a hedge, whose peer is sent its part for the first time.
+    question = {"sql": "SELECT sum(plan) FROM calls JOIN subscribers USING (id)", "hedges": False}
+    answers = [cluster.ask_with(question, peer=0) for _ in range(6)]
     assert all(answer["rows"] == [[sum(plans[id] for id in range(0, 100_000, 100))]] for answer in answers)
     assert min(answer["stats"]["network_bytes"] for answer in answers) < 100_000
 

@@ -4,6 +4,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cluster import eventually
 from core_tools import attempt, cut, restart_all_apart
 from installation import own_network  # noqa: F401
 
@@ -30,3 +31,17 @@ def test_appends_go_on(own_network, start_cluster):
         list(pool.map(write, good))
     print(dict(collections.Counter(log)))
     assert set(log) == {"ok"}
+
+
+def test_an_append_waits_for_a_detour_that_is_slow_to_come(start_cluster):
+    """Five voters stall for a while. The other 15 peers are enough for a group, so the append must not be told that they are too few."""
+    cluster = start_cluster(peers=20, flags=["--grace-seconds", 3600])
+    cluster.ask("CREATE TABLE t (n INT, v INT)")
+    catalog = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it, "all voters")
+    voters = sorted((int(name[1:]) for name in catalog["voters"]), key=lambda it: f"p{it}" != catalog["leader"])
+    writer = voters[-1]
+    cluster.deliver("t", "n,v\n1,1\n", peer=writer)
+    with ThreadPoolExecutor(1) as pool, cluster.while_frozen(*voters[:5]):
+        reply = pool.submit(attempt, cluster.append, "t", "n,v\n2,1\n", peer=writer)
+        time.sleep(4)
+    assert reply.result() != "too_few_peers"

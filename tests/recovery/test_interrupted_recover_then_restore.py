@@ -43,6 +43,8 @@ def crash_in_recover(start_cluster, tmp_path, crashes):
                                      "with_its_new_log_into_a_blackout", "with_its_new_log_while_the_others_pause",
                                      pytest.param("with_its_new_log_only_paused",
                                                   marks=open_bug(1400, every_time=False, raises=(pytest.fail.Exception, AssertionError, Refused))),
+                                     pytest.param("with_its_new_log_into_four_empty_disks_and_a_blackout",
+                                                  marks=open_bug(1400, every_time=False, raises=(pytest.fail.Exception, AssertionError, Refused))),
                                      "control_after_the_command"])
 def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     cluster = crash_in_recover(start_cluster, tmp_path, crashes)
@@ -59,6 +61,8 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     assert cluster.rows("SELECT count(*) FROM t") == [[60]]
 
     cluster.kill(*restored if crashes.endswith("blackout") else ())
+    for peer in restored[-4:] if "four_empty_disks" in crashes else ():
+        shutil.rmtree(directory(peer))
     if crashes.endswith("the_others_pause"):
         log = directory(*cluster.dead) / "catalog" / "log"
         before = log.read_bytes()
@@ -70,7 +74,7 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     cluster.restart(*cluster.dead, wait=False)
     time.sleep(20)
     if (rows := eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer")) != [[60]]:
-        pytest.fail(f"a wrong answer, which no mark excuses: {rows}")
+        pytest.fail(f"a wrong answer, which the mark of bug 334 does not excuse: {rows}")
 
 
 @pytest.mark.parametrize("blackout", [False, True])

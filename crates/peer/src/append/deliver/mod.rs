@@ -57,6 +57,8 @@ const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
 const LONGEST: Duration = Duration::from_secs(25);
+/// In place of [`WITHOUT_HOPE`] while a detour is asked for. The same fault may have cut the way to the leader or a feeder.
+const AWAITING_A_DETOUR: Duration = Duration::from_secs(6);
 /// A peer that was heard of within this of a delivery's start is not pinged for its zone's sake.
 const LATELY: Duration = Duration::from_millis(500);
 const MOST_ATTEMPTS: usize = 8;
@@ -162,7 +164,7 @@ impl<'a> Delivery<'a> {
         self.hopeful = Instant::now();
         loop {
             self.reconsider();
-            if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > LONGEST {
+            if self.hopeful.elapsed() > self.patience() || self.started.elapsed() > LONGEST {
                 return None;
             }
             let age = self.started.elapsed();
@@ -212,6 +214,12 @@ impl<'a> Delivery<'a> {
                 }
             }
         }
+    }
+
+    /// A detour that has just been decided gets a look too.
+    fn patience(&self) -> Duration {
+        let awaits_a_detour = self.next_detour.is_none_or(|next| next.elapsed() < 2 * LONGEST_TICK);
+        if awaits_a_detour { AWAITING_A_DETOUR } else { WITHOUT_HOPE }
     }
 
     /// Why it has given up.
