@@ -9,5 +9,6 @@ To refuse any file whose later lines fit a second separator was weighed, but sou
 A second tester found that it missed a title that a spreadsheet had padded, as in `Oslo, Norway;;`. Only filled fields count now.
 
 **Cost.** `--create` reads 32 lines before it trusts a header with spaces after its commas. By a tester's reading, it also refuses a sound file with such a header whose rows happen to look like that.
+A value that ends in `;` passes for a padded title, so a tester's sound `id, css` over `1, color:red;`, `2, top:0;left:0` and `3, z;1` is refused.
 
 **Tests.** `test_a_title_with_commas_over_semicolons` and the one before it in `tests/files/test_files_misread.py`.

@@ -4,11 +4,13 @@
 
 **Cause.** A flow that ends with its first report is not remembered, so the earlier report passed for a new flow.
 
-**Fix.** Such a flow is remembered if a datagram was missed since its start and in the last 30 seconds, and it is old enough for an earlier report, by the rule of [bug 1541](1541-ended-flows-during-a-trial.md).
+**Fix.** Such a flow is remembered if a datagram was missed since its start and in the last 30 seconds, and it lasted 30 seconds or more, as in [bug 1541](1541-ended-flows-during-a-trial.md).
 To remember every flow after a gap was weighed, and not built: on a lossy path the short flows would push out the long ones.
+
+**Tried and undone.** Shorter flows were remembered too, from the exporter's active timeout on. That went with the rule of bug 1541 that learned the timeout.
 
 **Cost.** After a gap, a few more flows take a place among the 110,000.
 
-**What is left.** A running total is counted twice if a flow's last datagram overtakes its first, and either the flow lasts under 30 seconds while the listener has not yet heard a running flow of that age or less, or the exporter changes its source port. **Meanwhile.** Have exporters send deltas.
+**What is left.** A running total is counted twice if a flow's last datagram overtakes its first, and either the flow lasts under 30 seconds or the exporter changes its source port. **Meanwhile.** Have exporters send deltas.
 
 **Tests.** `tests/listeners/test_totals_overtaken_or_shared.py`.

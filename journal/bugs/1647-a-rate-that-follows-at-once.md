@@ -8,6 +8,7 @@
 No attempt was made on interfaces. Each queued flow would have to keep the fields that choose its rate.
 
 **Cost.** A batch now also waits up to five seconds for a new exporter whose flows have sampler 0.
+In those seconds such flows have NULL counts if a rate above 1 follows for the system or another interface, even if their own interface is unsampled. A tester of the fix showed that. It was kept, since a NULL that is counted is better than a wrong number.
 
 **What is left.** The flows that an exporter sends before its first rate are stored as unsampled, even if that follows at once, if it is for their interface and under source id 0. **Meanwhile.** Give each sampling exporter a `default_sampling`.
 

@@ -448,8 +448,8 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
 | [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
 | [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |
-| [1645](1645-a-restart-ends-a-trial.md) | A listener that restarted early in an exporter's life counted what another had counted | Partly fixed |
-| [1646](1646-a-balancer-and-several-ports.md) | Two listeners both counted an exporter that sends from several ports | Partly fixed |
+| [1645](1645-a-restart-ends-a-trial.md) | A listener that restarted early in an exporter's life counted what another had counted | Open |
+| [1646](1646-a-balancer-and-several-ports.md) | Two listeners both counted an exporter that sends from several ports | Open |
 | [1647](1647-a-rate-that-follows-at-once.md) | Some first flows stayed unsampled though their rate followed at once | Partly fixed |
 | [1650](1650-hold-ended-by-a-step-back.md) | A small step back ended a clock hold, if `init` had run on a clock that was ahead | Fixed |
 | [1651](1651-drain-advises-a-purge-in-vain.md) | A drain advised a purge that emptied the trash and did not end the wait | Fixed |

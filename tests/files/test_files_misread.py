@@ -126,6 +126,8 @@ def test_a_title_with_commas_over_semicolons(cluster, tmp_path, padding):
     pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,src,via\nb,x,hop\n", id="text"),
     pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,sent,lost\nb,1,77\n", id="only_unknown_names", marks=open_bug(1542)),
     pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,from,to\nb,x,hop\n", id="text_mostly_unknown", marks=open_bug(1542)),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,tx,lost\nb,1,77\n", id="no_name_in_its_own_place", marks=open_bug(1542)),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\n,tx,\nb,77,\n", id="one_name", marks=open_bug(1542)),
 ])
 def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, columns, text):
     table, _ = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -138,6 +140,9 @@ def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, co
     pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", id="surplus_word"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\na,1,2site,rx,tx\nb,3,4\n", id="the_same_header_joined"),
     pytest.param(COUNTERS, "site,rx,tx\na,1,2\nc,failed,timeout\nsite,error,error\nsite,n/a,down\nsite,down,4\nb,3,4\n", id="bad_rows_of_words"),
+    pytest.param("host VARCHAR, up INT, down INT", "host,up,down\na,1,2\nb,down,unknown\nc,3,4\n", id="a_name_in_anothers_place"),
+    pytest.param("host VARCHAR, ms INT, loss INT, error VARCHAR", "host,ms,loss\na,1,2\nb,timeout,error\nc,3,4\n", id="a_name_that_the_header_lacks"),
+    pytest.param("host VARCHAR, kind VARCHAR, rx INT, tx INT", "host,kind,rx,tx\na,vm,1,2\nb,host,error,timeout\nc,vm,3,4\n", id="a_name_as_text"),
     pytest.param("host VARCHAR, error VARCHAR, n INT", "host,error,n\nhost,error,5\nb,error,failed\nc,error,6\n", id="names_beside_a_number"),
     pytest.param(COUNTERS, '"site","rx","tx"\r\n"z","1","2"\r\n"a","1","2"\ufeff"site","rx","tx"\r\n"b","3","4"\r\n', id="the_same_joined_to_a_quote"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\nc,3site,rx,tx\nb,3,4\n", id="the_same_joined_to_a_torn_line"),

@@ -39,6 +39,7 @@ def test_load_stores_them_if_it_is_told_to(cluster, tmp_path, form, batch_rows):
 
 @pytest.mark.parametrize("columns, body, rows", [
     pytest.param(COLUMNS, "site,bytes\r\nOslo,1\r\n,\r\n", 2, id="rfc_4180"),
+    pytest.param(COLUMNS, "\r\nsite,bytes\r\nOslo,1\r\n,\r\n", 2, id="a_blank_first_line"),
     pytest.param(COLUMNS, "site\tbytes\r\nOslo\t1\r\n\t\r\n", 2, id="tabs"),
     pytest.param(COLUMNS, "\ufeffsite;bytes\nOslo;1\n;\n", 2, id="a_data_frame"),
     pytest.param(COLUMNS, "\ufeffsite\r\nOslo\r\n\r\nBergen\r\n", 3, id="one_column"),

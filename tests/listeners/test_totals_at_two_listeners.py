@@ -122,9 +122,9 @@ def test_a_balancer_and_a_flow_that_begins_and_ends_during_a_trial(cluster, seco
         assert total(len(turns)) <= 100 * seconds
 
 
-@pytest.mark.parametrize("active_timeout", [2, 20])
+@pytest.mark.parametrize("active_timeout", [pytest.param(2, marks=open_bug(1541)), 20])
 def test_a_short_flow_counts_during_a_trial_only_if_it_is_too_young_for_an_earlier_report(cluster, active_timeout):
-    """Bug 1541. The second listener learns the active timeout from another flow, whose counts it leaves to the first."""
+    """Bug 1541. Another flow shows the second listener the active timeout. It leaves that one's counts to the first."""
     idle = {SRC_PORT: 2, START: (THEN - 60) * 1000, TOTAL: 0}
     another = {SRC_PORT: 3, START: (THEN + 2 - active_timeout) * 1000}
     turns = [(0, -15, idle), (0, -10, idle), (1, -5, idle), (0, 2, {} if active_timeout == 2 else idle), (1, 2, another), (0, 3, idle), (1, 4, {REASON: 3})]
@@ -136,6 +136,18 @@ def test_a_short_flow_counts_during_a_trial_only_if_it_is_too_young_for_an_earli
                 time.sleep(6)
             send(to, flows(10, report(second) | fields, sequence=number, sent=THEN + second))
         assert total(len(turns)) == {2: 200, 20: 400}[active_timeout]
+
+
+def test_flows_of_one_packet_keep_their_counts_behind_a_balancer(cluster):
+    """Bug 1541. Each is reported once, at an idle timeout that is longer than the active timeout."""
+    with two_listeners(cluster) as (send, total):
+        for n in range(200):
+            second = 10 + n // 2
+            seen = (THEN + second - 15) * 1000
+            short = {SRC_PORT: 100 + n, START: seen, END: seen, TOTAL: 100, REASON: 1}
+            send(n % 2, flows(9, report(second, n) | {TOTAL: 1} if n < 2 else short, sequence=n, sent=THEN + second))
+        # Flows that began before a listener heard the exporter, or before its trial, may be only baselines.
+        assert 8400 <= total(200) <= 19_802
 
 
 @pytest.mark.parametrize("records", [1, 2])

@@ -81,7 +81,8 @@ def restart(cluster):
     cluster.restart(PEER)
 
 
-@pytest.mark.parametrize("version, messages", [(9, 1), (10, 1), pytest.param(9, 3, marks=open_bug(1645))])
+@open_bug(1645)
+@pytest.mark.parametrize("version, messages", [(9, 1), (10, 1), (9, 3)])
 def test_a_restart_before_the_first_report_and_a_fail_over(cluster, version, messages):
     """Bug 1645. The first listener hears only templates. The second takes over for ten minutes."""
     with two_listeners(cluster) as (send, total):
@@ -96,6 +97,7 @@ def test_a_restart_before_the_first_report_and_a_fail_over(cluster, version, mes
         assert 0 < total(13) <= 72_000
 
 
+@open_bug(1645)
 @pytest.mark.parametrize("version", [9, 10])
 def test_a_balancer_and_a_restart_after_number_0(cluster, version):
     """Bug 1645."""
@@ -108,7 +110,34 @@ def test_a_balancer_and_a_restart_after_number_0(cluster, version):
         assert 0 < total(60) <= 60_000
 
 
-@pytest.mark.parametrize("share", [0.5, pytest.param(0, id="control")])
+def test_a_restart_after_ipfix_options_costs_no_report(cluster):
+    """Bug 1645. The three options records take three numbers, so nothing is missed."""
+    options = {(149, 4): 1, (41, 8): 5}
+    with two_listeners(cluster) as (send, total):
+        send(0, message(10, 1, template(10, 300, report(0)), template(10, 256, options, 1), data(256, *[options] * 3), sequence=0, sent=THEN))
+        # Another source's row shows that they have been read.
+        send(0, message(10, 2, template(10, 300, report(0)), data(300, report(0)), sent=THEN))
+        total(1)
+        restart(cluster)
+        for n in range(5):
+            send(0, flows(10, report(60 * n + 60), sequence=3 + n, sent=THEN + 60 * n + 60))
+        assert total(6) == 30_000
+
+
+def test_a_lone_listener_ends_its_trial_though_datagrams_of_several_ports_are_swapped(cluster):
+    """Bug 1646. Nothing is lost. The exporter was running already, so its first 30 seconds and a report are only baselines."""
+    luck, order = random.Random(1), list(range(1000))
+    for at in range(50, 1000, 2):
+        if luck.random() < 0.2:
+            order[at:at + 2] = order[at + 1], order[at]
+    with two_listeners(cluster) as (send, total):
+        for n in order:
+            second = 20 + n // 5
+            send(0, flows(9, report(second, n % 100), sequence=500 + n, sent=THEN + second), session=n % 8)
+        assert 1_400_000 <= total(1000) <= 1_800_000
+
+
+@pytest.mark.parametrize("share", [pytest.param(0.5, marks=open_bug(1646)), pytest.param(0, id="control")])
 def test_a_balancer_and_an_exporter_with_two_ports(cluster, share):
     """Bug 1646. After 20 s a second listener gets that share."""
     luck, truth = random.Random(1), sum(100 * (20 + n // 5) for n in range(900, 1000))

@@ -29,8 +29,6 @@ pub struct Resumed {
     pub position: Position,
     /// Whether the saved templates show that no message is missing.
     pub follows_on: bool,
-    /// Whether they show that the exporter had only begun, with number 0 or 1.
-    pub had_only_begun: bool,
 }
 
 /// A message's place among its exporter's.
@@ -44,8 +42,6 @@ pub struct Position {
     pub is_on_trial: bool,
     /// The second of the latest message that followed a gap, or 0.
     pub missed_until: u32,
-    /// The least age, in seconds, at which the exporter has reported a flow that went on. That is about its active timeout.
-    pub soonest_report: Option<u8>,
 }
 
 impl Return {
@@ -60,22 +56,14 @@ impl Return {
 }
 
 impl Running {
-    /// Its age in seconds, if it has counts of a flow that goes on.
-    pub fn age_in_midflow(&self) -> Option<u8> {
-        let age = self.age.filter(|_| self.report.goes_on == Some(true) && self.report.totals != [0; 2])?;
-        (age / 1_000_000).try_into().ok()
-    }
-
-    /// A short flow that is not known is taken to have only this report, as nearly all have, unless it is old enough for another.
+    /// A short flow that is not known is taken to have only this report, as nearly all have.
     fn may_have_missed_a_report(&self, last: Option<Report>) -> bool {
         let missed_until = self.position.missed_until;
         let micros = |seconds: u32| Some(i128::from(seconds) * 1_000_000);
         match last {
             Some(last) => last.sent < missed_until,
             None => {
-                let soonest = self.position.soonest_report;
-                (self.duration >= micros(AWAY_SECONDS)
-                    || soonest.is_some_and(|it| self.age >= micros(it.into())))
+                self.duration >= micros(AWAY_SECONDS)
                     && self.age > micros(self.report.sent.saturating_sub(missed_until))
             }
         }
@@ -106,22 +94,17 @@ impl Totals {
         let Position { stream, number, takes, is_on_trial, .. } = running.position;
         let saved = self.get(stream);
         if let Some(returned) = &running.returned
-            && let Some(Resumed { position, follows_on, had_only_begun }) = &returned.resumed
+            && let Some(Resumed { position, follows_on }) = &returned.resumed
             && self.resumed.insert(stream)
         {
             let is_bridged = |Report { totals: [latest, taken], sent, goes_on, .. }| {
                 let step = position.number.wrapping_sub(latest as u32);
-                let has_no_gap =
-                    *follows_on || sequence::follows_on(step, taken.try_into().ok(), position.takes);
-                // The listener that has heard number 1 is not on trial.
-                let may_miss_the_start = latest.saturating_add(taken) <= 1;
                 match returned.second.saturating_sub(sent) > AWAY_SECONDS {
-                    true => has_no_gap,
-                    false => goes_on == Some(true) && (has_no_gap || !may_miss_the_start),
+                    true => *follows_on || sequence::follows_on(step, taken.try_into().ok(), position.takes),
+                    false => goes_on == Some(true),
                 }
             };
-            // Version 2 saved no positions, and its exporters must lose no counts at the upgrade.
-            if saved.map_or(*follows_on || !had_only_begun, is_bridged) {
+            if saved.is_none_or(is_bridged) {
                 returned.disprove();
             }
         }

@@ -16,8 +16,6 @@ pub struct Presence {
     trial: Option<Trial>,
     /// See [`crate::totals::elsewhere::Position::missed_until`].
     pub missed_until: u32,
-    /// See [`crate::totals::elsewhere::Position::soonest_report`].
-    pub soonest_report: Option<u8>,
     /// The second since which records have been missed, and none heard.
     without_records_since: Option<NonZero<u32>>,
 }
@@ -42,15 +40,6 @@ pub struct Mark {
     pub number: u32,
 }
 
-/// The ports from which an exporter sends one count. A gap at one of them may have been filled at another.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Ports {
-    One,
-    Several,
-    /// There are several, and another's latest message leads up to this one.
-    Unbroken,
-}
-
 impl Presence {
     pub fn is_on_trial(&self) -> bool {
         self.trial.is_some()
@@ -72,9 +61,9 @@ impl Presence {
     }
 
     /// The message with the latest number has come, after so many seconds of `silence`. A `gap` is a first number and a length.
-    pub fn note_latest(&mut self, at: Mark, silence: u32, gap: Option<(u32, u32)>, ports: Ports) {
+    pub fn note_latest(&mut self, at: Mark, silence: u32, gap: Option<(u32, u32)>, is_shared: bool) {
         if let Some((trial, (_, missed))) =
-            self.trial.as_mut().zip(gap).filter(|_| ports != Ports::Unbroken && silence <= AWAY_SECONDS)
+            self.trial.as_mut().zip(gap).filter(|_| !is_shared && silence <= AWAY_SECONDS)
         {
             trial.missed = trial.missed.saturating_add(missed);
             // The other listener may have heard the exporter again, and would then bridge the next gap too.
@@ -82,13 +71,13 @@ impl Presence {
                 *trial = Trial { since: at, missed: 0 };
             }
         }
-        if gap.is_some() && ports != Ports::Unbroken {
+        if gap.is_some() && !is_shared {
             self.missed_until = at.second;
         }
         self.trial.take_if(|trial| at.second.abs_diff(trial.since.second) > AWAY_SECONDS);
         // Another listener that has heard number 0 or 1 is not on trial.
         if let Some((first, len)) =
-            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first <= 1 && ports == Ports::One)
+            gap.filter(|&(first, _)| silence > AWAY_SECONDS || first <= 1 && !is_shared)
         {
             let trial = self.trial;
             self.note_return(at, None);

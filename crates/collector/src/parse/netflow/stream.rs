@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::fields::{Field, Fields};
 use super::flows::Reading;
 use super::message::{Message, Version};
-use super::presence::{Mark, Ports, Presence};
+use super::presence::{Mark, Presence};
 use super::rates::{self, Rates, Samplers, UNSAMPLED};
 use super::restart::{self, Clocks};
 use super::templates::Templates;
@@ -291,9 +291,6 @@ impl Stream {
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
         let position = self.note_number(message, records, others, &mut context);
-        let ages = flows_in(&mut rows).filter_map(|flow| flow.running.as_ref()?.age_in_midflow());
-        self.presence.soonest_report = ages.chain(self.presence.soonest_report).min();
-        let position = Position { soonest_report: self.presence.soonest_report, ..position };
         for running in flows_in(&mut rows).filter_map(|flow| flow.running.as_mut()) {
             (running.returned, running.position) = (self.presence.returned.clone(), position);
         }
@@ -316,11 +313,6 @@ impl Stream {
         let position =
             Position { stream: xxh3_64(&format::encode(&name)), number, takes, ..Position::default() };
         let partner = others.iter().filter(|it| self.shares_count_with(it)).max_by_key(|it| it.heard);
-        let ports = match partner {
-            None => Ports::One,
-            Some(it) if it.sequence.is_followed_by(number, takes) => Ports::Unbroken,
-            Some(_) => Ports::Several,
-        };
         let (missed_before, follows_on) = (*missed, number.wrapping_sub(self.sequence.latest) <= 1);
         let may_have_missed_some = !self.sequence.is_followed_by(number, takes);
         if is_before(number, self.sequence.latest) {
@@ -335,17 +327,17 @@ impl Stream {
             if let Some(then) = self.clocks.replace(Clocks::of(message)) {
                 let gap = (*missed != missed_before).then(|| self.sequence.latest_gap()).or(missed_start);
                 let silence = self.presence.silence(then.seconds, at.second, gap.is_some(), takes);
-                self.presence.note_latest(at, silence, gap, ports);
+                self.presence.note_latest(at, silence, gap, partner.is_some());
                 // Not every gap can be measured.
                 if may_have_missed_some && gap.is_none() && silence > AWAY_SECONDS {
                     self.presence.note_return(at, None);
                 }
             } else {
-                self.presence
-                    .note_return(at, Some(Resumed { position, follows_on, had_only_begun: latest <= 1 }));
+                self.presence.note_return(at, Some(Resumed { position, follows_on }));
             }
         }
-        if *missed > missed_before && ports == Ports::Unbroken {
+        let leads_up_to_it = |it: &Self| it.sequence.is_followed_by(number, takes);
+        if *missed > missed_before && partner.is_some_and(leads_up_to_it) {
             self.sequence.excuse_gap(missed);
         }
         if (self.began, self.first_sequence) == (context.now, number) && !self.may_have_just_started() {

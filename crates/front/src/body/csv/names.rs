@@ -83,7 +83,7 @@ impl Names {
     }
 
     /// Whether a line of different words, of which some are names, has a header's form. Either most of them are names in
-    /// their own places, or two or more are misfits at theirs.
+    /// their own places, or one is and two or more words are misfits at theirs.
     pub fn are_beside_words_in<'a>(
         &self,
         values: impl Iterator<Item = (usize, &'a str)>,
@@ -97,7 +97,7 @@ impl Names {
         let in_own = places.iter().filter(|&&(at, place)| place == Some(at)).count();
         let misfits = words.iter().filter(|&&(at, text)| is_misfit(at, text)).count();
         (1..self.width).contains(&places.iter().filter(|(_, place)| place.is_some()).count())
-            && (2 * in_own > self.width || misfits > 1)
+            && (2 * in_own > self.width || in_own > 0 && misfits > 1)
             && BTreeSet::from_iter(words.iter().map(|(_, text)| text)).len() == self.width
     }
 

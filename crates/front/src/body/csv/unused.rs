@@ -25,7 +25,8 @@ pub(crate) fn check(
     }
     let Ok(layout) = Layout::of(text, Some(&reading.schema)) else { return Ok(()) };
     let header = text.split('\n').nth(layout.title_lines).unwrap_or_default();
-    let has_marks = (had_mark || layout.title_lines > 0 || layout.separator == b';')
+    let has_title = text.lines().take(layout.title_lines).any(|line| !line.trim().is_empty());
+    let has_marks = (had_mark || has_title || layout.separator == b';')
         && header.ends_with('\r')
         && is_whole(header.as_bytes());
     // With one column, programs have no other way to write a NULL.
