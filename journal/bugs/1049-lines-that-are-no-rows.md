@@ -24,7 +24,7 @@ Refusing those only at a body's end was weighed. But a data frame's last row may
 A count of such rows in the reply was weighed too. It would undo nothing, and a retry that is answered from the catalog would lack it.
 
 **Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
-A program that writes CRLF with a byte order mark, a title or semicolons gets `bad_rows` for a row of only NULLs. Blank lines above the header are no title.
+A program that writes CRLF with a byte order mark, a title or semicolons gets `bad_rows` for a row of only NULLs. Blank lines above the header are no title. A line of tabs is one, which a tester showed that the first form of this missed.
 The `load` of version 2 fails on such a file, with advice to use `shardcount load`, which means the new one.
 
 **What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs, unless the file has CRLF and also a byte order mark, a title or semicolons. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.

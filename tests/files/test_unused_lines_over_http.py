@@ -28,6 +28,10 @@ def test_a_spreadsheets_unused_line_is_refused(cluster, form):
     assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
 
 
+def test_a_first_row_of_only_tabs_is_a_spreadsheets_too(cluster):
+    assert refused(cluster.append, new_table(cluster), "\t\r\nsite\tbytes\r\nOslo\t1\r\n\t\r\n").code == "bad_rows"
+
+
 @pytest.mark.parametrize("form", SAVED)
 @pytest.mark.parametrize("batch_rows", ["1", "100"])
 def test_load_stores_them_if_it_is_told_to(cluster, tmp_path, form, batch_rows):

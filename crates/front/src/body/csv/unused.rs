@@ -25,7 +25,7 @@ pub(crate) fn check(
     }
     let Ok(layout) = Layout::of(text, Some(&reading.schema)) else { return Ok(()) };
     let header = text.split('\n').nth(layout.title_lines).unwrap_or_default();
-    let has_title = text.lines().take(layout.title_lines).any(|line| !line.trim().is_empty());
+    let has_title = text.lines().take(layout.title_lines).any(|line| !line.trim_matches(' ').is_empty());
     let has_marks = (had_mark || has_title || layout.separator == b';')
         && header.ends_with('\r')
         && is_whole(header.as_bytes());
