@@ -104,3 +104,33 @@ Old to new, by the median of each commit's three runs:
 Run 4 had the worst p99, median latency and CPU time, and the worst appends: 105.1 ms at the median, 647.7 ms at p99 and 5.8 s at the slowest. Its stripes, degraded from 10 s (247 at worst), were not yet repaired at 74 s. Run 2 had the slowest query. Run 6 had the longest wall time and timed part (80.1 s), and the slowest loading by small appends (378,000 rows a second). Every run refused 0.000% of query and append attempts, and none reported an unreadable stripe.
 
 Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. Run 4 had two peer deaths, the others one, and it waited longest for the host's CPUs (75 s; the others: 1 to 11), so these runs cannot tell whether its figures came from the faults, the host or the fixes. A death emptied a disk in all but runs 2 and 3, and no fault hit the catalog's leader. The causes of the worse figures were not looked for.
+
+
+## What all the fixes cost, measured again at a later commit
+
+The same method: `./shardcount bench --rough --rows 20M --queries 400 2>/dev/null`, release builds, on a fresh 32-core AMD EPYC virtual machine on a shared host. The old commit (5a180357) and the new (28f0fe34) ran in turn, three times each, with no warm-up. All 2,400 answers were checked: none was wrong, and no query failed. In run 3 (old), three answers had a value just outside a bound that is only probable, which the check does not count as wrong.
+
+| Run | Commit | p99 (ms) | Median (ms) | Slowest (ms) | CPU seconds | Wrong / failed | Wall (s) | Wait for host CPUs (s) | Seed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 202.2 | 20.9 | 2524.5 | 1010 | 0 / 0 | 99.3 | 89 | 3784031428 |
+| 2 | new | 97.0 | 18.2 | 184.4 | 913 | 0 / 0 | 95.0 | 2 | 2351654485 |
+| 3 | old | 116.6 | 19.1 | 416.3 | 1021 | 0 / 0 | 106.2 | 9 | 247514062 |
+| 4 | new | 95.0 | 18.3 | 318.4 | 976 | 0 / 0 | 100.7 | 14 | 420826623 |
+| 5 | old | 109.2 | 18.5 | 140.0 | 989 | 0 / 0 | 106.3 | 1 | 1816429127 |
+| 6 | new | 105.2 | 18.6 | 239.0 | 974 | 0 / 0 | 104.3 | 3 | 1114709046 |
+
+Old to new, by the median of each commit's three runs:
+- p99: 116.6 to 97.0 ms (-17%), below the old range (109.2 to 202.2), as is every new run, but by less than that range's width, so it does not count as a gain.
+- Median latency: 19.1 to 18.3 ms (-4%), just below the old range (18.5 to 20.9), but too little to count as a gain.
+- Slowest query: 416.3 to 239.0 ms, **within** the old range (140.0 to 2524.5).
+- CPU seconds: 1010 to 974 (-4%), **below** the old range (989 to 1021), as is every new run. But the timed part, whose queries come at random moments, was shorter (84.2 to 79.2 s), which is enough to explain it. In that part the peers used 7.2 to 7.6 cores (old: 7.2 to 8.0).
+- Wall time: 106.2 to 100.7 s (-5%), **within** the old range (99.3 to 106.3); one new run lies below it.
+- Appends: the median wait went from 41.9 to 41.2 ms, just below the old range (41.3 to 44.2). Their p99 went from 166.4 to 170.1 ms (152.1 to 170.6; one new run lies above it) and the slowest from 1.8 to 2.7 s (1.3 to 3.1), both **within** the old range.
+- Loading by small appends: 470,000 to 422,000 rows a second (-10%), **within** the old range (398,000 to 487,000).
+- The largest peer's private memory in the timed part: 135 to 157 MiB (+16%), **within** the old range (124 to 160).
+- Disk bytes a CSV byte, at the end: 0.604 to 0.630 (+4%), **within** the old range (0.600 to 0.659); one new run lies above it. Just after loading: 0.566 to 0.586 (+4%), **above** the old range (0.559 to 0.569), as is every new run.
+- Degraded stripes: the longest spell went from at least 41 s to 38 s (old range: 20 to at least 43; one new run took 50), and the most degraded in it from 148 to 103, **within** the old range (43 to 152).
+
+Run 1 had the worst p99, median latency and median append (44.2 ms), the slowest query and the slowest loading by small appends. Run 2 had the worst append p99 (173.1 ms), run 5 the slowest append (3.1 s), and run 6 the longest recorded spell of degraded stripes (50 s). The stripes of runs 1 and 5 were not yet repaired at 71 and 86 s. Every run refused 0.000% of query and append attempts, and none reported an unreadable stripe.
+
+Three runs each cannot show how much of this the fixes caused, since each run drew its own seed and faults. The old commit had more deaths and the busier host: runs 3 and 5 had two peer deaths, the others one, and run 1 waited longest for the host's CPUs (89 s; the others: 1 to 14). So these runs do not show that the added CPU time measured earlier is gone. A death emptied a disk in runs 3, 4 and 5, and no fault hit the catalog's leader. The causes of the worse figures were not looked for.
