@@ -544,6 +544,7 @@ The runs on fcf4b059 and after it are whole.
 | 58b8d110 | 462421 | 15 | `stolen-peer`, now set up, shows bug 53 |
 | fcf4b059 | 629019 | 203 of 208, with about 300,000 answers judged | Five could not be set up, as below |
 | f17558dd | 166939 | 207 of 208, with about 298,000 answers judged | `backup` never reached its restore, as below |
+| 28f0fe34 | 228123 | 206 of 208 | `given-up-rows` and `forced:upgrade-and-recover`, which the checker traced to faults of the check ([bug 1661](bugs/1661-false-alarms-of-the-promise-check.md)) |
 
 `clocks` and `clocks-alone` asked `now()` whether one peer's clock was wrong, which it has not told since bug 1035. They now read the date of its reply.
 The three `forced:upgrade` scenarios awaited a fold, which since bug 1032 comes only after `finalize`. They now finalize first.

@@ -148,6 +148,7 @@ The edits and the search were those of `tests/plant.py`, but the build was an in
 | 3048b5d8, the suite's own runs | 729 | 0 | |
 | **3048b5d8, seeds 40,000,000 to 40,001,999:** 700 plain, 600 `--alter`, 200 `--writers`, 150 `--trash`, 100 each of `--large` and `--give-up`, and 50 each of `--alter --large`, `--writers --large` and `--zones`. They had 101,577 acknowledgements, 198,734 answers and 1,246 replacements, in 18,100 s of CPU. A later change to the pace of real sockets is not simulated | **2,000** | **0** | |
 | f17558dd, from seed 800,521,000. Time ran out before 2,000 | 1,476 | 4 | [bug 1602](bugs/1602-seeds-that-do-not-finish.md) |
+| **28f0fe34, from seed 900,341,320:** 700 plain, 500 `--alter`, 200 each of `--writers` and `--deletions`, 150 `--trash`, 100 each of `--large` and `--give-up`, and 50 `--zones` | **2,000** | **1** | [bug 1660](bugs/1660-hold-after-the-clocks-return.md) |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.

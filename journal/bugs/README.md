@@ -458,3 +458,5 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Partly fixed |
 | [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Open |
 | [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
+| [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
+| [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
