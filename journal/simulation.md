@@ -99,6 +99,9 @@ The edits and the search were those of `tests/plant.py`, but the build was an in
 | `finished-left-in-the-trash` | 24 | The purge comes after a minute, and few runs last so long | The minute is *staged*: it is 6 s, with the bug on or off. Each table's last answer is now read again |
 | a patch that is passed over | 24 | **No short run had ever taken a checkpoint as its log grew,** since that takes 1 MiB. A patch takes 4 MiB of state | Both are staged, and a log keeps 8 old entries for 512. The bug that stays is `patch-incomplete`. With only the staging, 61 seeds kept every promise |
 
+On 28f0fe34, 69 of the 71 planted bugs were caught. The slowest were `forgotten-stripes-discarded` at seed 225, `given-up-pieces-dropped` at 234, `forgotten-pieces-dropped` at 340 and `folded-not-repaired` at 669.
+Two were not, in over 640 seeds each. `stripes-reopened` broke no promise. `recover-purges-the-trash` failed some runs, but only by promises that are not its own. Neither was traced.
+
 **What it does not catch.**
 
 | way | why | other tests |

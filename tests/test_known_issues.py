@@ -4,7 +4,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 NOT_YET_REPRODUCED = {85}
-OF_DOCUMENTS_OR_TESTS = {1131, 1132, 1133}
+OF_DOCUMENTS_OR_TESTS = {1131, 1132, 1133, 1661}
 WITHOUT_A_TEST = NOT_YET_REPRODUCED | OF_DOCUMENTS_OR_TESTS
 
 
