@@ -460,3 +460,4 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
 | [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
 | [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
+| [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Open |
