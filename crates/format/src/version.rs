@@ -16,8 +16,11 @@ impl Version {
     pub const FIRST_GATED: Version = Version(2);
 }
 
-/// The version after commit 5a180357. What that commit would not understand waits until the [`Gate`] has reached this.
+/// Commit 80fad5c5.
 pub const V3: Version = Version(3);
+
+/// The draft. What commit 80fad5c5 would not understand waits until the [`Gate`] has reached this.
+pub const V4: Version = Version(4);
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

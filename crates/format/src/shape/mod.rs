@@ -65,13 +65,17 @@ pub fn released_messages() -> Vec<String> {
 /// A draft has all of a shape that is not released, or the new variants of one that is.
 fn check_file(file: &str, found: &str, subject: &str, remedy: &str) {
     let [released, draft] = ["released", "draft"].map(|folder| path(folder, file));
-    let unreleased = match fs::read_to_string(released) {
+    let unreleased = match fs::read_to_string(&released) {
         Ok(released) => growth::new_variants(&released, found).unwrap_or_else(|change| {
             panic!("{subject} is released, but {change}.\nUndo that, or else {remedy}. See crates/format/README.md.")
         }),
         Err(_) => found.to_owned(),
     };
     if fs::read_to_string(&draft).unwrap_or_default() == unreleased {
+        if env::var_os("RELEASE_SHAPES").is_some() && !unreleased.is_empty() {
+            let moved = fs::write(released, found).and_then(|()| fs::remove_file(draft));
+            moved.expect("the folders of shapes can be written");
+        }
         return;
     }
     assert!(

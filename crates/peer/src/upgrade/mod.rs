@@ -20,7 +20,7 @@ use crate::{Error, Order, Peer};
 
 /// This binary.
 pub const PROGRAM: Program = Program {
-    newest: format::V3,
+    newest: format::V4,
     oldest: Version(2),
     release: [
         number(env!("CARGO_PKG_VERSION_MAJOR")),
