@@ -23,16 +23,7 @@ pub struct Config {
 pub enum Founding {
     /// For simulations and tests.
     AtOnce,
-    /// Only if its directory holds the [permit](Founding::permit) for the cluster of this number, which is then used up.
-    /// It is kept with the data, so that whatever takes the data away leaves no permit behind.
-    WithPermit(u64),
+    /// Only if this process has been [asked to](net::Net::ask_to_found). No file holds that request, so no image of a disk repeats it.
     #[default]
-    Never,
-}
-
-impl Founding {
-    /// The name of an empty file.
-    pub fn permit(cluster: u64) -> String {
-        format!("permit-to-found-{cluster}")
-    }
+    OnRequest,
 }

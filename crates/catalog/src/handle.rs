@@ -107,6 +107,7 @@ impl Catalog {
         });
         let joiner = Arc::new(Joiner {
             departure: departure.clone(),
+            asked_to_found: Default::default(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),

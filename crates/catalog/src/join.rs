@@ -10,10 +10,11 @@ use consensus::{Backoff, Heard, Link, RETRY, VOTERS};
 use futures::future::OptionFuture;
 use layout::Snapshot;
 use layout::log::ClusterId;
-use net::{PeerId, Request};
+use net::{Founded, PeerId, Request};
 use records::panel::{Panel, Panels};
 use records::{CellId, Command, Settings, State, WIDTH};
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::departure::Departure;
@@ -28,6 +29,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 /// How often a first seed that may not found the cluster says so.
 const REMINDER: Duration = Duration::from_secs(10);
+/// A request to found is answered after two of these at most.
+const STEP_OF_A_REQUEST: Duration = Duration::from_millis(1500);
 
 /// Asks for the caller's cell, and waits until it has one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,12 +50,21 @@ pub(crate) struct Joiner {
     pub routes: Arc<Routes>,
     pub outbox: Arc<Outbox>,
     pub departure: Arc<Departure>,
+    pub asked_to_found: SetOnce<()>,
 }
 
 impl Joiner {
     pub fn start(self: &Arc<Self>) {
         self.link.serve(self, |joiner, from, Locate| async move { Some(joiner.place_of(from).await) });
+        if self.is_first_seed() {
+            let joiner = self.clone();
+            self.link.net.serve_founding(move || joiner.clone().take_request_to_found());
+        }
         self.link.spawn(self.clone().join());
+    }
+
+    fn is_first_seed(&self) -> bool {
+        self.routes.seeds().next() == Some(self.link.me())
     }
 
     async fn place_of(&self, peer: PeerId) -> Place {
@@ -80,7 +92,7 @@ impl Joiner {
     async fn join(self: Arc<Self>) {
         let (mut pause, mut warned) = (Backoff::up_to(20 * RETRY), None);
         while self.link.roster().is_none() {
-            if self.routes.seeds().next() == Some(self.link.me()) {
+            if self.is_first_seed() {
                 self.found_if_none(&mut warned).await;
                 // Everyone else is waiting for the founder, so it alone does not slow down.
                 pause = Backoff::up_to(RETRY);
@@ -89,7 +101,6 @@ impl Joiner {
             }
             let _ = timeout(pause.next_pause(), self.link.known_roster()).await;
         }
-        self.use_up_permit().await;
         // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
         tokio::join!(self.keep_address(), self.locate());
     }
@@ -102,16 +113,20 @@ impl Joiner {
         if !self.routes.seeds().all(knows_none) || self.link.roster().is_some() {
             return;
         }
-        if self.config.founding == Founding::AtOnce || self.permit().await.is_some() {
+        if self.config.founding == Founding::AtOnce || self.asked_to_found.initialized() {
             return self.found(&heard).await;
         }
         if warned.is_none_or(|when| when.elapsed() >= REMINDER) {
             *warned = Some(Instant::now());
             tracing::warn!(
-                "no seed knows of the cluster; waiting for it to call, or, only if it is new, for `shardcount found`"
+                "no seed knows of the cluster; waiting for it to call, or, only if it is new, for `shardcount found --config FILE` with this peer's file"
             );
         }
-        let _ = timeout(20 * RETRY, self.link.known_roster()).await;
+        tokio::select! {
+            biased;
+            _ = timeout(20 * RETRY, self.link.known_roster()) => {}
+            _ = self.asked_to_found.wait() => {}
+        }
     }
 
     /// Founds the cluster, with what all the seeds have said.
@@ -143,22 +158,28 @@ impl Joiner {
         }
     }
 
-    /// The name of the first seed's permit to found the cluster, if it has one.
-    async fn permit(&self) -> Option<String> {
-        let Founding::WithPermit(cluster) = self.config.founding else { return None };
-        let (disk, name) = (self.link.host.disk().clone(), Founding::permit(cluster));
-        self.link.host.blocking(move || disk.list("").ok()?.contains(&name).then_some(name)).await
-    }
-
-    /// Only once the cluster exists, so that a founder that is killed before then goes on by itself.
-    async fn use_up_permit(&self) {
-        let Some(name) = self.permit().await else { return };
-        let disk = self.link.host.disk().clone();
-        if let Err(error) =
-            self.link.host.blocking(move || disk.remove(&name).and_then(|()| disk.sync_dir(""))).await
-        {
-            tracing::warn!(%error, "cannot delete the permit to found the cluster");
+    /// Takes the operator's word that the cluster is new. It holds until this process ends, or hears of a cluster.
+    async fn take_request_to_found(self: Arc<Self>) -> Founded {
+        let mut silent = Vec::from_iter(self.routes.seeds());
+        let ask_seeds = async {
+            loop {
+                let heard = self.seat.survey(silent.clone()).await;
+                silent.retain(|seed| !heard.contains_key(seed));
+                if silent.is_empty() || self.link.roster().is_some() {
+                    return;
+                }
+                sleep(RETRY).await;
+            }
+        };
+        _ = timeout(STEP_OF_A_REQUEST, ask_seeds).await;
+        if self.link.roster().is_some() {
+            return Founded::Earlier;
         }
+        _ = self.asked_to_found.set(());
+        if silent.is_empty() && timeout(STEP_OF_A_REQUEST, self.link.known_roster()).await.is_ok() {
+            return Founded::Now;
+        }
+        Founded::OnceAnswered(silent)
     }
 
     /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen

@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use crate::incarnation::{Incarnation, Restored};
 use crate::link::HOPEFUL_DIAL;
 use crate::read_ahead::ReadAhead;
 use crate::versions::Speaks;
@@ -25,6 +26,8 @@ use crate::{Net, PeerId, identity};
 const MAGIC: [u8; 4] = *b"SHRD";
 /// Of the hello and the frames. It stays when messages change, so that peers can be upgraded one by one: see `versions`.
 const VERSION: u8 = 30;
+/// Programs before version 4 would skip the incarnation in a hello, and take a trial's copy for the real peer. This they refuse.
+const VERSION_WHEN_RESTORED: u8 = 130;
 const LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 256;
 /// When the peers of a machine all dial their cells at once, they share its core so evenly that none would be done within
@@ -37,7 +40,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(1);
 pub(crate) struct Hello {
     pub id: PeerId,
     /// New at each start, so that connections to a peer's former self are known to be dead.
-    pub incarnation: u64,
+    pub process: u64,
     pub address: String,
 }
 
@@ -46,26 +49,34 @@ pub type Root = [u8; 16];
 
 pub(crate) type Greeted = (Box<dyn Stream>, Hello);
 
+/// What follows a [`Hello`].
+#[derive(Clone, Copy, Default)]
+struct Terms {
+    speaks: Speaks,
+    root: Option<Root>,
+    restored: Restored,
+}
+
 impl Hello {
-    async fn write(
-        &self,
-        speaks: Speaks,
-        root: Option<Root>,
-        stream: &mut Box<dyn Stream>,
-    ) -> io::Result<()> {
-        let body = postcard::to_stdvec(&(self, speaks, root)).map_err(io::Error::other)?;
+    async fn write(&self, terms: Terms, stream: &mut Box<dyn Stream>) -> io::Result<()> {
+        let Terms { speaks, root, restored } = terms;
+        let (version, body) = match restored.incarnation {
+            Incarnation::FIRST => (VERSION, postcard::to_stdvec(&(self, speaks, root))),
+            _ => (VERSION_WHEN_RESTORED, postcard::to_stdvec(&(self, speaks, root, restored))),
+        };
+        let body = body.map_err(io::Error::other)?;
         let len =
             u8::try_from(body.len()).map_err(|_| io::Error::other("this peer's address is too long"))?;
-        stream.write_all(&[&MAGIC[..], &[VERSION, len], &body].concat()).await?;
+        stream.write_all(&[&MAGIC[..], &[version, len], &body].concat()).await?;
         stream.flush().await
     }
 
     /// The gate cannot govern a hello, so one grows only at its end. What it lacks there has a default, and what is unknown is skipped.
-    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<(Self, Speaks, Option<Root>)> {
+    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<(Self, Terms)> {
         let mut header = [0; 6];
         stream.read_exact(&mut header).await?;
         let [magic @ .., version, len] = header;
-        if (magic, version) != (MAGIC, VERSION) {
+        if magic != MAGIC || ![VERSION, VERSION_WHEN_RESTORED].contains(&version) {
             return Err(io::Error::other(format!(
                 "the other end does not speak version {VERSION} of the protocol"
             )));
@@ -73,7 +84,8 @@ impl Hello {
         let mut body = vec![0; len.into()];
         stream.read_exact(&mut body).await?;
         let (hello, mut rest) = postcard::take_from_bytes(&body).map_err(io::Error::other)?;
-        Ok((hello, take_or_default(&mut rest)?, take_or_default(&mut rest)?))
+        let (speaks, root) = (take_or_default(&mut rest)?, take_or_default(&mut rest)?);
+        Ok((hello, Terms { speaks, root, restored: take_or_default(&mut rest)? }))
     }
 }
 
@@ -89,6 +101,10 @@ impl Net {
     /// Call it before any connection is made.
     pub fn require_root(&self, root: Root) {
         _ = self.0.root.set(root);
+    }
+
+    fn terms(&self, caller: Option<&Hello>) -> Terms {
+        Terms { speaks: self.speaks(), root: self.0.root.get().copied(), restored: self.restored(caller) }
     }
 
     fn check_root(&self, peer: PeerId, theirs: Option<Root>) -> io::Result<()> {
@@ -131,10 +147,11 @@ impl Net {
             if let Some(tls) = &self.0.tls {
                 stream = Box::new(tls.connector.connect(identity::name(peer), ReadAhead::new(stream)).await?);
             }
-            self.0.hello.write(self.speaks(), self.0.root.get().copied(), &mut stream).await?;
+            self.0.hello.write(self.terms(None), &mut stream).await?;
             match Hello::read(&mut stream).await? {
-                (hello, speaks, root) if hello.id == peer => {
+                (hello, Terms { speaks, root, restored }) if hello.id == peer => {
                     self.check_root(peer, root)?;
+                    self.check_incarnation(&hello, restored, true)?;
                     self.meet(peer, speaks).map(|()| (stream, hello))
                 }
                 (hello, ..) => Err(io::Error::other(format!("{address} is {}", hello.id))),
@@ -180,7 +197,7 @@ impl Net {
             certificate = secured.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
             stream = Box::new(secured);
         }
-        let (hello, speaks, root) = Hello::read(&mut stream).await?;
+        let (hello, Terms { speaks, root, restored }) = Hello::read(&mut stream).await?;
         if self.0.tls.is_some()
             && !certificate.is_some_and(|certificate| identity::is_for(&certificate, hello.id))
         {
@@ -189,8 +206,9 @@ impl Net {
         if self.link(hello.id).is_revoked() {
             return Err(io::Error::other(format!("{} may not connect", hello.id)));
         }
-        self.0.hello.write(self.speaks(), self.0.root.get().copied(), &mut stream).await?;
+        self.0.hello.write(self.terms(Some(&hello)), &mut stream).await?;
         self.check_root(hello.id, root)?;
+        self.check_incarnation(&hello, restored, false)?;
         if hello.id == self.me() {
             self.hear_twin(stream, hello).await;
             return Err(io::Error::other("the caller has this peer's id"));
@@ -214,8 +232,8 @@ mod tests {
             let tls = nets[1].0.tls.as_ref().unwrap();
             let mut stream: Box<dyn Stream> =
                 Box::new(tls.connector.connect(identity::name(PeerId(0)), socket).await?);
-            Hello { id, incarnation: 1, address: String::new() }
-                .write(Speaks::default(), None, &mut stream)
+            Hello { id, process: 1, address: String::new() }
+                .write(Terms::default(), &mut stream)
                 .await?;
             Hello::read(&mut stream).await
         };

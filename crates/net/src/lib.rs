@@ -15,6 +15,7 @@ mod frame;
 mod handshake;
 mod health;
 pub mod identity;
+mod incarnation;
 mod ledger;
 mod link;
 mod load;
@@ -44,8 +45,9 @@ pub use flow::{Backoff, timing};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
+pub use incarnation::{Incarnation, Outsider, Restored};
 pub use ledger::Ledger;
-pub use twin::TellAddress;
+pub use twin::{Founded, TellAddress};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u32);
@@ -83,6 +85,7 @@ struct Shared {
     host: Host,
     hello: handshake::Hello,
     versions: versions::Versions,
+    fence: incarnation::Fence,
     root: std::sync::OnceLock<handshake::Root>,
     has_met_another_root: std::sync::atomic::AtomicBool,
     tls: Option<identity::Tls>,
@@ -103,6 +106,7 @@ struct Shared {
     stopped: watch::Sender<bool>,
     /// The address of another process that has taken this one's place.
     twin: watch::Sender<Option<String>>,
+    founder: Mutex<Option<twin::Founder>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     stalls: AtomicU64,
@@ -119,8 +123,9 @@ impl Net {
         let listener = host.network().listen(&config.listen).await?;
         let address = config.advertise.map_or_else(|| listener.address(), Ok)?;
         let net = Self(Arc::new(Shared {
-            hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
+            hello: handshake::Hello { id: config.id, process: host.random(), address },
             versions: Default::default(),
+            fence: Default::default(),
             root: Default::default(),
             has_met_another_root: Default::default(),
             host,
@@ -138,6 +143,7 @@ impl Net {
             backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
             twin: watch::Sender::default(),
+            founder: Mutex::default(),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),
@@ -197,7 +203,7 @@ impl Net {
     pub fn shutdown(&self) {
         self.0.stopped.send_replace(true);
         let handlers = std::mem::take(&mut *self.0.handlers.write());
-        drop(handlers);
+        drop((handlers, self.0.founder.lock().take()));
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

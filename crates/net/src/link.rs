@@ -44,7 +44,7 @@ pub(crate) struct State {
     former: Option<String>,
     /// Where it said that it is, when it last connected.
     stated: Option<String>,
-    incarnation: Option<u64>,
+    process: Option<u64>,
     dialled: Option<Instant>,
     wanted: Option<Instant>,
     probing: bool,
@@ -114,14 +114,14 @@ impl Net {
         let Some(link) = self.0.links.read().get(&peer).cloned() else { return };
         let mut state = link.state.lock();
         if state.current.is_none() && state.open.is_empty() && !state.revoked {
-            (state.is_down, state.incarnation) = (false, None);
+            (state.is_down, state.process) = (false, None);
         }
     }
 
     /// Tells apart the processes of a peer. It is that of the last connection, unless the peer has [returned](Self::note_return) since.
-    pub fn incarnation(&self, peer: PeerId) -> Option<u64> {
+    pub fn process(&self, peer: PeerId) -> Option<u64> {
         let link = self.0.links.read().get(&peer).cloned()?;
-        link.state.lock().incarnation
+        link.state.lock().process
     }
 
     /// Where a peer says that it is, if it is connected now. What was [learned](Self::learn) may be out of date.
@@ -129,6 +129,13 @@ impl Net {
         let link = self.0.links.read().get(&peer).cloned()?;
         let state = link.state.lock();
         state.stated.clone().filter(|_| state.is_connected())
+    }
+
+    /// Whether it has an address for `peer`, and that is not this one.
+    pub(crate) fn knows_elsewhere(&self, peer: PeerId, address: &str) -> bool {
+        let link = self.link(peer);
+        let state = link.state.lock();
+        state.address.is_some() && !state.address.iter().chain(&state.former).any(|known| known == address)
     }
 
     /// Like [`Self::learn`], for hearsay: an address that is known already is still tried too.
@@ -192,7 +199,7 @@ impl Link {
             address,
             former: None,
             stated: None,
-            incarnation: None,
+            process: None,
             dialled: None,
             wanted: Some(Instant::now()),
             probing: false,
@@ -328,7 +335,7 @@ impl Attempt {
             if state.revoked {
                 return;
             }
-            if state.incarnation.replace(hello.incarnation) != Some(hello.incarnation) {
+            if state.process.replace(hello.process) != Some(hello.process) {
                 state.open.drain(..).for_each(|dead| dead.close(NetError::Lost(link.peer)));
             }
             state.stated = Some(hello.address.clone());

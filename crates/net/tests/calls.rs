@@ -219,13 +219,13 @@ async fn word_of_a_peers_return_ends_what_was_known_of_its_last_process() {
     let (a, b, _) = pair().await;
     echo(&a, B).await.unwrap();
     a.note_return(B);
-    assert!(a.incarnation(B).is_some(), "it is still connected");
+    assert!(a.process(B).is_some(), "it is still connected");
     b.shutdown();
     eventually(|| a.is_down(B)).await;
     // A dial that is under way decides instead.
     eventually(|| {
         a.note_return(B);
-        !a.is_down(B) && a.incarnation(B).is_none()
+        !a.is_down(B) && a.process(B).is_none()
     })
     .await;
 

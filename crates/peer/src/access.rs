@@ -34,7 +34,7 @@ const REVOKE_AGAIN: Duration = Duration::from_secs(1);
 const WITNESS_GRACE: Duration = Duration::from_millis(250);
 /// So many peers that start together make the seeds slower by that much again.
 const CROWD: u32 = 256;
-const REVOKED_FILE: &str = "revoked-v1";
+pub(crate) const REVOKED_FILE: &str = "revoked-v1";
 const MAX_REVOKED_BYTES: u64 = 4 << 20;
 
 pub fn fingerprint(secret: &str) -> Fingerprint {

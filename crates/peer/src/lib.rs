@@ -11,7 +11,9 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod found;
 mod guard;
+mod incarnation;
 mod late;
 mod membership;
 mod metrics;
@@ -54,6 +56,8 @@ pub use detector::Began;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
+pub use found::ask_to_found;
+pub use incarnation::{Declared, RestoreError, declare_restore};
 pub use late::Sent;
 pub use membership::Seats;
 pub use pauses::{Arrival, Known};
@@ -98,6 +102,8 @@ struct Parts {
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     alarm: salvage::Alarm,
     doubt: salvage::Doubt,
+    /// As the disk had it at the start.
+    saved_incarnation: incarnation::Saved,
     /// Those that are not to linger for queries, since repair needs this peer for another slot.
     unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     has_displaced: tokio::sync::Notify,
@@ -115,12 +121,14 @@ impl Peer {
         let disk = host.blocking(move || OwnedDisk::claim(disk, owner)).await?;
         let host = host.with_disk(Arc::new(disk));
         let floor = catalog::check_saved_gate(&host, program).await?;
+        let saved_incarnation = incarnation::take_up(&host).await?;
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, zone, seeds, settings, .. } = config.clone();
         let take_up_alarm = salvage::Alarm::load(&host, &store).await?;
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
+        saved_incarnation.tell(&net);
         net.require_root(access::digest_of_root(&config));
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
@@ -151,6 +159,7 @@ impl Peer {
             writer,
             alarm,
             doubt,
+            saved_incarnation,
             intake: Default::default(),
             stopwatch: Default::default(),
             definitions: Default::default(),
@@ -222,11 +231,6 @@ impl Peer {
     /// Gives its vote and its other duties to peers that stay, if there are any. The process must end afterwards.
     pub async fn hand_over_duties(&self) {
         self.0.catalog.hand_over().await;
-    }
-
-    /// Resolves once it has its first view of the catalog.
-    pub async fn found_its_cluster(&self) {
-        self.0.catalog.heard_of(layout::Snapshot(1)).await;
     }
 
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use client::Trust;
-use host::{Disk, LocalDisk, Machine};
+use host::Machine;
 use itertools::Itertools;
 use net::PeerId;
 use net::identity::Authority;
@@ -85,9 +85,6 @@ pub struct PeerFile {
     // a second, and an idle peer with four listeners had 6.0 MiB, against 5.5 to 6.2. See journal/listeners.md.
     #[serde(default)]
     pub listeners: Vec<collector::Listener>,
-    /// Says what [`Self::note_of_founding`] does, to a peer that is given a copy of its file, as under systemd.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub found_was_run: bool,
     pub peer: peer::Config,
 }
 
@@ -115,46 +112,9 @@ impl PeerFile {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Lets the first seed found the cluster, once. It must be done on that peer's machine.
-    /// The permit lapses with the `boot` that it names, unless that is empty.
-    pub fn permit_founding(&self, boot: &[u8]) -> anyhow::Result<()> {
-        ensure!(self.is_first_seed(), "{} is not the first seed, which founds the cluster", self.name());
-        let (disk, is_new) = (LocalDisk::new(&self.dir), !self.dir.exists());
-        let write = || {
-            let permit = disk.create(&peer::Founding::permit(self.peer.cluster))?;
-            permit.write_at(boot, 0)?;
-            permit.sync()?;
-            // Root may do this for a peer that runs as the user who was given the directory above.
-            if is_new && let Ok(above) = self.dir.join("..").metadata() {
-                _ = chown(&self.dir, Some(above.uid()), None);
-            }
-            disk.sync_dir("")
-        };
-        write().with_context(|| format!("cannot put a permit to found into {}", self.dir.display()))
-    }
-
-    /// `init` leaves the permit here, beside the peer's directory, which may yet be made or mounted.
-    pub fn permit_in_waiting(&self) -> PathBuf {
-        self.dir.with_file_name(peer::Founding::permit(self.peer.cluster))
-    }
-
-    /// `found` leaves this beside the peer's file. A permit from `init` that turns up later was hidden, and is void.
-    pub fn note_of_founding(&self, own_path: &Path) -> PathBuf {
-        own_path.with_file_name(format!("found-was-run-{}", self.peer.cluster))
-    }
-
-    /// The first seed leaves this beside its file once the cluster exists. It voids any permit, as that on an image of its disk.
-    pub fn note_of_cluster(&self, own_path: &Path) -> PathBuf {
-        own_path.with_file_name(format!("cluster-exists-{}", self.peer.cluster))
-    }
-
-    pub fn permit(&self) -> PathBuf {
-        self.dir.join(peer::Founding::permit(self.peer.cluster))
-    }
-
-    /// What becomes of a permit from an earlier boot. It founds nothing, but lets `found` be run again.
-    pub fn lapsed_permit(&self) -> PathBuf {
-        self.permit().with_extension("lapsed")
+    /// Whether its directory has ever known of a cluster.
+    pub fn has_joined(&self) -> bool {
+        self.dir.join("catalog/roster").exists()
     }
 
     pub fn is_first_seed(&self) -> bool {
@@ -440,7 +400,6 @@ impl Charter {
             settings,
         };
         let mut pattern = PeerFile {
-            found_was_run: false,
             version: VERSION,
             dir: PathBuf::new(),
             http: sites[0].first,
@@ -466,18 +425,6 @@ impl Charter {
 pub struct ConfigDir(pub PathBuf);
 
 impl ConfigDir {
-    /// Like [`ConfigDir::plan`], where the first seed is to run. Its permit comes first, so that a crash cannot
-    /// leave files that found nothing.
-    pub fn found(
-        &self,
-        charter: &Charter,
-        kept: impl Fn(&PeerFile) -> bool,
-        data: &Path,
-    ) -> anyhow::Result<Vec<PeerFile>> {
-        stored_under(data, charter.files[..1].to_vec())[0].permit_founding(&[])?;
-        self.plan(charter, kept, data)
-    }
-
     /// Writes a new cluster's secrets, and the files to be `kept` here. Their peers will store under `data`.
     pub fn plan(
         &self,
@@ -537,6 +484,11 @@ impl ConfigDir {
         tuning: &Tuning,
     ) -> anyhow::Result<Vec<PeerFile>> {
         self.create(|draft| draft.tune(stored_under(data, files), data, tuning))
+    }
+
+    /// Leaves the files as a draft, which the next ones replace.
+    pub fn take_back(&self) -> std::io::Result<()> {
+        fs::rename(&self.0, self.0.with_extension("draft"))
     }
 
     fn create<T>(&self, fill: impl FnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -627,7 +579,7 @@ impl ConfigDir {
         Ok(ids.sorted().map(PeerId).collect())
     }
 
-    fn path(&self, id: PeerId) -> PathBuf {
+    pub fn path(&self, id: PeerId) -> PathBuf {
         self.0.join(format!("{id}.json"))
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use peer::{Founding, Peer};
+use peer::Peer;
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator;
@@ -79,23 +79,7 @@ fn live(args: Args) -> anyhow::Result<()> {
     // A core dump would put the complete records of appends in flight on a disk.
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
 
-    let mut file = PeerFile::read(&args.config)?;
-    let formed = file.note_of_cluster(&args.config);
-    if file.is_first_seed() && formed.exists() {
-        for void in [file.permit_in_waiting(), file.permit()] {
-            _ = std::fs::remove_file(void);
-        }
-    } else if file.is_first_seed() {
-        file.peer.founding = Founding::WithPermit(file.peer.cluster);
-        crate::found::void_permit_of_another_boot(&file)?;
-        // It is of use only once it is gone from there, or it would outlive the peer's disk.
-        if std::fs::remove_file(file.permit_in_waiting()).is_ok()
-            && !file.found_was_run
-            && !file.note_of_founding(&args.config).exists()
-        {
-            file.permit_founding(&[])?;
-        }
-    }
+    let file = PeerFile::read(&args.config)?;
     ensure!(
         args.drag.is_none() || file.is_on_loopback() || file.may_drag,
         "--drag is only for a cluster on loopback addresses, or for the peers of `host --drag`"
@@ -107,12 +91,12 @@ fn live(args: Args) -> anyhow::Result<()> {
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
         // So often it looks for new bytes, and lets `front` answer pings.
         runtime.event_interval(16);
-        runtime.build()?.block_on(host::vital(serve(file, formed, drag)))
+        runtime.build()?.block_on(host::vital(serve(file, drag)))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-async fn serve(file: PeerFile, formed: PathBuf, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
+async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
     let door = file.door()?;
@@ -135,17 +119,13 @@ async fn serve(file: PeerFile, formed: PathBuf, drag: Option<Arc<Drag>>) -> anyh
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
-    let is_first_seed = file.is_first_seed();
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     // Caught before the ports open, so that no record is taken and then lost to the signal.
     let (signals, listens, ports) = (StopSignals::catch()?, !file.listeners.is_empty(), Ports::default());
     let listeners = collector::start(file.listeners, &peer).await?;
     tokio::spawn(stop_in_order(signals, peer.clone(), listens.then_some(listeners), ports.clone()));
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
-    tokio::spawn(start_afresh_if_forked(peer.clone()));
-    if is_first_seed && !formed.exists() {
-        tokio::spawn(note_once_formed(peer.clone(), formed));
-    }
+    tokio::spawn(host::vital(start_afresh_if_need_be(peer.clone())));
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
     }
@@ -171,7 +151,7 @@ async fn serve(file: PeerFile, formed: PathBuf, drag: Option<Arc<Drag>>) -> anyh
 
 /// Two processes in one directory would delete and overwrite each other's files. The ports do not rule that out: the
 /// other may have other addresses, or a network of its own.
-async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
+pub async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
     // This makes the directory durably.
     let made = if dir.exists() { Ok(()) } else { LocalDisk::new(dir).sync_dir("") };
     let opened = made.and_then(|()| File::open(dir));
@@ -195,22 +175,16 @@ async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
     )
 }
 
-async fn note_once_formed(peer: Peer, note: PathBuf) {
-    peer.found_its_cluster().await;
-    let write = move || File::create(note)?.sync_all();
-    if let Err(error) = peer.host().blocking(write).await {
-        tracing::warn!(%error, "cannot note beside this peer's file that the cluster exists");
-    }
-}
-
 /// In the same process, so that it takes no supervisor.
-async fn start_afresh_if_forked(peer: Peer) {
+async fn start_afresh_if_need_be(peer: Peer) {
     // Asked now, since the answer names no file once the binary has been replaced.
     let program = std::env::current_exe();
-    peer.forked().await;
-    tracing::error!(
-        "this peer and the voters have different histories, so commits were lost; starting afresh"
-    );
+    tokio::select! {
+        () = peer.forked() => tracing::error!(
+            "this peer and the voters have different histories, so commits were lost; starting afresh"
+        ),
+        () = peer.keep_incarnation() => {}
+    }
     let again = |program| std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
     let error = program.map_or_else(|error| error, again);
     tracing::error!(%error, "cannot start afresh");
@@ -234,7 +208,7 @@ async fn go_first_on_duty(peer: Peer, host: Host, niceness: i32) {
 }
 
 /// Whoever can read the files of many peers on one machine has complete records.
-fn keep_private(dir: &Path) {
+pub fn keep_private(dir: &Path) {
     const OTHERS: u32 = 0o077;
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     if let Ok(mode) = dir.metadata().map(|dir| dir.permissions().mode())

@@ -1,7 +1,7 @@
 //! `shardcount init`: writes the files of a new cluster that spans several machines.
 
 use std::fs;
-use std::net::{IpAddr, UdpSocket};
+use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
@@ -68,17 +68,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files.len(),
         dir.0.display()
     );
-    // Elsewhere the first peer's disk may not be in place yet, and a permit that it hid could found a second cluster.
-    let is_all_here = addresses.iter().all(|&machine| UdpSocket::bind((machine, 0)).is_ok());
-    let leave_permit =
-        || fs::create_dir_all(&args.data).and_then(|()| fs::write(files[0].permit_in_waiting(), []));
-    if is_all_here && leave_permit().is_ok() {
-        println!(
-            "All run on this machine, so {} now holds the permit to found the cluster. The first peer must be able to write there.",
-            args.data.display()
-        );
-    } else {
-        println!("Then, once only, run `shardcount found --config p0.json` on {}.", addresses[0]);
-    }
+    println!(
+        "Once p0 runs on {}, run `shardcount found --config p0.json` there. The cluster does not form before that.",
+        addresses[0]
+    );
     Ok(())
 }

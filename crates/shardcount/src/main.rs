@@ -27,6 +27,7 @@ mod load;
 mod machine;
 mod queries;
 mod recover;
+mod restore;
 mod schema;
 mod shell;
 mod status;
@@ -56,7 +57,7 @@ enum Command {
     Host(machine::Args),
     /// Write the files of a new cluster that spans several machines
     Init(init::Args),
-    /// Let the first peer of a new cluster from `init` found it, once
+    /// Ask the running first peer of a new cluster from `init` to found it
     Found(found::Args),
     /// Run one peer
     Peer(daemon::Args),
@@ -72,6 +73,8 @@ enum Command {
     Remove(drain::Target),
     /// Restart a catalog that has lost five or more of its voters for good
     Recover(recover::Args),
+    /// Declare that a stopped peer's directory was put back to a backup, as all the others' were
+    Restore(restore::Args),
     /// Move the cluster to a new version, or back, while it runs
     Upgrade(upgrade::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
@@ -122,6 +125,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Remove(target) => drain::remove(target),
         Command::Recover(args) => recover::run(args),
+        Command::Restore(args) => restore::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),

@@ -29,6 +29,8 @@ pub struct Supervisor {
     pub dir: ConfigDir,
     /// Whether the directory had no peers when this process began.
     pub fresh: bool,
+    /// Whether this process has made the cluster's files, and so has its first seed found it.
+    pub founds: bool,
     /// Whether other machines must come before the peers are ready, which may take any time.
     pub awaits_others: bool,
     /// Whether the whole cluster stops with this process, so that its peers have nobody to hand their duties to.
@@ -60,6 +62,7 @@ impl Supervisor {
             let mut this = Self {
                 home,
                 fresh: !dir.0.exists(),
+                founds: false,
                 awaits_others: false,
                 is_whole_cluster: false,
                 dir,
@@ -103,6 +106,11 @@ impl Supervisor {
             entries.push(entry);
         }
 
+        let first_seed = files.iter().find(|file| file.is_first_seed());
+        if let Some(file) = first_seed.filter(|_| self.founds) {
+            tokio::spawn(crate::found::insist(file.peer.clone()));
+        }
+
         let mut alive: Vec<&PeerFile> = files.iter().collect();
         // The first may be shown the token.
         alive.sort_by_key(|file| is_revoked(file));
@@ -118,6 +126,10 @@ impl Supervisor {
                         ensure!(!fresh, "the peers formed no cluster; see {}/logs", home.display());
                         // Whoever is to mend it needs the addresses and the token.
                         eprintln!("The cluster is not whole; see `shardcount status` and {}/logs.", home.display());
+                        if let Some(file) = first_seed.filter(|file| !file.has_joined()) {
+                            let file = self.dir.path(file.peer.id);
+                            eprintln!("Only if it has never formed, run `shardcount found --config {}`.", file.display());
+                        }
                     }
                     files[0].publish(&home, token, entries.drain(..))?;
                     _ = fs::remove_file(&aside);

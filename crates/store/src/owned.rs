@@ -81,6 +81,14 @@ impl OwnedDisk {
         Ok(owned)
     }
 
+    /// Like [`Self::claim`], but it moves nothing. The error is the owner of a file that would have to go.
+    pub fn unless_shared(disk: Arc<dyn Disk>, owner: Owner) -> io::Result<Result<OwnedDisk, Owner>> {
+        let owned = OwnedDisk { disk, owner };
+        let other = |name: &String| owned.other_owner(&*owned.disk.open(name).ok()?).ok()?;
+        let other = owned.names()?.iter().find_map(other);
+        Ok(other.map_or(Ok(owned), Err))
+    }
+
     /// All that may be a file of a peer's: it keeps them at the top, or one directory down.
     fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();

@@ -2,6 +2,7 @@
 
 mod ports;
 
+use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
@@ -16,6 +17,8 @@ use crate::supervisor::{ONCE, POLL, Supervisor};
 /// Both are short, so that repair can be watched.
 const GRACE_MS: u64 = 15_000;
 const SCRUB_MS: u64 = 600_000;
+/// A file that is there until the cluster has formed.
+const UNFORMED: &str = "unformed";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,8 +39,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     Supervisor::run(&args.dir, async |supervisor| {
         supervisor.is_whole_cluster = true;
+        let unformed = supervisor.home.join(UNFORMED);
+        if !supervisor.fresh && unformed.exists() {
+            give_up_if_unfounded(supervisor)?;
+            fs::remove_file(&unformed)?;
+        }
+        supervisor.founds = supervisor.fresh;
         let (dir, home) = (&supervisor.dir, &supervisor.home);
         let (files, _claim) = if supervisor.fresh {
+            File::create(&unformed)?;
             let claim = Claim::new(args.peers, &dir.0)?;
             let sites = claim.first_ports().take(args.peers).enumerate().map(|(index, port)| Site {
                 first: (Ipv4Addr::LOCALHOST, port).into(),
@@ -48,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let settings = peer::Settings { grace_ms: GRACE_MS, scrub_ms: SCRUB_MS, ..Default::default() };
             let tuning = args.tuning.sharing_this_machine(args.peers);
             let charter = Charter::new(&Vec::from_iter(sites), args.peers, settings, &tuning, None)?;
-            (dir.found(&charter, |_| true, home)?, claim)
+            (dir.plan(&charter, |_| true, home)?, claim)
         } else {
             let files = dir.read()?;
             ensure!(files.len() == args.peers, "this cluster was made with --peers {}", files.len());
@@ -56,8 +66,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (dir.tune(files, home, &args.tuning)?, claim)
         };
         let (token, trust) = (dir.root_token()?, PeerFile::trust_in(&files)?);
-        supervisor.keep(&files, (&token, args.drag), async |alive| ready(&alive, &token, &trust).await).await
+        let formed = async |alive: Vec<&PeerFile>| {
+            ready(&alive, &token, &trust).await;
+            _ = fs::remove_file(&unformed);
+        };
+        supervisor.keep(&files, (&token, args.drag), formed).await
     })
+}
+
+/// The first run may have ended before the founding. Only that run may found, so this one makes another cluster, with other keys.
+fn give_up_if_unfounded(supervisor: &mut Supervisor) -> anyhow::Result<()> {
+    if !supervisor.dir.read()?.iter().any(PeerFile::has_joined) {
+        supervisor.dir.take_back()?;
+        supervisor.fresh = true;
+    }
+    Ok(())
 }
 
 /// Waits until the living peers are up and in groups. The catalog must be complete too, if they are enough for that.

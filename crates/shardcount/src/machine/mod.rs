@@ -98,6 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.desk(seed, join_token).await?.keep_open(dir, join_token, args.join_time(), cluster)?;
         }
         supervisor.awaits_others = true;
+        supervisor.founds = supervisor.fresh && dir.has_authority();
         supervisor.keep(&files, (&token, args.drag), placed).await
     })
 }
@@ -125,7 +126,7 @@ impl Args {
             let mut charter =
                 Charter::new(&sites, expected, Default::default(), &tuning, self.token.clone())?;
             charter.admitted = admitted;
-            dir.found(&charter, |file| file.reached_at(file.http).ip() == address, home)?;
+            dir.plan(&charter, |file| file.reached_at(file.http).ip() == address, home)?;
             Ok(charter.files)
         };
         tokio::time::timeout(self.join_time(), desk.gather_founders(own, machines, found))

@@ -39,8 +39,8 @@ type Key = [u8; 32];
 #[derive(Clone, Copy)]
 struct ToldKey {
     key: Key,
-    /// The [`Net::incarnation`] of the member that told it.
-    incarnation: Option<u64>,
+    /// The [`Net::process`] of the member that told it.
+    process: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -167,8 +167,8 @@ impl Post {
     }
 
     fn key_at(&self, member: PeerId) -> Option<Key> {
-        let (incarnation, mut known) = (self.net.incarnation(member), self.keys.lock());
-        if known.get(&member).copied().flatten().is_some_and(|told| told.incarnation != incarnation) {
+        let (process, mut known) = (self.net.process(member), self.keys.lock());
+        if known.get(&member).copied().flatten().is_some_and(|told| told.process != process) {
             known.remove(&member);
         }
         let told = known.entry(member).or_insert_with(|| {
@@ -176,7 +176,7 @@ impl Post {
             tokio::spawn(async move {
                 match timeout(LONGEST, net.call(member, AskKey)).await {
                     Ok(Ok(key)) => {
-                        let told = ToldKey { key, incarnation: net.incarnation(member) };
+                        let told = ToldKey { key, process: net.process(member) };
                         keys.lock().insert(member, Some(told))
                     }
                     _ => keys.lock().remove(&member),

@@ -1,0 +1,66 @@
+//! What `shardcount restore` does to the directory of a stopped peer. It changes no log and no fragment, and each file that it
+//! writes is replaced whole. So it can be cut short, and repeated.
+
+use std::io;
+use std::sync::Arc;
+
+use format::files;
+use host::Disk;
+use net::Incarnation;
+use store::{OwnedDisk, Owner};
+
+use super::saved::{FILE, Saved, Stage};
+use crate::{Config, upgrade};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Declared {
+    OnACopy,
+    WithoutACopy,
+}
+
+impl Declared {
+    /// All that the command may have made or replaced.
+    pub const PATHS: [&str; 4] = ["restore", FILE.name, "upgrade", "upgrade/gate"];
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("it has files of {0}; put this peer's own copy there, or empty it")]
+    AnothersCopy(Owner),
+    #[error(
+        "--after is too low, since this copy has snapshot {0} already; give all peers one number above every snapshot that the cluster has given out, also since the backup"
+    )]
+    TooLow(u64),
+    #[error(
+        "it has run since a restore with --after {0}; if that is this restore, just start it; for another, put its copy back, and give all peers a number above every snapshot given out since"
+    )]
+    HasRunSince(u64),
+    #[error("--after must be from 1 to {0}; give a number just above every snapshot that the cluster has given out")]
+    OutOfRange(u64),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+/// It blocks. The peer must not be running.
+pub fn declare_restore(
+    config: &Config,
+    disk: Arc<dyn Disk>,
+    incarnation: Incarnation,
+) -> Result<Declared, RestoreError> {
+    let owner = Owner { cluster: config.cluster, peer: config.id.0 };
+    let disk = OwnedDisk::unless_shared(disk, owner)?.map_err(RestoreError::AnothersCopy)?;
+    let copy = catalog::StoredCopy::read(&disk, upgrade::PROGRAM)?;
+    let saved = Saved::open(&disk)?;
+    let before = if let Stage::Declared { before } = saved.stage { before } else { saved.incarnation };
+    if !(1..=copy.highest_restorable).contains(&incarnation.0) {
+        return Err(RestoreError::OutOfRange(copy.highest_restorable));
+    } else if incarnation <= before {
+        return Err(RestoreError::HasRunSince(before.0));
+    } else if incarnation.0 < copy.last_append {
+        return Err(RestoreError::TooLow(copy.last_append));
+    }
+    // An older program would ignore the restore.
+    catalog::demand_version(&disk, format::V4)?;
+    files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before })])?;
+    Ok(if disk.list("catalog")?.is_empty() { Declared::WithoutACopy } else { Declared::OnACopy })
+}
