@@ -95,7 +95,6 @@ impl Catalog {
             routes: routes.clone(),
             arbiters: arbiters.clone(),
             outbox: outbox.clone(),
-            could_not_leap: Default::default(),
         });
         let departure = Arc::new(Departure {
             link: link.clone(),

@@ -86,16 +86,17 @@ impl TokenFile {
             access.take_tokens_of(view.access());
             saved = Some(access.clone());
             let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot(), access });
-            let mut kinds = (view.gate().floor >= format::V3).then_some(COPY).into_iter().chain([FILE]);
             let earlier = before
                 .replace(tokens.clone())
                 .filter(|it| it.snapshot < view.snapshot() && !view.has_lost(it.snapshot));
             earlier.into_iter().for_each(|earlier| self.note_revoked(&earlier.access, view.access()));
-            let revoked = Some(self.revoked.lock().clone())
-                .filter(|it| !it.is_empty() && view.gate().floor >= format::V3);
+            let revoked = Some(self.revoked.lock().clone()).filter(|it| !it.is_empty());
             let write = move || {
                 let noted = revoked.iter().try_for_each(|it| files::replace(&*disk, REVOKED, [it]).map(drop));
-                kinds.try_for_each(|file| files::replace(&*disk, file, [&tokens]).map(drop)).and(noted)
+                [COPY, FILE]
+                    .into_iter()
+                    .try_for_each(|file| files::replace(&*disk, file, [&tokens]).map(drop))
+                    .and(noted)
             };
             if let Err(error) = self.host.blocking(write).await {
                 tracing::warn!(%error, "cannot save the list of tokens");

@@ -75,7 +75,7 @@ pub(crate) fn serve(link: &Link, views: Arc<Views>) {
 }
 
 pub(crate) async fn note_own(link: Arc<Link>, gate: Arc<GateFile>) {
-    _ = gate.saved.subscribe().wait_for(|gate| gate.is_some_and(|it| it.floor >= format::V3)).await;
+    _ = gate.saved.subscribe().wait_for(|gate| gate.is_some_and(|it| link.net.program().serves(it))).await;
     note(&link, link.net.address().to_owned()).await;
 }
 

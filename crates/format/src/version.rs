@@ -53,7 +53,7 @@ impl Default for Gate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Program {
     pub newest: Version,
-    /// It still reads the files of earlier versions, but cannot write them or exchange their messages.
+    /// It still reads the files of earlier versions, but migrates such a cluster before it serves.
     pub oldest: Version,
     /// As `shardcount --version` prints it. Several releases may have the same versions.
     pub release: [u16; 3],
@@ -78,24 +78,27 @@ pub enum Unsupported {
     )]
     BelowActive { newest: Version, active: Version },
     #[error(
-        "this binary is too new: it needs version {oldest} to be finalized, and the cluster is at version {floor}; upgrade \
-         to the releases in between first"
+        "this binary is too new to work beside the others: they run an older one, and have not finalized version {oldest}; \
+         start the binary of before, and finalize version {oldest} first, or else stop all peers and start them with this one"
     )]
-    TooNew { oldest: Version, floor: Version },
+    TooNew { oldest: Version },
 }
 
 impl Program {
     pub fn check(self, Gate { active, floor }: Gate) -> Result<(), Unsupported> {
-        let Program { newest, oldest, .. } = self;
+        let newest = self.newest;
         if newest < floor {
             Err(Unsupported::BelowFloor { newest, floor })
         } else if newest < active {
             Err(Unsupported::BelowActive { newest, active })
-        } else if floor < oldest {
-            Err(Unsupported::TooNew { oldest, floor })
         } else {
             Ok(())
         }
+    }
+
+    /// If not, the cluster must be migrated first.
+    pub fn serves(self, gate: Gate) -> bool {
+        gate.floor >= self.oldest
     }
 
     pub fn release_name(self) -> String {

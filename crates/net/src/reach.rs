@@ -44,9 +44,6 @@ impl Net {
 
     /// Those of `others` that answer a ping of `peer` within half a second. `None` if it does not say so within a second.
     pub async fn reached_by(&self, peer: PeerId, others: &[PeerId]) -> Option<Vec<PeerId>> {
-        if self.gate().active < format::V3 {
-            return None;
-        }
         timeout(LISTENING * 2, self.call(peer, Reach(others.to_vec()))).await.ok()?.ok()
     }
 }

@@ -1,7 +1,10 @@
 //! Which version's messages this peer sends, and keeping out the programs that are too old for the cluster's files.
 //!
-//! Two peers refuse each other only if one's floor is above all that the other speaks. A floor never falls, so no stale
+//! Two peers refuse each other if one's floor is above all that the other speaks. A floor never falls, so no stale
 //! word can keep two peers apart that could work together.
+//!
+//! A program also refuses an older one while neither knows of a floor that it serves. It would migrate that cluster, by an
+//! entry that the older one cannot read.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -32,7 +35,7 @@ impl Default for Speaks {
 #[derive(Default)]
 pub(crate) struct Versions {
     state: Mutex<State>,
-    too_old: SetOnce<Unsupported>,
+    unsupported: SetOnce<Unsupported>,
 }
 
 #[derive(Default)]
@@ -43,14 +46,16 @@ struct State {
     follows_catalog: bool,
     /// The peers that last greeted with an older program than this one.
     older: BTreeMap<PeerId, Version>,
-    /// Those by whose gates this program is too old.
+    /// Whether this peer has begun to migrate the cluster.
+    migrates: bool,
+    /// Those by whose hellos this program is too old, or too new.
     objectors: BTreeSet<PeerId>,
 }
 
 impl Net {
     /// Call it before any connection is made. `floor` is the highest that this peer's disk has known.
     pub fn run_as(&self, program: Program, floor: Option<Version>) {
-        let gate = Gate::at(floor.unwrap_or(program.oldest));
+        let gate = floor.map(Gate::at).unwrap_or_default();
         *self.0.versions.state.lock() = State { program, gate, ..State::default() };
     }
 
@@ -73,9 +78,18 @@ impl Net {
         left_behind.into_iter().for_each(|(peer, _)| self.link(peer).hang_up());
     }
 
-    /// Resolves if five peers say that this program is too old before it has heard from the catalog, which it then may never.
-    pub async fn found_too_old(&self) -> Unsupported {
-        *self.0.versions.too_old.wait().await
+    /// Comes before a migration. A disk that a restore has left out may know of a higher floor than the log has.
+    pub fn keep_out_older_programs(&self) {
+        let mut state = self.0.versions.state.lock();
+        state.migrates = true;
+        let older = std::mem::take(&mut state.older);
+        drop(state);
+        older.into_keys().for_each(|peer| self.link(peer).hang_up());
+    }
+
+    /// Resolves if five peers show that this program does not fit before it has heard from the catalog, which it then may never.
+    pub async fn found_unsupported(&self) -> Unsupported {
+        *self.0.versions.unsupported.wait().await
     }
 
     pub(crate) fn speaks(&self) -> Speaks {
@@ -87,15 +101,21 @@ impl Net {
     pub(crate) fn meet(&self, peer: PeerId, theirs: Speaks) -> io::Result<()> {
         let mut state = self.0.versions.state.lock();
         let (own, floor) = (state.program, state.gate.floor.max(theirs.gate.floor));
+        let is_too_new = theirs.newest < own.newest && floor < own.oldest;
+        let too_new = is_too_new.then_some(Unsupported::TooNew { oldest: own.oldest });
         if !state.follows_catalog
-            && let Err(why @ (Unsupported::BelowFloor { .. } | Unsupported::BelowActive { .. })) =
-                own.check(theirs.gate)
+            && let Some(why) = own.check(theirs.gate).err().or(too_new)
             && state.objectors.insert(peer)
         {
             tracing::warn!("{peer} says that {why}");
             if state.objectors.len() >= CONVINCING {
-                _ = self.0.versions.too_old.set(why);
+                _ = self.0.versions.unsupported.set(why);
             }
+        }
+        if is_too_new || state.migrates && theirs.newest < own.newest {
+            return Err(io::Error::other(format!(
+                "{peer} runs an older program, in a cluster that must be migrated"
+            )));
         }
         if own.newest.min(theirs.newest) < floor {
             return Err(io::Error::other(format!("{peer} or this peer lacks version {floor}")));
@@ -150,12 +170,12 @@ mod tests {
         nets[1].set_gate(Gate::default());
         let later = Speaks { gate: Gate::at(Version(9)), newest: Version(9) };
         for peer in [2, 3, 4, 5, 5, 6] {
-            assert_eq!(nets[0].found_too_old().now_or_never(), None);
+            assert_eq!(nets[0].found_unsupported().now_or_never(), None);
             assert!(nets.iter().all(|net| net.meet(PeerId(peer), later).is_err()));
         }
         let why = Unsupported::BelowFloor { newest: Version(2), floor: Version(9) };
         assert_eq!(
-            Vec::from_iter(nets.iter().map(|it| it.found_too_old().now_or_never())),
+            Vec::from_iter(nets.iter().map(|it| it.found_unsupported().now_or_never())),
             [Some(why), None]
         );
         assert!(nets.iter().all(|net| net.gate() == Gate::default()));

@@ -26,12 +26,7 @@ fn read_by_a_view(table: &Table) -> Error {
 
 impl Peer {
     pub fn id_for_clients(&self, table: &Table) -> u64 {
-        table.id.0 + if is_draft(table) { self.draft_mark() } else { 0 }
-    }
-
-    /// Older peers would not know a marked id.
-    fn draft_mark(&self) -> u64 {
-        if self.0.catalog.view().gate().floor >= format::V3 { DRAFT_MARK } else { 0 }
+        table.id.0 + if is_draft(table) { DRAFT_MARK } else { 0 }
     }
 
     /// The error for a change whose table the catalog no longer has in use. If it was replaced, its name has never been unknown.
@@ -55,7 +50,7 @@ impl Peer {
         let asked = self.begin_change(order).await?;
         let table = self.lookup_table(name).await?;
         match self.change(asked, Command::BeginDraft { table: table.id }).await?.1 {
-            Outcome::Table(draft) => Ok((draft_name(table.id), draft.0 + self.draft_mark())),
+            Outcome::Table(draft) => Ok((draft_name(table.id), draft.0 + DRAFT_MARK)),
             Outcome::Refused(Refusal::TooMany) => Err(too_many_columns()),
             Outcome::Refused(Refusal::HasDependents) => Err(read_by_a_view(&table)),
             _ => Err(Error::Overtaken),
@@ -80,7 +75,7 @@ impl Peer {
             && let Some(earlier) = self.0.catalog.view_at(snapshot, None).await?.replaced_at(name, draft)
         {
             // A draft from before the upgrade has no mark, and may have been put in place by this very request.
-            return if id >= self.draft_mark() || draft > table.id {
+            return if id >= DRAFT_MARK || draft > table.id {
                 Ok(earlier)
             } else {
                 Err(Error::BadRequest(format!(

@@ -99,7 +99,7 @@ pub(crate) enum Failure {
     Missing(Vec<StripeId>),
     /// Ask another peer: this one is out of reach, behind, or could not reach others.
     Unable,
-    /// Ask a few other peers, and then give up: the query's groups alone do not fit this one's disk. Since version 3.
+    /// Ask a few other peers, and then give up: the query's groups alone do not fit this one's disk.
     NoDisk { free: u64 },
 }
 

@@ -114,11 +114,7 @@ impl Shelves {
             None => {
                 let spill = self.with_shelf(&node.host, origin, |shelf| shelf.spill.clone());
                 let spill = spill.get_or_try_init(|| Spill::new(&node.host, self.spills.clone())).await?;
-                let is_known = node.catalog.view().gate().active >= format::V3;
-                let written = spill.write(&node.host, blocks).await;
-                Blocks::OnDisk(
-                    written.map_err(|failure| if is_known { failure } else { failure.for_good() })?,
-                )
+                Blocks::OnDisk(spill.write(&node.host, blocks).await?)
             }
         };
         let task = Arc::new(Shelved { deal, blocks, effort });

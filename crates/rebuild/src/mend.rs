@@ -25,7 +25,7 @@ struct Mending<'a> {
 }
 
 impl Reader {
-    /// As [`Reader::rebuild_fragment`], but slower, and it makes use of damaged fragments. Version 3 must be active.
+    /// As [`Reader::rebuild_fragment`], but slower, and it makes use of damaged fragments.
     pub async fn mend_fragment(&self, from: &Scan, slot: Slot) -> Result<Whole> {
         let context = self.context_of_repair(from, slot).await?;
         let errand = Errand { purpose: Purpose::Repair, ..Errand::default() };

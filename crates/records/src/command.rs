@@ -292,7 +292,7 @@ pub enum Command {
     },
     /// The alarm for lost commits has been raised. See `state::forgotten`.
     NoteForgotten,
-    /// `peer` has erased all that it had of the stripe, and may be given any slot of it. It needs version 3.
+    /// `peer` has erased all that it had of the stripe, and may be given any slot of it.
     Vacate {
         stripe: StripeId,
         peer: PeerId,
@@ -301,9 +301,16 @@ pub enum Command {
     },
     /// The short names of stripes of one cell that have only a byte of theirs.
     Widen(Vec<layout::StripeName>),
-    /// At the end of an entry, it lowers the producers' room for that entry. It needs version 3.
+    /// At the end of an entry, it lowers the producers' room for that entry.
     LimitProducers {
         bytes: u64,
+    },
+    /// Finalizes every version up to `to`, and has the numbers leap from just after `old_end`, which is where older programs left the log.
+    Migrate {
+        to: format::Version,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
     },
 }
 

@@ -53,7 +53,10 @@ impl Command {
                 Proposer::PeerWithGrounds
             }
 
-            Command::SetPanels(_) | Command::Leap { .. } | Command::LimitProducers { .. } => Proposer::Leader,
+            Command::SetPanels(_)
+            | Command::Leap { .. }
+            | Command::Migrate { .. }
+            | Command::LimitProducers { .. } => Proposer::Leader,
             Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,
 
             Command::Admit(_)

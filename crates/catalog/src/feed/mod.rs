@@ -170,10 +170,15 @@ impl Feed {
         }
     }
 
+    /// No view from before the migration is taken, so nothing that goes by a view need know of versions that are not served.
+    ///
     /// A recovery's view contradicts no earlier one, and members drop the pieces that it lacks. Its sender may have been paused
     /// while a restore undid that recovery. So it is taken only once most voters have that recovery too.
     async fn may_take(&self, update: &Update) -> bool {
         let Update::Whole(view) = update else { return true };
+        if !self.link.net.program().serves(view.gate()) {
+            return false;
+        }
         let known = self.views.view().recovered_at();
         let Some(began) = view.recovered_at().filter(|&at| Some(at) > known) else { return true };
         let mark = self.link.within(timing::ANSWER, Box::pin(self.reader.unconfirmed())).await;

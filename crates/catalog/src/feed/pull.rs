@@ -152,6 +152,7 @@ impl Feed {
             match &voter {
                 Some(voter) => {
                     voter.replica.reaches(until).await;
+                    self.await_migration(voter).await;
                     Some(update_from_log(voter, cell, since))
                 }
                 None => self.update_from_view(cell, since, until).await,
@@ -195,6 +196,16 @@ impl Feed {
             |it| it.replica.read_with_history(|applied, _| applied.ends_since(since)),
         );
         (informed && !urgent).then(|| Update::Changes { since, to: since, ends, changes: Vec::new() })
+    }
+
+    /// The asker would not take an earlier view.
+    async fn await_migration(&self, voter: &Voter) {
+        let program = self.link.net.program();
+        while let Some(old) =
+            voter.replica.read(|it| (!program.serves(it.common.gate)).then_some(it.snapshot))
+        {
+            voter.replica.reaches(Snapshot(old.0 + 1)).await;
+        }
     }
 
     async fn update_from_view(&self, cell: CellId, since: Snapshot, until: Snapshot) -> Option<Update> {

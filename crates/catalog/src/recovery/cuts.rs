@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::Backoff;
-use format::{Kind, V3, files};
+use format::{Kind, files};
 use net::{PeerId, Request, timing};
 use records::{Cuts, View};
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,7 @@ impl Recovery {
         let mut pause = Backoff::up_to(LONGEST_PAUSE);
         loop {
             let is_ahead = |view: &View| {
-                let last =
-                    view.common().cuts.last().filter(|_| view.cells().len() > 1 && view.gate().floor >= V3);
+                let last = view.common().cuts.last().filter(|_| view.cells().len() > 1);
                 last.is_some_and(|last| !saved.entries.contains(last))
             };
             let ahead = views.wait_for(|view| is_ahead(view)).await.map(|view| view.common().cuts.clone());
@@ -67,9 +66,7 @@ impl Recovery {
     /// These answers are large, so only `peers` give all cells' cuts. The arbiters are among them.
     pub async fn noted_cuts(&self, peers: impl Iterator<Item = PeerId> + Clone) -> Cuts {
         let mut told = self.ask_all(peers.clone(), TellCuts).await;
-        if told.iter().any(|cuts| !cuts.entries.is_empty())
-            && self.highest_floor(peers.clone()).await >= Some(V3)
-        {
+        if told.iter().any(|cuts| !cuts.entries.is_empty()) {
             told.extend(self.ask_each(peers, TellAllCuts).await);
         }
         told.into_iter().fold(Cuts::default(), Cuts::union)

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::{Kind, V3, files, v22};
+use format::{Kind, files, v22};
 use futures::{StreamExt, stream};
 use layout::log::{EntryId, TermEnds};
 use layout::{PARITY, Snapshot, TableId};
@@ -186,9 +186,7 @@ impl Recovery {
             let (view, disk) = (self.views.view(), self.link.host.disk().clone());
             let write = move || {
                 let (note, lookups) = (Note::of(&view), [lookups_of(&view)]);
-                if view.gate().floor >= V3
-                    && !files::read(&*disk, LOOKUPS).is_ok_and(|saved| saved == lookups)
-                {
+                if !files::read(&*disk, LOOKUPS).is_ok_and(|saved| saved == lookups) {
                     files::replace(&*disk, LOOKUPS, &lookups)?;
                 }
                 files::replace(&*disk, FILE, [&note]).map(|_| note)
@@ -306,7 +304,7 @@ impl Recovery {
         let trash = state.common.trash.keys().copied().chain(logs.iter().map(|it| it.id)).collect();
         let tables = BTreeMap::from_iter(lookups.iter().map(|it| (it.id, it.name.clone())));
         let mut notes = self.ask_all(peers.clone(), TellDeleted { kept, trash }).await;
-        if !tables.is_empty() && self.highest_floor(peers.clone()).await >= Some(V3) {
+        if !tables.is_empty() {
             let dropped = self.ask_all(peers, TellDroppedLookups { kept, tables }).await;
             notes.extend(dropped.into_iter().map(|purged| Deleted { purged, floors: Vec::new() }));
         }

@@ -162,7 +162,7 @@ impl Recovery {
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.recover(last_kept, index - kept.0);
         deleted.repeat_in(&mut state);
-        state.keep_gate(floor);
+        state.keep_gate(floor, self.link.net.program());
         let since_1970 = self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         state.leap_past_lost_end(since_1970, self.link.host.random());
         state.panels = Arc::new(panels.recovered_at(index));

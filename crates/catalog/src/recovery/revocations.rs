@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::Backoff;
-use format::V3;
 use layout::Snapshot;
 use net::{PeerId, Request, timing};
 use records::{Access, AccessChange, Author, Command, Proposal, Role, State, View};
@@ -42,8 +41,7 @@ impl Recovery {
             let changes = names.map(|name| AccessChange::RevokeToken { name: name.into() });
             Vec::from_iter(changes.filter(|change| access.check(change).is_ok()))
         };
-        let is_due =
-            |view: &Arc<View>| view.is_recovering() && view.gate().floor >= V3 && !undone(view).is_empty();
+        let is_due = |view: &Arc<View>| view.is_recovering() && !undone(view).is_empty();
         while let Ok((born, changes)) =
             views.wait_for(is_due).await.map(|view| (view.snapshot(), undone(&view)))
         {
@@ -92,7 +90,7 @@ impl Recovery {
     pub(super) async fn surviving_access(
         &self,
         state: &State,
-        peers: impl Iterator<Item = PeerId> + Clone,
+        peers: impl Iterator<Item = PeerId>,
     ) -> Result<Access, RecoverError> {
         let (mut access, mut valid_at) = (state.common.access.clone(), state.snapshot);
         access.void_invitations();
@@ -100,9 +98,7 @@ impl Recovery {
             access.take_tokens_of(&own.access);
             valid_at = own.snapshot;
         }
-        if state.common.gate.active >= V3 || self.highest_floor(peers.clone()).await >= Some(V3) {
-            access.revoke_all(&self.revoked_since(valid_at, &access, peers).await);
-        }
+        access.revoke_all(&self.revoked_since(valid_at, &access, peers).await);
         let has_administrator = access.tokens().any(|(_, role)| role == Role::Admin);
         has_administrator.then_some(access).ok_or(RecoverError::NoAdministrator)
     }

@@ -100,6 +100,7 @@ impl Steward {
             return None;
         }
         let follows = last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING)
+            && !self.awaits_migration(voter)
             && self.leap_due_after(voter).is_none();
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));

@@ -2,10 +2,7 @@
 //!
 //! The first leader came in without a leader. It changes nothing but peers' addresses, and lets no voter in, until it has committed
 //! the leap. So any later leader either has that entry, or came in the same way. A needless leap does no harm.
-//!
-//! Version 2 cannot leap, so the leaps that it missed are made up for in the same way once an upgrade is final.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use layout::Snapshot;
@@ -17,8 +14,7 @@ use crate::machine::Voter;
 impl Steward {
     /// The place in the log that a leap must still follow, if one is due.
     pub(super) fn leap_due_after(&self, voter: &Voter) -> Option<Snapshot> {
-        let after_a_blackout = voter.began_without_leader().filter(|&end| end > Snapshot(0));
-        let end = after_a_blackout.or(self.could_not_leap.load(Relaxed).then_some(Snapshot(0)))?;
+        let end = voter.began_without_leader().filter(|&end| end > Snapshot(0))?;
         voter.replica.read(|state| state.may_leap_after(end)).then_some(end)
     }
 

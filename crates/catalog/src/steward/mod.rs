@@ -5,12 +5,12 @@ mod chores;
 mod copies;
 mod entries;
 mod leap;
+mod migrate;
 mod room;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use consensus::{Link, Owner};
 use net::PeerId;
@@ -29,14 +29,10 @@ pub(crate) struct Steward {
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
     pub rooms: Arc<Rooms>,
-    /// Whether this peer has taken a seat before version 3 was final.
-    pub could_not_leap: AtomicBool,
 }
 
 impl Owner<Replicated> for Steward {
     fn seated(self: Arc<Self>, voter: &Arc<Voter>) {
-        self.could_not_leap
-            .fetch_or(voter.replica.read(|state| state.common.gate.floor < format::V3), Relaxed);
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
         voter.spawn(self.clone().tend(voter.clone()));
         voter.spawn(self.rooms.clone().survey(voter.clone()));
@@ -44,7 +40,7 @@ impl Owner<Replicated> for Steward {
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {
-        self.arbiters.may_decide(voter).await && self.leap(voter).await
+        self.arbiters.may_decide(voter).await && self.migrate(voter).await && self.leap(voter).await
     }
 
     async fn look_for_voters(&self) {

@@ -87,5 +87,5 @@ impl Rooms {
 }
 
 fn has_many(state: &State) -> bool {
-    state.common.gate.floor >= format::V3 && state.producer_bytes() > FEW_BYTES
+    state.producer_bytes() > FEW_BYTES
 }

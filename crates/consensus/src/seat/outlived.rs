@@ -97,7 +97,6 @@ impl<S: StateMachine> Seat<S> {
         while callers.changed().await.is_ok() {
             let (caller, known) = (*callers.borrow(), self.link.roster());
             if std::mem::replace(&mut told, known.clone()) == known
-                && self.link.net.gate().active >= format::V3
                 && let Some((caller, known)) = caller.zip(known)
                 && !known.is_claim()
                 && let Ok(Some(living)) =

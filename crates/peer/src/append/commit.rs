@@ -113,8 +113,7 @@ impl Peer {
     }
 
     /// A retry may have another batch than its first copy, so its pieces would pass for given-up rows unless they were disowned.
-    /// That takes an answer, and version 3. So the catalog is asked before any is stored, until the producer has gone on.
-    /// Before version 3 a refused append's pieces would pass for such rows too, so it is also asked if a refusal is foreseen.
+    /// That takes an answer. So the catalog is asked before any is stored, until the producer has gone on.
     pub(super) async fn ask_before_storing(
         &self,
         table: &Table,
@@ -123,33 +122,22 @@ impl Peer {
         envelope: &Envelope,
         times: &Times<'_>,
     ) -> Result<Option<Ack>, Error> {
-        let disowns = self.0.net.gate().active >= format::V3;
-        let keeps_batches = !disowns && self.0.catalog.view().recovered_at().is_none();
         let may_be_used = |(key, (_, sequence)): (_, &(String, u64))| {
-            self.0.writer.gone_on.lock().get(&key).map_or(!keeps_batches, |seen| seen >= sequence)
+            self.0.writer.gone_on.lock().get(&key).is_none_or(|seen| seen >= sequence)
         };
-        let is_closed = !disowns && times.check(self.closed_times(table)).is_err();
-        if !is_closed
-            && !self.key_of_gone_on(table, envelope).zip(envelope.producer.as_ref()).is_some_and(may_be_used)
-        {
+        if !self.key_of_gone_on(table, envelope).zip(envelope.producer.as_ref()).is_some_and(may_be_used) {
             return Ok(None);
         }
         match Box::pin(self.commit_nowhere(table, rows, digest, envelope, Some(times))).await {
-            Err(Error::TooFewPeers) if is_closed => {
-                Box::pin(self.fresh_view()).await?;
-                times.check(self.closed_times(table)).map(|()| None)
-            }
             Err(Error::TooFewPeers) => Ok(None),
             first => first.map(Some),
         }
     }
 
     fn key_of_gone_on(&self, table: &Table, envelope: &Envelope) -> Option<(Snapshot, TableId, String)> {
-        let ((name, _), view, gate) = (envelope.producer.as_ref()?, self.0.catalog.view(), self.0.net.gate());
-        let recovered = (gate.active < format::V3).then(|| view.recovered_at().unwrap_or_default());
+        let ((name, _), view) = (envelope.producer.as_ref()?, self.0.catalog.view());
         let widened = Some(table.schema.altered()).filter(|&at| envelope.ignores_unknown && at > Snapshot(0));
-        let changed = view.era_of_producers(table.id).max(widened).filter(|_| gate.floor >= format::V3);
-        Some((recovered.or(changed)?, table.id, name.clone()))
+        Some((view.era_of_producers(table.id).max(widened)?, table.id, name.clone()))
     }
 
     pub(super) fn note_gone_on(&self, table: &Table, envelope: &Envelope, ack: &Ack) {

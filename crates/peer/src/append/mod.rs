@@ -238,8 +238,7 @@ impl Peer {
         let of_rows = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.
-        let era = self.0.catalog.view().era_of_producers(table.id);
-        let provenance = match era.filter(|_| self.0.net.gate().floor >= format::V3) {
+        let provenance = match self.0.catalog.view().era_of_producers(table.id) {
             Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at, at))),
             None => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at))),
         };

@@ -27,16 +27,11 @@ pub fn least_width(table: &Table) -> usize {
 impl Peer {
     /// What the catalog keeps of rows with these digests, which are those of [`digest::by_column`].
     pub(super) fn digest_to_commit(&self, digests: &[u64], envelope: &Envelope) -> u64 {
-        if envelope.ignores_unknown && self.covers_widths() {
+        if envelope.ignores_unknown {
             digest::with_width(digests)
         } else {
             digests.last().copied().unwrap_or(0)
         }
-    }
-
-    /// An older peer would not know such a digest again.
-    fn covers_widths(&self) -> bool {
-        self.0.catalog.view().gate().floor >= format::V3
     }
 
     /// The first reply, if these rows of the table's first columns were its producer's latest append.
@@ -57,7 +52,7 @@ impl Peer {
         digests: &[u64],
         envelope: &Envelope,
     ) -> Result<Option<Ack>, Error> {
-        if rows == 0 || !self.covers_widths() {
+        if rows == 0 {
             return Ok(None);
         }
         // Unless the retry passes over names too, it may leave out only columns that are all NULL.

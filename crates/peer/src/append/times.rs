@@ -68,11 +68,8 @@ impl Peer {
     pub fn closed_times(&self, table: &Table) -> Range<i64> {
         let view = self.0.catalog.view();
         let Some(retention) = view.retention(table.id) else { return 0..0 };
-        retention.refused_times(match view.gate().floor >= format::V3 {
-            true => retention.overdue_until(Duration::from_millis(self.0.config.settings.trash_ms)),
-            // The catalog would purge a late row with the others of its time.
-            false => retention.horizon(),
-        })
+        retention
+            .refused_times(retention.overdue_until(Duration::from_millis(self.0.config.settings.trash_ms)))
     }
 
     /// The rows that would not get their append refused for their times, as far as this peer has heard.

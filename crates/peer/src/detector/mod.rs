@@ -216,10 +216,7 @@ impl Peer {
                 let mut leaving = liveness.lock().leaving(&view);
                 commands.extend(stragglers.judge(&view, &mut leaving));
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
-                // An earlier fold keeps too little of a name to tell a fragment of an abandoned history by.
-                if view.gate().floor >= format::V3 {
-                    commands.extend(view.fold(settings.loose_stripes as usize));
-                }
+                commands.extend(view.fold(settings.loose_stripes as usize));
                 let unsteady = liveness.lock().unsteady();
                 commands.extend(planner.rebalance(&view, &unsteady, &settings.catalog, Instant::now()));
                 let reading = self.read_clocks(&view, &answers);

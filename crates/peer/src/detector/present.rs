@@ -72,9 +72,6 @@ impl Peer {
     }
 
     async fn witnessed_now(&self, preferred: &[PeerId]) -> Option<SystemTime> {
-        if self.0.net.gate().active < format::V3 {
-            return Some(UNIX_EPOCH + Duration::from_micros(self.time().max(0) as u64));
-        }
         let moment = Box::pin(self.ask_the_time(preferred)).await?;
         Some(if self.agrees_with(moment) { self.0.host.wall_clock() } else { self.carried_on(moment) })
     }

@@ -37,7 +37,7 @@ struct Testify;
 struct Testimony {
     /// In microseconds.
     time: i64,
-    /// Only a leader of version 2 reads it.
+    /// Nobody reads it, but the message was released with it.
     is_full: bool,
 }
 
@@ -132,7 +132,7 @@ impl Leader {
             Command::DeleteExpired { table, floor, seen: Some(_), .. } => view
                 .retention(table)
                 .is_some_and(|retention| floor <= self.purger.due_floor(&view, retention, true)),
-            Command::Widen(ref names) if view.gate().floor >= format::V3 && !names.is_empty() => {
+            Command::Widen(ref names) if !names.is_empty() => {
                 self.peer.agreed_names(&state.view(CellId::of_stripe(names[0].id)), names).await == *names
             }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),

@@ -146,8 +146,8 @@ pub(super) struct Holds(BTreeMap<PeerId, Instant>);
 impl Holds {
     /// The other cell may lack rows that were never whole, so a hold ends once the copies have had their time.
     pub fn lasts(&mut self, view: &View, survey: &Survey) -> bool {
-        let (needed, can_copy) = (needed_abroad(view, survey), view.gate().active >= format::V3);
-        self.0.retain(|peer, _| can_copy && needed.contains(peer));
+        let needed = needed_abroad(view, survey);
+        self.0.retain(|peer, _| needed.contains(peer));
         needed.into_iter().for_each(|peer| _ = self.0.entry(peer).or_insert_with(Instant::now));
         self.0.values().any(|since| since.elapsed() < LONGEST_COPY)
     }
@@ -168,8 +168,7 @@ impl Peer {
 
     /// `view` is of another cell, of which this peer has something.
     pub(crate) async fn announce_strays(&self, view: &View) {
-        let is_wanted = view.salvage().is_some() && view.gate().active >= format::V3;
-        if let Some(searcher) = searcher(view, view.cell()).filter(|_| is_wanted) {
+        if let Some(searcher) = searcher(view, view.cell()).filter(|_| view.salvage().is_some()) {
             self.0.net.within(net::timing::ANSWER, self.0.net.call(searcher, Announce)).await;
         }
     }
@@ -177,7 +176,7 @@ impl Peer {
     /// Adds the strangers' lists of spent pieces to the survey. Says whether rows have come too, which makes it outdated.
     pub(super) async fn fetch_from_abroad(&self, view: &View, home: &mut Survey) -> bool {
         let (mut strangers, mut abroad) = (self.0.strangers.borrow().clone(), Survey::default());
-        strangers.retain(|&peer| view.lists_elsewhere(peer) && view.gate().active >= format::V3);
+        strangers.retain(|&peer| view.lists_elsewhere(peer));
         let mut inventories = self.ask_peers(strangers, TakeInventory(view.cell(), view.snapshot()));
         while let Some((peer, inventory)) = inventories.next().await {
             inventory.flatten().into_iter().for_each(|inventory| abroad.add(peer, inventory));

@@ -76,7 +76,7 @@ impl Peer {
     pub(super) async fn keep_alarm(self) {
         let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
         let (mut on_disk, mut alarms) = (self.0.alarm.0.lock().clone(), catalog.alarm().watch());
-        _ = catalog.watch().wait_for(|view| view.gate().floor >= format::V3).await;
+        catalog.placed().await;
         loop {
             let (view, lost) = (catalog.view(), *alarms.borrow_and_update());
             let mut now = self.0.alarm.0.lock().clone();

@@ -57,7 +57,7 @@ pub(crate) struct Doubt {
 
 impl Doubt {
     pub fn lasts_in(&self, view: &View) -> bool {
-        view.gate().floor >= format::V3 && self.sure_at.get().is_none_or(|&sure| view.snapshot() < sure)
+        self.sure_at.get().is_none_or(|&sure| view.snapshot() < sure)
     }
 
     pub fn spares_piece(&self, view: &View, append: AppendId) -> bool {
@@ -90,9 +90,6 @@ impl Peer {
     /// How many files and loose pieces a peer keeps because it is not sure. The pieces count as one. `None` if it does not answer.
     pub(crate) async fn doubtful_at(&self, peer: PeerId) -> Option<usize> {
         let net = &self.0.net;
-        if net.gate().floor < format::V3 {
-            return Some(0);
-        }
         net.within(timing::ANSWER, net.call(peer, CountDoubtful)).await?.ok()
     }
 
@@ -190,9 +187,7 @@ impl Peer {
             let pieces = self.0.doubt.pieces.iter().filter(|&(_, &born)| born > view.snapshot());
             Vec::from_iter(pieces.map(|(&append, _)| append))
         };
-        if first.gate().floor < format::V3
-            || unborn(&first).is_empty() && self.files_beyond(&first).is_empty()
-        {
+        if unborn(&first).is_empty() && self.files_beyond(&first).is_empty() {
             return;
         }
         let began = Instant::now();

@@ -48,7 +48,7 @@ impl Peer {
         let (mut views, mut noted) = (self.0.catalog.watch(), Arc::<View>::default());
         let mut open: Option<Arc<dyn File>> = None;
         loop {
-            let news = views.wait_for(|view| view.gate().floor >= format::V3 && view.last() != noted.last());
+            let news = views.wait_for(|view| view.last() != noted.last());
             let Ok(view) = news.await.map(|view| view.clone()) else { return };
             let Some(last) = view.last() else { return };
             // The entry of before may be all that shows a loss.

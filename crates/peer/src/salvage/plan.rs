@@ -8,7 +8,6 @@
 //!   If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,7 +36,6 @@ struct Plan<'a> {
     settled_stripes: BTreeSet<Digest>,
     /// The batches of the stripes that the silent peers may make readable. Such a stripe is then taken whole.
     awaited: BTreeSet<BatchId>,
-    awaits_drained: Cell<bool>,
     room: usize,
     finds: Finds,
 }
@@ -68,8 +66,7 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     }
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
     let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
-    plan.finds.remainder.has_more |=
-        is_short && plan.finds.remainder.unreadable_rows > 0 || plan.awaits_drained.get();
+    plan.finds.remainder.has_more |= is_short && plan.finds.remainder.unreadable_rows > 0;
     plan.finds
 }
 
@@ -90,7 +87,6 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         settled_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
         awaited: BTreeSet::new(),
-        awaits_drained: Cell::new(false),
         room,
         finds: Finds {
             cell: view.cell(),
@@ -325,13 +321,9 @@ impl<'a> Plan<'a> {
             };
             Members::try_from(Slot::all().map(member).collect::<Option<Vec<_>>>()?).ok()
         };
-        // The lost entries may have called a drain off. Version 2 seats no drained peer, so the search lasts until that is done again.
+        // The lost entries may have called a drain off.
         let is_enough = |members: &Members| holding(members) >= DATA;
-        let members = [known, new(false)].into_iter().flatten().find(is_enough).or_else(|| {
-            let (members, may_seat) = (new(true).filter(is_enough)?, view.gate().floor >= format::V3);
-            self.awaits_drained.set(!may_seat);
-            may_seat.then_some(members)
-        })?;
+        let members = [known, new(false), new(true)].into_iter().flatten().find(is_enough)?;
         held.retain(|(peer, _)| !members.contains(peer));
         Some((members, held))
     }

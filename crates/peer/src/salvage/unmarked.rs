@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{GAP, Recovered, View};
-use format::V3;
 use futures::StreamExt;
 use layout::{DATA, Digest, Edition, Slot, Snapshot, StripeId, TableId};
 use net::{PeerId, Request};
@@ -156,7 +155,7 @@ impl Peer {
             ..Examine::default()
         };
         // The snapshots of forgotten commits have been used again, and so tell no history.
-        if request.wanted.is_empty() || view.gate().active < V3 || view.common().salvages_forgotten() {
+        if request.wanted.is_empty() || view.common().salvages_forgotten() {
             return;
         }
         let ask = async |request: Examine| {
@@ -197,8 +196,6 @@ impl Peer {
         let stored = view.tables().chain(view.trash().map(|it| &it.table));
         let old = BTreeSet::from_iter(stored.filter(|it| it.schema.is_of_first_release()).map(|it| it.id));
         old.iter().for_each(|&table| self.0.definitions.want_at(table, (view.snapshot(), self.id())));
-        drop(view);
-        let view = views.wait_for(|view| view.gate().floor >= V3).await.ok()?.clone();
         let tables = self.0.store.stripes().into_iter().filter_map(|id| Some((id, view.stripe(id)?.table)));
         let noted = self.0.store.note_tables(tables.filter(|(_, table)| old.contains(table)).collect()).await;
         noted.inspect_err(|error| tracing::warn!(%error, "cannot note the tables of old stripes")).ok()

@@ -21,7 +21,7 @@ use crate::{Error, Order, Peer};
 /// This binary.
 pub const PROGRAM: Program = Program {
     newest: format::V4,
-    oldest: Version(2),
+    oldest: format::V3,
     release: [
         number(env!("CARGO_PKG_VERSION_MAJOR")),
         number(env!("CARGO_PKG_VERSION_MINOR")),
@@ -111,7 +111,7 @@ impl Peer {
         tokio::select! {
             biased;
             error = self.0.store.met_another_version() => error.to_string(),
-            why = self.0.net.found_too_old() => why.to_string(),
+            why = self.0.net.found_unsupported() => why.to_string(),
             why = self.is_outside_the_gate() => why.to_string(),
         }
     }

@@ -11,9 +11,10 @@ use super::*;
 use crate::append::tests::configs;
 use crate::{Config, Settings};
 
-const OLD: Program = Program { newest: Version(2), oldest: Version(2), release: [1, 0, 0] };
-const NEW: Program = Program { newest: Version(3), oldest: Version(2), release: [2, 0, 0] };
-const LATER: Program = Program { newest: Version(4), oldest: Version(3), release: [3, 0, 0] };
+const ANCIENT: Program = Program { newest: Version(2), oldest: Version(2), release: [0, 1, 0] };
+const OLD: Program = Program { newest: Version(3), oldest: Version(2), release: [1, 0, 0] };
+const NEW: Program = Program { newest: Version(4), oldest: Version(3), release: [2, 0, 0] };
+const LATER: Program = Program { newest: Version(5), oldest: Version(4), release: [3, 0, 0] };
 const ACTIVATE: UpgradeStep = UpgradeStep::Activate { version: NEW.newest, without_absent: true };
 const FINALIZE: UpgradeStep = UpgradeStep::Finalize(NEW.newest);
 const PEERS: usize = 15;
@@ -98,6 +99,14 @@ impl Cluster {
         assert!(files_in(&self.dir(id)) == before, "a file was changed");
     }
 
+    /// Once other peers have told it.
+    fn assert_ends(&mut self, id: usize, program: Program, why: &str) {
+        self.start(id, program).unwrap();
+        let last_words = self.eventually(id, async |peer| Some(peer.met_another_version().await));
+        assert!(last_words.contains(why), "{last_words}");
+        self.running.remove(&id);
+    }
+
     fn assert_all_follow(&self, gate: Gate) {
         for &id in self.running.keys() {
             self.eventually(id, async |peer| (peer.net().gate() == gate).then_some(()));
@@ -132,8 +141,8 @@ fn programs_are_replaced_and_put_back_until_the_upgrade_is_final() {
     cluster.eventually(0, async |peer| is_out(peer, PeerId(absent as u32)).then_some(()));
     assert_eq!(cluster.step(ACTIVATE).unwrap().unaware, ["p14"]);
     cluster.assert_all_follow(activated);
-    cluster.assert_refuses(bystander, OLD, "has activated version 3");
-    cluster.assert_refuses(bystander, LATER, "too new");
+    cluster.assert_refuses(bystander, OLD, "has activated version 4");
+    cluster.assert_ends(bystander, LATER, "too new");
     cluster.replace(bystander..absent, NEW);
 
     cluster.step(UpgradeStep::Revert(OLD.newest)).unwrap();
@@ -143,15 +152,28 @@ fn programs_are_replaced_and_put_back_until_the_upgrade_is_final() {
     cluster.step(ACTIVATE).unwrap();
     cluster.step(FINALIZE).unwrap();
     cluster.assert_all_follow(Gate::at(NEW.newest));
-    cluster.assert_refuses(bystander, OLD, "has finalized version 3");
+    cluster.assert_refuses(bystander, OLD, "has finalized version 4");
     cluster.replace(bystander..absent, LATER);
 
     // Its disk knows nothing of all that.
-    cluster.start(absent, OLD).unwrap();
-    let last_words = cluster.eventually(absent, async |peer| Some(peer.met_another_version().await));
-    assert!(last_words.contains("has finalized version 3"), "{last_words}");
+    cluster.assert_ends(absent, OLD, "has finalized version 4");
     cluster.replace(absent..PEERS, NEW);
     cluster.assert_all_follow(Gate::at(NEW.newest));
+}
+
+#[test]
+fn a_cluster_below_the_oldest_version_is_migrated_but_never_beside_older_programs() {
+    let mut cluster = Cluster::of(ANCIENT);
+    [0..4, 4..8, 8..12, 12..PEERS].into_iter().for_each(|ids| cluster.replace(ids, OLD));
+    cluster.assert_ends(0, NEW, "too new");
+    cluster.replace(0..1, OLD);
+    cluster.assert_all_follow(Gate::at(ANCIENT.newest));
+
+    cluster.running.clear();
+    cluster.replace(0..PEERS - 1, NEW);
+    cluster.assert_all_follow(Gate::at(NEW.newest));
+    cluster.assert_ends(PEERS - 1, OLD, "has finalized version 4");
+    cluster.replace(PEERS - 1..PEERS, NEW);
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Request for CountKept {
     const NAME: &'static str = "count kept stripes";
 }
 
-/// Has another peer make that call. It needs version 3.
+/// Has another peer make that call.
 #[derive(Serialize, Deserialize)]
 struct CountKeptBy(PeerId);
 
@@ -90,7 +90,7 @@ impl Peer {
     /// No view has the address of a peer whose joining was given up. But one that runs keeps calling the voters.
     pub(crate) async fn stripes_kept_by_unlisted(&self, view: &View, peer: PeerId) -> Option<usize> {
         let kept = self.stripes_kept_by(peer).await;
-        if kept.is_some() || view.recovered_at().is_none() || view.gate().active < format::V3 {
+        if kept.is_some() || view.recovered_at().is_none() {
             return kept;
         }
         let ask = async |voter| {

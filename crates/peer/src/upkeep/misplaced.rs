@@ -34,10 +34,9 @@ impl Peer {
     /// misplaced one first. That is kept on the disk as *displaced*, until its member has it.
     pub(super) async fn take_over(&self, stripe: &Stripe, whole: Whole) -> Result<(), ChoreError> {
         let (store, name) = (&self.0.store, stripe.name());
-        let may_write = self.0.net.gate().floor >= format::V3;
         let replaceable = match self.misplaced_slot(stripe.id, whole.slot).await? {
-            Some(slot) if may_write || !store.holds(&name, slot) => store.displace(&name, slot).await?,
-            _ => None,
+            Some(slot) => store.displace(&name, slot).await?,
+            None => None,
         };
         if replaceable.is_some() {
             self.0.has_displaced.notify_one();

@@ -210,17 +210,13 @@ impl Peer {
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         // There may be ten only with the fragments that have arrived, and the move waits for this one.
         let next = stripe.moving_to.filter(|_| !stripe.arrived.is_empty()).map(scan_of);
-        let rebuilt = self.rebuild(view, &scan, slot).await;
-        // Before version 3 nothing can be displaced. But a member has nobody to copy from, so it has just decoded ten others.
-        let is_needless =
-            is_handed_over || is_replacement && rebuilt.is_ok() && view.gate().floor < format::V3;
-        let whole = match (rebuilt, next) {
+        let whole = match (self.rebuild(view, &scan, slot).await, next) {
             (Err(_), Some(next)) => self.rebuild(view, &next, slot).await?,
             (whole, _) => whole?,
         };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
-        match misplaced.filter(|_| is_needless).map(|slot| Replaceable::as_needless(stripe.id, slot)) {
+        match misplaced.filter(|_| is_handed_over).map(|slot| Replaceable::as_needless(stripe.id, slot)) {
             None => self.take_over(stripe, whole).await?,
             needless => self.0.store.install_over(whole, needless).await?,
         }
@@ -238,9 +234,7 @@ impl Peer {
     async fn rebuild(&self, view: &View, from: &Scan, slot: Slot) -> Result<Whole, ReadError> {
         let up = from.members.iter().filter(|&&member| view.is_up(member)).count();
         match self.0.reader.rebuild_fragment(from, slot).await {
-            Err(ReadError::TooFew { .. }) if up >= DATA && self.0.net.gate().active >= format::V3 => {
-                self.0.reader.mend_fragment(from, slot).await
-            }
+            Err(ReadError::TooFew { .. }) if up >= DATA => self.0.reader.mend_fragment(from, slot).await,
             whole => whole,
         }
     }

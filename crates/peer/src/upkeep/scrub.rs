@@ -67,7 +67,7 @@ impl Peer {
                 pace.turn(share).await;
                 // The store condemns what is not sound, and that wakes the member.
                 let _ = store.verify(stripe).await;
-                if pace.last >= next_mark && self.0.net.gate().floor >= format::V3 {
+                if pace.last >= next_mark {
                     next_mark = pace.last + length.min(MARK_EVERY);
                     let due = now().saturating_sub(pace.behind);
                     if let Err(error) = store.set_bookmark(Bookmark { step, stripe, due }).await {

@@ -37,10 +37,10 @@ impl Peer {
 
     /// The first peer of each cell that is up does this, until it finds no narrow name.
     pub(super) async fn widen_names(self) {
-        let (mut views, mut pause) = (self.0.catalog.watch(), FIRST_PAUSE);
+        let mut pause = FIRST_PAUSE;
         let is_first =
             |view: &View| view.peers_of(view.cell()).find(|it| it.up).is_some_and(|it| it.id == self.id());
-        _ = views.wait_for(|view| view.gate().floor >= format::V3).await;
+        self.0.catalog.placed().await;
         while !is_first(&self.0.catalog.view()) || self.widen_once().await > 0 {
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);

@@ -21,10 +21,7 @@ impl View {
             |id: &PeerId| self.peer(*id).is_none_or(|peer| !peer.up || peer.is_full() || peer.draining);
         let lost = Vec::from_iter(leaving.iter().copied().filter(is_lost));
         let down = group.members.iter().filter(|&&peer| !self.is_up(peer)).count();
-        if self.gate().floor < format::V3
-            || down > layout::PARITY
-            || group.fits(&lost, &[]) && !self.is_fragile(group)
-        {
+        if down > layout::PARITY || group.fits(&lost, &[]) && !self.is_fragile(group) {
             return None;
         }
         let harm = |stripe: &Stripe| {

@@ -3,7 +3,10 @@
 //! Each peer names its program when it joins, which it does at every start. So the log puts a peer's return with an older
 //! program either before an activation, which is then refused, or after it, and then the return is.
 
-use format::{Gate, Version};
+use std::time::Duration;
+
+use format::{Gate, Program, Version};
+use layout::Snapshot;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -69,11 +72,7 @@ impl State {
     }
 
     /// A program that is about to end must not be counted as up at each of its starts, or its fragments would never be rebuilt.
-    pub(super) fn check_program(
-        &self,
-        peer: PeerId,
-        program: Option<format::Program>,
-    ) -> Result<(), Refusal> {
+    pub(super) fn check_program(&self, peer: PeerId, program: Option<Program>) -> Result<(), Refusal> {
         let is_unsupported = program.is_some_and(|program| program.check(self.common.gate).is_err());
         // A newcomer gets no view, and so no reason to end, until it is listed.
         if is_unsupported && self.common.peers.contains_key(&peer) {
@@ -85,10 +84,35 @@ impl State {
 
     /// Follows [`Self::recover`]. A lost entry may have raised the floor to what some peer has `noted`. Another may have
     /// reverted, and the peers may have gone back to their older programs since, so no later version stays active.
-    pub fn keep_gate(&mut self, noted: Option<Version>) {
-        let floor = noted.into_iter().fold(self.common.gate.floor, Version::max);
-        self.note_earlier_finds(floor);
+    /// A floor that `program` does not serve is migrated.
+    pub fn keep_gate(&mut self, noted: Option<Version>, program: Program) {
+        let kept = Gate::at(noted.into_iter().fold(self.common.gate.floor, Version::max));
+        self.common.gate.active = self.common.gate.floor;
+        self.finalize_up_to(if program.serves(kept) { kept.floor } else { program.newest });
         self.changes.clear();
-        self.common.gate = Gate::at(floor);
+    }
+
+    /// The entries since `old_end` have served no client. But the log may be a backup's, and an abandoned history may have
+    /// given out their places as numbers. So they leap too.
+    pub(super) fn migrate(
+        &mut self,
+        to: Version,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    ) -> Decision {
+        if self.common.gate.floor < to {
+            self.finalize_up_to(to);
+            self.leap(old_end, Snapshot(old_end.0 + 1).min(self.snapshot), since_1970, chance);
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// One version at a time, so that each has the effects that an administrator's step would have had.
+    fn finalize_up_to(&mut self, last: Version) {
+        for version in (self.common.gate.floor.0 + 1..=last.0).map(Version) {
+            self.common.gate.active = version;
+            self.move_gate(UpgradeStep::Finalize(version)).expect("the active version can be finalized");
+        }
     }
 }

@@ -16,14 +16,14 @@ impl State {
 
     /// Follows [`Self::recover`], since the lost entries may have had a leap. Views are sent anew, and need no change.
     pub fn leap_past_lost_end(&mut self, since_1970: Duration, chance: u64) {
-        self.leap(self.snapshot, since_1970, chance);
+        self.leap(self.snapshot, self.snapshot, since_1970, chance);
         self.changes.clear();
     }
 
-    pub(super) fn leap(&mut self, after: Snapshot, since_1970: Duration, chance: u64) {
+    pub(super) fn leap(&mut self, after: Snapshot, at: Snapshot, since_1970: Duration, chance: u64) {
         if self.may_leap_after(after) {
             let offset = self.common.lost.next_offset(since_1970, chance);
-            self.change_common(CommonChange::Leap { at: self.snapshot, offset });
+            self.change_common(CommonChange::Leap { at, offset });
         }
     }
 

@@ -250,6 +250,9 @@ impl State {
                 self.join(peer, Applicant { address, domain, cell, program, zone })
             }
             Command::Upgrade(step) => self.move_gate(step),
+            Command::Migrate { to, old_end, since_1970, chance } => {
+                self.migrate(to, old_end, since_1970, chance)
+            }
             Command::Access(change) => self.change_access(change),
             Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
             Command::Vet { change, sent_after } => self.vet(change, sent_after, born),
@@ -264,7 +267,7 @@ impl State {
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::Leap { after, since_1970, chance } => {
-                self.leap(after, since_1970, chance);
+                self.leap(after, self.snapshot, since_1970, chance);
                 Ok(Outcome::Done)
             }
             Command::SetPanels(panels) => self.set_panels(panels),

@@ -104,9 +104,6 @@ impl Peer {
             let net = self.0.net.clone();
             tokio::spawn(async move { net.within(wait, net.call(member, Disown { append, is_whole })).await })
         };
-        if self.0.net.gate().active < format::V3 {
-            return true;
-        }
         let (told, needed) = if is_whole { (&members[..], PARITY + 1) } else { (&members[..=PARITY], 1) };
         let replies = stream::iter(told.to_vec()).map(tell).buffer_unordered(PARITY + 1);
         let listed = replies.filter(|reply| std::future::ready(matches!(reply, Ok(Some(Ok(true))))));

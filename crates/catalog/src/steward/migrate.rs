@@ -1,0 +1,38 @@
+//! Bringing a log that is older than this program serves to its newest version, in one entry.
+//!
+//! Until then no peer takes a view (see `feed`), so no client is served, and the leader writes nothing but peers' addresses.
+//! Older programs could not decode the entry. They are kept out before it by `net::versions`, and after it by the floor.
+
+use std::time::UNIX_EPOCH;
+
+use layout::Snapshot;
+use records::{Command, Proposal};
+
+use super::Steward;
+use crate::machine::Voter;
+
+impl Steward {
+    /// By the entries that this voter has applied so far.
+    pub(super) fn awaits_migration(&self, voter: &Voter) -> bool {
+        !self.link.net.program().serves(voter.replica.read(|state| state.common.gate))
+    }
+
+    /// Whether no migration is due any longer.
+    pub(super) async fn migrate(&self, voter: &Voter) -> bool {
+        // A new leader may have yet to apply the entry that raised the floor, and older programs may then be among its voters.
+        if self.awaits_migration(voter) && voter.write(&[]).await.is_none() {
+            return false;
+        }
+        if !self.awaits_migration(voter) {
+            return true;
+        }
+        let (host, net) = (&self.link.host, &self.link.net);
+        net.keep_out_older_programs();
+        let to = net.program().newest;
+        let old_end = voter.began_without_leader().unwrap_or(Snapshot(voter.log_end()));
+        let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        tracing::info!(%to, "migrating the catalog");
+        let migrate = Command::Migrate { to, old_end, since_1970, chance: host.random() };
+        voter.write(&[Proposal::new(0, old_end, migrate)]).await.is_some()
+    }
+}
