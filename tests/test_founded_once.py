@@ -1,14 +1,14 @@
 """All the seeds come back with empty disks, to a cluster that has grown beyond them. And a founding that is interrupted."""
 import json
 import shutil
+import socket
 import subprocess
-from pathlib import Path
 
 import pytest
 
 import test_host
-from cluster import PATIENCE, eventually, program, refused
-from installation import Installation, Tally, install, within  # noqa: F401
+from cluster import PATIENCE, Cluster, eventually, program, refused
+from installation import Installation, Tally, within
 from known_issues import open_bug
 from test_host import Fleet
 
@@ -41,10 +41,6 @@ def decides_to_wait(log):
     """What p0 does once all seeds have told it that they know of no cluster."""
     said = eventually(lambda: log.exists() and [line for line in log.read_text().splitlines() if WAITING in line or FOUNDING in line], "p0 to decide")
     return not any(FOUNDING in line for line in said)
-
-
-def found(cluster, peer=0):
-    return subprocess.run([cluster.binary, "found", "--config", cluster.file(peer)], capture_output=True, text=True, timeout=PATIENCE)
 
 
 def test_seeds_with_a_file_from_before_the_founding_are_found_by_their_cluster(plan):
@@ -93,19 +89,11 @@ def test_seeds_that_nobody_calls_found_nothing(start_cluster):
         assert refused(cluster.ask, "CREATE TABLE t (a INT, b INT)", peer=1).code == "no_quorum"
 
 
-def start_elsewhere(plan):
-    """The peers' machines have their files, and nothing else that `init` wrote."""
-    shutil.rmtree(plan.directory / "data", ignore_errors=True)
+def start_unasked(plan):
+    """Says whether p0 waits."""
+    plan.founds = False
     plan.restart(*SEEDS, wait=False)
     return decides_to_wait(plan.directory / "logs/p0.log")
-
-
-def test_found_refuses_to_found_again_on_an_empty_disk(plan):
-    data = Path(plan.peers[0]["dir"])
-    assert [found(plan).returncode for _ in range(2)] == [0, 0]
-    shutil.rmtree(data)
-    assert "was run for this cluster before" in found(plan).stderr
-    assert not data.exists()
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the lock fail")
@@ -115,12 +103,14 @@ def test_a_peer_that_cannot_lock_its_directory_does_not_start(plan):
         assert peer.wait(PATIENCE) == 1 and "cannot lock" in peer.stderr.read()
 
 
-@pytest.mark.parametrize("parts", [["data"], pytest.param(["data", "config"], marks=open_bug(1023))], ids=["its_disk", "its_whole_machine"])
+@pytest.mark.parametrize("parts", [["data"], ["data", "config"]], ids=["its_disk", "its_whole_machine"])
 def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan, parts):
+    """The image is taken at the last moment: p0 has been asked, and waits for one more seed."""
     log = plan.directory / "logs/p0.log"
-    images = {plan.directory / part: shutil.copytree(plan.directory / part, plan.directory / "image" / part) for part in parts}
-    plan.restart(*SEEDS)
-    eventually(lambda: any(plan.file(0).parent.glob("cluster-exists-*")), "the founding to be noted")
+    plan.restart(*SEEDS[:-1], wait=False)
+    with plan.while_frozen(*SEEDS[:-1]):
+        images = {plan.directory / part: shutil.copytree(plan.directory / part, plan.directory / "image" / part) for part in parts}
+    plan.restart(SEEDS[-1])
     plan.kill(*SEEDS)
     for part, image in images.items():
         shutil.rmtree(part)
@@ -130,96 +120,77 @@ def test_an_image_of_p0_from_before_the_founding_founds_nothing(plan, parts):
     assert decides_to_wait(log)
 
 
-def test_the_permit_of_found_lapses_with_the_boot_and_can_be_given_again(plan):
-    """An image of the whole machine starts in just this state."""
-    shutil.rmtree(plan.directory / "data")
-    assert found(plan).returncode == 0
-    [permit] = Path(plan.peers[0]["dir"]).glob("permit*")
-    permit.write_text(permit.read_text().replace(Path("/proc/sys/kernel/random/boot_id").read_text(), "an earlier boot"))
-    plan.restart(*SEEDS, wait=False)
+def test_the_request_ends_with_p0s_process_and_can_be_made_again(plan):
+    plan.founds = False
+    plan.restart(*SEEDS[:-1], wait=False)
+    asked = plan.found()
+    assert asked.returncode == 0 and "p13. Run this again if p0 restarts" in asked.stdout
+    plan.kill(0)
+    plan.restart(0, SEEDS[-1], wait=False)
     assert decides_to_wait(plan.directory / "logs/p0.log")
-    assert found(plan).returncode == 0
+    assert plan.found().returncode == 0
     tally = Tally(plan)
     tally.add()
     tally.check()
-    eventually(lambda: not any(permit.parent.glob("permit*")), "the permit to be used up")
 
 
-def test_found_refuses_for_a_cluster_that_formed_without_it(plan):
-    plan.restart(*SEEDS)
-    eventually(lambda: any(plan.file(0).parent.glob("cluster-exists-*")), "the founding to be noted")
-    plan.kill(0)
-    shutil.rmtree(plan.peers[0]["dir"])
-    assert "has formed before" in found(plan).stderr
+def test_found_says_to_start_p0_first_and_leaves_nothing_behind(plan):
+    before = {file: file.read_bytes() for file in plan.directory.rglob("*") if file.is_file()}
+    asked = plan.found()
+    assert asked.returncode == 1 and "and then run `shardcount found` again" in asked.stderr
+    assert {file: file.read_bytes() for file in plan.directory.rglob("*") if file.is_file()} == before
+    assert start_unasked(plan)
 
 
 def test_found_lets_p0_found_once(plan):
-    assert start_elsewhere(plan)
-    assert "not the first seed" in found(plan, 1).stderr
-    assert found(plan).returncode == 0
+    assert start_unasked(plan)
+    assert "not the first seed" in plan.found(1).stderr
+    assert plan.found().returncode == 0
     tally = Tally(plan)
     tally.add()
-    tally.check()
-    data = plan.directory / "data/p0"
-    eventually(lambda: (data / "catalog/roster").exists() and not any(data.glob("permit*")), "the permit to be used up")
-    assert "holds a cluster already" in found(plan).stderr
+    assert "exists already" in plan.found().stderr
+    plan.kill(0)
+    plan.restart(0, empty=True, wait=False)
+    assert "exists already" in plan.found().stderr
+    tally.check(peer=0)
 
 
-def test_a_permit_that_a_disk_hid_founds_nothing_once_that_disk_is_gone(plan):
-    data, hidden, log = plan.directory / "data", plan.directory / "hidden", plan.directory / "logs/p0.log"
-    data.rename(hidden)
-    assert found(plan).returncode == 0
-    plan.restart(*SEEDS)
-    plan.kill(*SEEDS)
-    shutil.rmtree(data)
-    hidden.rename(data)
-    log.unlink()
-    plan.restart(*SEEDS, wait=False)
-    assert decides_to_wait(log)
-
-
-def test_found_voids_that_permit_for_a_peer_that_is_given_a_copy_of_its_file(plan, tmp_path):
-    """As the shipped unit gives it."""
-    data, hidden, installed = plan.directory / "data", plan.directory / "hidden", tmp_path / "peer.json"
-    shutil.copy(plan.file(0), installed)
-    installed.chmod(0o640)
-    data.rename(hidden)
-    for _ in range(2):
-        subprocess.run([plan.binary, "found", "--config", installed], check=True, timeout=PATIENCE)
-    assert installed.stat().st_mode & 0o777 == 0o640
-    assert json.loads(plan.file(0).read_text()).items() <= json.loads(installed.read_text()).items()
-    shutil.copy(installed, plan.file(0))
-    shutil.rmtree(data)
-    hidden.rename(data)
-    plan.restart(*SEEDS, wait=False)
+def test_only_p0s_own_key_can_ask(plan, binary, tmp_path):
+    assert start_unasked(plan)
+    other = Installation(binary, tmp_path, 1, 14)
+    other.lay_out()
+    file = json.loads(other.file(0).read_text())
+    file["peer"]["listen"] = json.loads(plan.file(0).read_text())["peer"]["listen"]
+    other.file(0).write_text(json.dumps(file))
+    assert other.found().returncode == 1
     assert decides_to_wait(plan.directory / "logs/p0.log")
 
 
-def test_found_permits_though_it_cannot_write_to_the_file(plan):
-    """Not even root can mark a pipe."""
-    shutil.rmtree(plan.directory / "data")
+def test_found_needs_to_write_no_file(plan):
+    """Not even root can write to a pipe."""
+    assert start_unasked(plan)
     argv = [plan.binary, "found", "--config", "/dev/fd/0"]
-    said = subprocess.run(argv, input=plan.file(0).read_text(), capture_output=True, text=True, check=True, timeout=PATIENCE)
-    assert "Cannot write /dev/fd/0:" in said.stderr
-    plan.restart(*SEEDS)
+    subprocess.run(argv, input=plan.file(0).read_text(), text=True, check=True, timeout=PATIENCE)
+    Tally(plan).add()
 
 
-def test_p0_gets_its_directory_after_init_and_leaves_no_permit_outside_it(plan):
-    data = plan.directory / "data"
-    (data / "p0").mkdir()
-    plan.restart(*SEEDS)
-    eventually(lambda: not any(data.rglob("permit*")), "the permit to be used up")
-
-
-def test_init_leaves_no_permit_for_a_cluster_that_spans_machines(binary, tmp_path):
-    argv = [binary, "init", "--out", tmp_path, "--data", tmp_path / "data", "--machines", "127.0.0.1,192.0.2.1", "--peers-per-machine", "7"]
+@pytest.mark.parametrize("machines", ["127.0.0.1,192.0.2.1", "127.0.0.1,127.0.0.2"])
+def test_init_says_to_run_found_and_writes_nothing_for_it(binary, tmp_path, machines):
+    argv = [binary, "init", "--out", tmp_path, "--data", tmp_path / "data", "--machines", machines, "--peers-per-machine", "7"]
     assert "shardcount found" in subprocess.run(argv, capture_output=True, text=True, check=True, timeout=PATIENCE).stdout
     assert not (tmp_path / "data").exists()
 
 
+def test_dev_that_was_killed_before_the_founding_makes_a_cluster_when_it_is_run_again(binary, tmp_path):
+    with program(binary, "dev", "--peers", len(SEEDS), "--dir", tmp_path):
+        eventually((tmp_path / "config").exists, "its files", every=0.0002)
+    with Cluster(binary, tmp_path) as cluster:
+        Tally(cluster).add()
+
+
 @open_bug(248)
 def test_a_plan_from_another_machine_forms_once_its_peers_start(plan):
-    assert not start_elsewhere(plan)
+    assert not start_unasked(plan)
 
 
 def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, tmp_path, monkeypatch):
@@ -243,16 +214,32 @@ def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, 
 
 
 @pytest.mark.parametrize("step", ["started", FOUNDING, "running Raft"])
-def test_a_founder_that_is_killed_as_it_founds_goes_on(install, monkeypatch, step):
-    restart = Installation.restart
-
-    def interrupted(cluster, *peers):
-        restart(cluster, *peers, wait=False)
-        eventually(lambda: step in (cluster.directory / "logs/p0.log").read_text(), "that step")
-        cluster.kill(0)
-        restart(cluster, 0)
-
-    monkeypatch.setattr(Installation, "restart", interrupted)
-    tally = Tally(install(1, 14))
+def test_a_founder_that_is_killed_as_it_founds_goes_on(plan, step):
+    """It is asked again, as `found` says. Once its log is on its disk it needs no request."""
+    plan.founds = False
+    plan.restart(*SEEDS, wait=False)
+    with program(plan.binary, "found", "--config", plan.file(0)):
+        eventually(lambda: step in (plan.directory / "logs/p0.log").read_text(), "that step", every=0.001)
+        plan.kill(0)
+    plan.founds = step != "running Raft"
+    plan.restart(0)
+    tally = Tally(plan)
     tally.add()
     tally.check()
+    eventually(lambda: plan.status()["catalog"]["complete"], "all voters")
+
+
+def test_a_founding_host_that_is_killed_before_the_founding_says_what_to_run(binary, tmp_path, monkeypatch):
+    monkeypatch.setattr(test_host, "MACHINES", 2)
+    monkeypatch.setattr(test_host, "PEERS", 7)
+    with Fleet(binary, tmp_path) as fleet:
+        fleet.start(0)
+        with socket.create_server((f"{fleet.subnet}.2", 7400)):
+            fleet.start(1)
+            assert fleet.hosts[1].wait(PATIENCE), "one of its seeds cannot listen"
+        fleet.stop(0)
+        for machine in range(2):
+            fleet.start(machine)
+        advice = next(line for line in fleet.hosts[0].stderr if "never formed" in line)
+        subprocess.run([binary, *advice.split("`")[1].split()[1:]], check=True, timeout=PATIENCE)
+        Tally(fleet.client(range(2))).add()

@@ -10,6 +10,7 @@ import pytest
 
 from cluster import PATIENCE, eventually
 from known_issues import open_bug
+from recovery.restoring import above_all, declare
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
@@ -29,11 +30,9 @@ def with_lasting_voters(cluster):
     cluster.kill(*everyone)
     for peer in cluster.peers:
         shutil.rmtree(peer["dir"])
-    for note in file.parent.glob("cluster-exists-*"):
-        note.unlink()
     file.write_text(json.dumps(founding))
+    cluster.restart(*everyone, wait=False)
     subprocess.run([cluster.binary, "found", "--config", file], check=True, capture_output=True, timeout=PATIENCE)
-    cluster.restart(*everyone)
     # The catalog keeps the founder's figure. That in the file is how long this peer waits for silent voters after a blackout.
     file.write_text(usual)
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
@@ -43,8 +42,8 @@ def with_lasting_voters(cluster):
 
 @pytest.mark.parametrize("how, appends, off, new_voters",
                          [("alone", 3, 0, False), pytest.param("paused", 3, 0, False, marks=open_bug(334, every_time=False, raises=NoAnswer)),
-                          ("blackout", 3, 0, False), ("blackout", 3, 4, False), ("blackout", 400, 0, False), ("blackout", 400, 0, True)],
-                         ids=["to_a_leader", "from_a_pause", "with_all_others", "with_eight_others", "to_a_longer_log", "to_voters_chosen_beyond_its_log"])
+                          ("paused_and_declared", 3, 0, False), ("blackout", 3, 0, False), ("blackout", 3, 4, False), ("blackout", 400, 0, False), ("blackout", 400, 0, True)],
+                         ids=["to_a_leader", "from_a_pause", "from_a_pause_with_the_command", "with_all_others", "with_eight_others", "to_a_longer_log", "to_voters_chosen_beyond_its_log"])
 def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, how, appends, off, new_voters):
     cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
     if new_voters:
@@ -70,11 +69,13 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
     grow = lambda: cluster.ask(f"CREATE OR REPLACE VIEW w AS SELECT count(*) FROM t WHERE k = '{os.urandom(20_000).hex()}'")
     eventually(lambda: grow() and checkpoint.read_bytes() != before, "a new checkpoint")
 
-    (cluster.freeze if how == "paused" else cluster.kill)(LATE)
+    after = above_all(cluster)
+    (cluster.freeze if how.startswith("paused") else cluster.kill)(LATE)
     cluster.kill(*RESTORED)
     for peer in RESTORED:
         shutil.rmtree(directory(peer))
         shutil.copytree(tmp_path / str(peer), directory(peer))
+    declare(cluster, RESTORED if how.endswith("declared") else (), after)
     cluster.restart(*RESTORED)
     for _ in range(appends):
         cluster.deliver("u", ROWS)
@@ -89,14 +90,15 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
         cluster.kill(*RESTORED)
         cluster.restart(*EVERYONE[off:])
     else:
-        (cluster.thaw if how == "paused" else cluster.restart)(LATE)
+        (cluster.thaw if how.startswith("paused") else cluster.restart)(LATE)
     cluster.restart(*EVERYONE[:off])
     try:
         answers = counts(LATE), counts(0)
     except AssertionError as error:
         raise NoAnswer(error) from error
     assert answers[0] == answers[1] == [[[10]], [[10 * appends]]]
-    eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
+    if not how.endswith("declared"):
+        eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
     cluster.deliver("u", ROWS, peer=LATE)
     assert counts(LATE) == counts(0) == [[[10]], [[10 * appends + 10]]]
 

@@ -8,6 +8,7 @@ from cluster import eventually
 from installation import within
 from known_issues import open_bug
 from recovery.lost_end import recover_without_logs
+from recovery.restoring import above_all, declare
 from test_late_voter_after_a_restore import ROWS, with_lasting_voters
 
 EVERYONE = range(16)
@@ -121,8 +122,10 @@ def test_a_peer_that_was_paused_or_knew_of_a_recovery_does_not_stop_the_cluster(
     restore.check_that_it_works_on(1)
 
 
-@pytest.mark.parametrize("gone, stay_off", [(0, False), (5, False), pytest.param(0, True, marks=open_bug(334, every_time=False, raises=AssertionError))], ids=["by_themselves", "by_recover", "those_go_off_again"])
-def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone, stay_off):
+@pytest.mark.parametrize("gone, stay_off, is_declared", [(0, False, False), (5, False, False), (0, False, True), (0, True, True),
+                                                         pytest.param(0, True, False, marks=open_bug(334, every_time=False, raises=AssertionError))],
+                         ids=["by_themselves", "by_recover", "with_the_command", "with_the_command_those_go_off_again", "those_go_off_again"])
+def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone, stay_off, is_declared):
     everyone = range(20)
     cluster = with_lasting_voters(start_cluster(peers=20, flags=["--grace-seconds", 900]))
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
@@ -141,11 +144,13 @@ def test_the_living_voters_keep_their_history_against_five_late_ones(start_clust
     late = eventually(lambda: len(new := voters() - set(first)) == 5 and new, "five new voters")
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
 
+    after = above_all(cluster)
     cluster.kill(*everyone)
     restored = set(everyone) - late
     for peer in restored:
         shutil.rmtree(directory(peer))
         shutil.copytree(tmp_path / str(peer), directory(peer))
+    declare(cluster, restored if is_declared else (), after)
     # Each start takes an election, so the history that lives has the higher term.
     for _ in range(3):
         cluster.restart(*restored)
@@ -158,7 +163,10 @@ def test_the_living_voters_keep_their_history_against_five_late_ones(start_clust
     cluster.restart(*first[:8], wait=False)
     eventually(lambda: all(map(cluster.listens, first[:8])), "eight voters")
     cluster.restart(*late, wait=False)
-    eventually(lambda: roster(first[0]) != before, "the later voters to be known")
+    if is_declared:
+        assert not within(3, lambda: roster(first[0]) != before)
+    else:
+        eventually(lambda: roster(first[0]) != before, "the later voters to be known")
     cluster.kill(*late if stay_off else ())
     for peer in first[8:8 + gone]:
         shutil.rmtree(directory(peer) / "catalog")

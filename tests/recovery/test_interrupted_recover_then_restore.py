@@ -5,10 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Refused, eventually, program
+from cluster import eventually, program
 from known_issues import open_bug
+from recovery.restoring import declare
 
 ALL, ROWS = range(16), "k,v\n" + "a,1\n" * 10
+ABOVE_ALL = 10**14  # the cluster cannot be asked, and this is far above the numbers after one `recover`
 
 
 def crash_in_recover(start_cluster, tmp_path, crashes):
@@ -40,13 +42,17 @@ def crash_in_recover(start_cluster, tmp_path, crashes):
 
 
 @pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, every_time=False, raises=AssertionError)),
-                                     "with_its_new_log_into_a_blackout", "with_its_new_log_while_the_others_pause",
-                                     pytest.param("with_its_new_log_only_paused",
-                                                  marks=open_bug(1400, every_time=False, raises=(pytest.fail.Exception, AssertionError, Refused))),
-                                     pytest.param("with_its_new_log_into_four_empty_disks_and_a_blackout",
-                                                  marks=open_bug(1400, every_time=False, raises=(pytest.fail.Exception, AssertionError, Refused))),
-                                     "control_after_the_command"])
+                                     "with_its_new_log_into_a_blackout", "with_its_new_log_while_the_others_pause", "control_after_the_command"])
 def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
+    check_that_rows_are_kept(start_cluster, tmp_path, crashes, is_declared=False)
+
+
+@pytest.mark.parametrize("crashes", ["with_its_claim", "with_its_new_log_only_paused", "with_its_new_log_into_four_empty_disks_and_a_blackout"])
+def test_after_the_command_it_keeps_them_whatever_that_peer_knows(start_cluster, tmp_path, crashes):
+    check_that_rows_are_kept(start_cluster, tmp_path, crashes, is_declared=True)
+
+
+def check_that_rows_are_kept(start_cluster, tmp_path, crashes, is_declared):
     cluster = crash_in_recover(start_cluster, tmp_path, crashes)
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     restored = cluster.healthy()
@@ -54,6 +60,7 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     for peer in restored:
         shutil.rmtree(directory(peer))
         shutil.copytree(tmp_path / str(peer), directory(peer))
+    declare(cluster, restored if is_declared else (), ABOVE_ALL)
     cluster.restart(*restored)
     for _ in range(5):
         cluster.deliver("t", ROWS)
@@ -75,6 +82,8 @@ def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     time.sleep(20)
     if (rows := eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer")) != [[60]]:
         pytest.fail(f"a wrong answer, which the mark of bug 334 does not excuse: {rows}")
+    for peer in ALL if is_declared else ():
+        assert eventually(lambda peer=peer: cluster.rows("SELECT count(*) FROM t", peer=peer, timeout_ms=5000), "an answer") == [[60]]
 
 
 @pytest.mark.parametrize("blackout", [False, True])

@@ -2,9 +2,9 @@
 import pytest
 
 from cluster import CSV
-from known_issues import open_bug
-from operator_tools import copy_out
+from operator_tools import copy_out, put_back
 from recovery.lost_end import PATIENT, LostEnd, ask
+from recovery.restoring import declare
 from recovery.test_ids_after_a_restore import ALL, SUM, blackout, outcome
 from trash.trash_helpers import FAKETIME
 
@@ -45,7 +45,11 @@ def test_the_next_recovery_does_not_pass_for_it(undone):
     assert [send(recovered_at), send(cluster.request("/v1/tables/t")["recovered_at"])] == ["unknown_snapshot", 1]
 
 
-@open_bug(1592)
-def test_numbers_do_not_fall(undone):
+def test_numbers_do_not_fall(undone, tmp_path):
     cluster, old, _ = undone
+    cluster.kill(*ALL)
+    put_back(cluster, tmp_path / "backup", ALL)
+    declare(cluster, ALL, old + 1)
+    cluster.restart(*ALL)
     assert cluster.deliver("t", "a,b\n1000,1\n")["snapshot"] > old
+    assert outcome(lambda: cluster.ask(SUM, snapshot=old)) == "unknown_snapshot"

@@ -5,11 +5,12 @@ import subprocess
 
 import pytest
 
-from cluster import PATIENCE, eventually, program
+from cluster import PATIENCE, eventually, own_address, program
 from installation import within
 from known_issues import open_bug
-from operator_tools import copy_out
-from recovery.lost_end import files
+from operator_tools import copy_out, put_back
+from recovery.lost_end import PATIENT, files
+from recovery.restoring import above_all, declare, incarnation_file, trial_of
 from test_after_recover import start_twin
 
 ALL, COUNT = range(14), "SELECT count(*) FROM t"
@@ -63,6 +64,65 @@ def test_an_earlier_directory_does_not_end_a_peer_that_has_moved_since(start_clu
         with start_twin(cluster, 5, tmp_path / "trial") if other == "a_copy" else program(*cluster.peers[5]["argv"]) as copy:
             eventually(lambda: copy.poll() or moved.poll(), "one to end")
             assert (copy.poll(), moved.poll()) == (1, None)
+
+
+@pytest.fixture
+def live_and_trial(start_cluster, tmp_path):
+    """A cluster with two rows, and a trial of its backup with one, whose peers have yet to start."""
+    cluster = start_cluster(flags=PATIENT)
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n1,1\n")
+    cluster.kill(*ALL)
+    copy_out(cluster, tmp_path / "backup", ALL)
+    cluster.restart(*ALL)
+    cluster.deliver("t", "a,b\n1,1\n")
+    trial = trial_of(cluster, tmp_path / "backup", tmp_path / "trial", own_address())
+    declare(trial, ALL, above_all(cluster))
+    yield cluster, trial
+    trial.stop()
+
+
+def counts(cluster):
+    return {eventually(lambda peer=peer: cluster.rows(COUNT, peer=peer), "an answer")[0][0] for peer in ALL}
+
+
+@pytest.mark.parametrize("live", ["running", "paused", "off", "four_emptied"])
+def test_a_trial_with_the_command_takes_no_place_and_is_followed_by_nobody(live_and_trial, live):
+    cluster, trial = live_and_trial
+    if live != "running":
+        (cluster.freeze if live == "paused" else cluster.kill)(*ALL)
+    trial.restart(*ALL)
+    for _ in range(4):
+        trial.deliver("t", "a,b\n1,1\n")
+    # A trial that starts calls the real addresses, and its catalog has now worked. Eight real peers are too few for theirs.
+    trial.kill(*ALL)
+    cluster.thaw(*cluster.frozen)
+    cluster.restart(*sorted(cluster.dead)[:4], empty=live == "four_emptied", wait=False)
+    cluster.restart(*sorted(cluster.dead)[:4], wait=False)
+    trial.restart(*ALL)
+    assert not within(8, lambda: any(incarnation_file(cluster, peer).exists() for peer in ALL))
+    cluster.restart(*cluster.dead)
+    cluster.deliver("t", "a,b\n1,1\n")
+    assert (counts(cluster), counts(trial)) == ({3}, {5})
+    assert cluster.status()["catalog"]["lost_snapshot"] is None
+
+
+def test_an_earlier_trial_does_not_follow_a_real_restore(live_and_trial, tmp_path):
+    cluster, trial = live_and_trial
+    after = above_all(cluster) + 10**12
+    trial.restart(*ALL)
+    trial.deliver("t", "a,b\n1,1\n")
+    trial.kill(*ALL)
+    cluster.kill(*ALL)
+    put_back(cluster, tmp_path / "backup", ALL)
+    declare(cluster, ALL, after)
+    cluster.restart(*ALL)
+    file = json.loads(trial.peers[5]["argv"][-1].read_text())
+    file["peer"]["seeds"] = json.loads((cluster.directory / "config/p5.json").read_text())["peer"]["seeds"]
+    trial.peers[5]["argv"][-1].write_text(json.dumps(file))
+    trial.restart(5, wait=False)
+    assert not within(10, (tmp_path / "trial/p5/set-aside").exists)
+    assert counts(cluster) == {1}
 
 
 @open_bug(1300)

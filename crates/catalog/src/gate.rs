@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use consensus::Link;
 use format::{Gate, Kind, Program, Version, files};
-use host::Host;
+use host::{Disk, Host};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -18,10 +18,22 @@ use crate::views::Views;
 const FILE: Kind<Gate> = Kind::first("upgrade/gate", 23);
 
 /// A file that cannot be read counts as lost.
+pub(crate) fn read_from(disk: &dyn Disk) -> io::Result<Option<Gate>> {
+    Ok(files::parse(&files::read_bytes(disk, FILE.name).unwrap_or_default(), FILE)?.records.pop())
+}
+
 async fn read(host: &Host) -> io::Result<Option<Gate>> {
     let disk = host.disk().clone();
-    let read = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
-    Ok(host.blocking(read).await?.records.pop())
+    host.blocking(move || read_from(&*disk)).await
+}
+
+/// Keeps programs that lack `version` off the disk of a stopped peer, until it has heard from the catalog again.
+pub fn demand_version(disk: &dyn Disk, version: Version) -> io::Result<()> {
+    let gate = read_from(disk)?.unwrap_or_default();
+    if gate.active < version {
+        files::replace(disk, FILE, [Gate { active: version, ..gate }])?;
+    }
+    Ok(())
 }
 
 /// Fails if `program` must not run on this disk. Otherwise it gives the floor that the disk has noted.

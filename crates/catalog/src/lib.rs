@@ -10,6 +10,7 @@
 //! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
+//! - `stored_copy` reads the log of a stopped peer, for a restore.
 //! - `handle` puts them together.
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
@@ -29,6 +30,7 @@ mod recovery;
 mod routes;
 mod shared_reads;
 mod steward;
+mod stored_copy;
 mod tokens;
 mod views;
 mod warrant;
@@ -39,7 +41,7 @@ pub use config::{Config, Founding};
 pub use consensus::{GAP, VOTERS};
 pub use error::CatalogError;
 pub use feed::Following;
-pub use gate::check_saved_gate;
+pub use gate::{check_saved_gate, demand_version};
 pub use handle::Catalog;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
@@ -53,4 +55,5 @@ pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
+pub use stored_copy::StoredCopy;
 pub use warrant::{Guard, Warrant};

@@ -232,9 +232,7 @@ mod tests {
             let tls = nets[1].0.tls.as_ref().unwrap();
             let mut stream: Box<dyn Stream> =
                 Box::new(tls.connector.connect(identity::name(PeerId(0)), socket).await?);
-            Hello { id, process: 1, address: String::new() }
-                .write(Terms::default(), &mut stream)
-                .await?;
+            Hello { id, process: 1, address: String::new() }.write(Terms::default(), &mut stream).await?;
             Hello::read(&mut stream).await
         };
         assert!(greet_as(PeerId(1)).await.is_ok());

@@ -81,7 +81,12 @@ impl Net {
         Restored { knows_you_elsewhere, ..*self.0.fence.own.lock() }
     }
 
-    pub(crate) fn check_incarnation(&self, from: &Hello, said: Restored, was_dialled: bool) -> io::Result<()> {
+    pub(crate) fn check_incarnation(
+        &self,
+        from: &Hello,
+        said: Restored,
+        was_dialled: bool,
+    ) -> io::Result<()> {
         if said.incarnation == self.incarnation() {
             return Ok(());
         }

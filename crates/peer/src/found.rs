@@ -10,7 +10,8 @@ use crate::{Config, upgrade};
 /// It touches no disk.
 pub async fn ask_to_found(first_seed: &Config, host: Host) -> io::Result<Founded> {
     let Config { id, listen, advertise, credentials, .. } = first_seed.clone();
-    let net = Net::start(net::Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials }, host);
+    let net =
+        Net::start(net::Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials }, host);
     let net = Stopping(net.await?);
     net.0.run_as(upgrade::PROGRAM, None);
     match (net.0.ask_to_found(&listen).await, advertise) {

@@ -312,6 +312,13 @@ pub enum Command {
         since_1970: Duration,
         chance: u64,
     },
+    /// After a restore whose copies ended at `old_end`, has the numbers leap past `number`, unless they have. See `state::restores`.
+    LeapPast {
+        number: u64,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    },
 }
 
 /// A change whose request does not say when it was sent.

@@ -52,7 +52,7 @@ pub use feeders::seniority;
 pub use generation::{Fenced, Generation, Note};
 pub use history::{History, Update};
 pub use lookups::MAX_LOOKUP_BYTES;
-pub use numbering::Breaks;
+pub use numbering::{Breaks, HIGHEST_RESTORABLE};
 pub use panel::{Panel, Panels};
 pub use placement::Loads;
 pub use proposer::Proposer;

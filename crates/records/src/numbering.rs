@@ -7,6 +7,8 @@
 //! A `recover` passes over as many places as the clock has ticks in days, and a history in which a restore has undone it would soon
 //! reach those numbers. So the offsets after it have a *lead* of decades.
 //!
+//! A restore that the operator declares names a number, and the offset then leaps past that, as if the clock had got there.
+//!
 //! Peers, their files and their messages know only places. Nothing is deleted or ranked by a number.
 
 use std::ops::{Deref, Range};
@@ -25,6 +27,11 @@ const MOST_BY_CHANCE: u64 = 1 << 29;
 const LEAD_PER_PLACE: u64 = 1 << 12;
 /// It keeps ids under a draft's mark with any sound clock, and takes some 70 recoveries.
 const MOST_LEAD: u64 = 600_000_000_000_000;
+
+/// Ticks that a sound clock can show, with centuries to spare.
+const MOST_TICKS_TO_PASS: u64 = 300_000_000_000_000;
+/// No history can leap past a higher number.
+pub const HIGHEST_RESTORABLE: u64 = MOST_TICKS_TO_PASS + MOST_LEAD;
 
 /// Where a history breaks. As a slice it has the snapshots that each `recover` passed over, oldest first.
 ///
@@ -83,6 +90,22 @@ impl Breaks {
         next + self.lead_at(Snapshot(u64::MAX))
     }
 
+    pub fn highest_restorable(&self) -> u64 {
+        MOST_TICKS_TO_PASS + self.lead_at(Snapshot(u64::MAX))
+    }
+
+    /// Whether a leap is due after a restore that has named `number`, which is 0 if there has been none.
+    pub fn must_leap_past(&self, number: u64) -> bool {
+        (self.offset().max(1)..=self.highest_restorable()).contains(&number)
+    }
+
+    /// The time for a leap that must pass `number`: the clock's, if that will do.
+    pub fn time_past(&self, number: u64, since_1970: Duration) -> Duration {
+        let ticks = number.saturating_sub(self.lead_at(Snapshot(u64::MAX)));
+        let clock = Some(since_1970).filter(|it| SOUND_CLOCKS.contains(it)).unwrap_or(SOUND_CLOCKS.start);
+        clock.max(Duration::from_millis(ticks / TICKS_PER_MILLISECOND + 1))
+    }
+
     fn lead_at(&self, snapshot: Snapshot) -> u64 {
         let recovery = self.iter().rfind(|passed_over| passed_over.end <= snapshot);
         recovery.map_or(0, |it| it.end.0.saturating_mul(LEAD_PER_PLACE).min(MOST_LEAD))
@@ -129,6 +152,26 @@ mod tests {
                 let [early, late] = [1, 2].map(|it| breaks.next_offset(today + Duration::from_secs(it), 0));
                 assert_eq!(late - early, 1000 * TICKS_PER_MILLISECOND);
                 assert!(at.0 + breaks.next_offset(SOUND_CLOCKS.end - years, 0) < 10_u64.pow(15));
+            }
+        }
+    }
+
+    #[test]
+    fn one_leap_passes_any_number_that_a_restore_may_name_whatever_the_clock_says() {
+        let today = SOUND_CLOCKS.start * 2;
+        for (has_recovered, clock) in
+            [(false, Duration::ZERO), (false, today), (true, today), (true, Duration::MAX)]
+        {
+            let mut copy = Breaks::default();
+            if has_recovered {
+                copy.push(Snapshot(3)..Snapshot(1 << 31));
+                copy.leap(Snapshot(1 << 31), copy.next_offset(today, 0));
+            }
+            for number in [copy.offset() + 1, copy.offset() + 10_u64.pow(14), copy.highest_restorable()] {
+                let mut breaks = copy.clone();
+                assert!(breaks.must_leap_past(number) && !breaks.must_leap_past(0));
+                breaks.leap(Snapshot(1 << 32), breaks.next_offset(breaks.time_past(number, clock), 0));
+                assert!(breaks.offset() > number && !breaks.must_leap_past(number));
             }
         }
     }

@@ -44,7 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 "{name} founds the cluster unless a seed knows of it. It waits for {awaited}. Run this again if {name} restarts before then."
             );
         }
-        Founded::Earlier => bail!("this cluster exists already, and needs no founding; see `shardcount status`"),
+        Founded::Earlier => {
+            bail!("this cluster exists already, and needs no founding; see `shardcount status`")
+        }
     }
     Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! The first leader came in without a leader. It changes nothing but peers' addresses, and lets no voter in, until it has committed
 //! the leap. So any later leader either has that entry, or came in the same way. A needless leap does no harm.
+//!
+//! A restore that was declared is known by the incarnation, and every leader leaps until the numbers are past that.
 
 use std::time::UNIX_EPOCH;
 
@@ -14,6 +16,9 @@ use crate::machine::Voter;
 impl Steward {
     /// The place in the log that a leap must still follow, if one is due.
     pub(super) fn leap_due_after(&self, voter: &Voter) -> Option<Snapshot> {
+        if let Some(old_end) = self.end_of_restored_log(voter) {
+            return Some(old_end);
+        }
         let end = voter.began_without_leader().filter(|&end| end > Snapshot(0))?;
         voter.replica.read(|state| state.may_leap_after(end)).then_some(end)
     }
@@ -23,7 +28,24 @@ impl Steward {
         let Some(after) = self.leap_due_after(voter) else { return true };
         let host = &self.link.host;
         let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let leap = Command::Leap { after, since_1970, chance: host.random() };
+        let (number, chance) = (self.link.net.incarnation().0, host.random());
+        let leap = voter.replica.read(|state| match &state.common.lost {
+            numbers if !numbers.must_leap_past(number) => Command::Leap { after, since_1970, chance },
+            numbers if state.common.gate.floor < format::V4 => {
+                Command::Leap { after, since_1970: numbers.time_past(number, since_1970), chance }
+            }
+            _ => Command::LeapPast { number, old_end: after, since_1970, chance },
+        });
         voter.write(&[Proposal::new(0, after, leap)]).await.is_some()
+            && self.end_of_restored_log(voter).is_none()
+    }
+
+    /// Where the log was before this incarnation could serve, if its numbers have yet to pass it.
+    fn end_of_restored_log(&self, voter: &Voter) -> Option<Snapshot> {
+        let (number, end) = (self.link.net.incarnation().0, voter.began_without_leader());
+        voter.replica.read(|state| {
+            let numbers = &state.common.lost;
+            numbers.must_leap_past(number).then(|| end.unwrap_or(state.snapshot).max(numbers.last_leap()))
+        })
     }
 }

@@ -35,7 +35,9 @@ pub enum RestoreError {
         "it has run since a restore with --after {0}; if that is this restore, just start it; for another, put its copy back, and give all peers a number above every snapshot given out since"
     )]
     HasRunSince(u64),
-    #[error("--after must be from 1 to {0}; give a number just above every snapshot that the cluster has given out")]
+    #[error(
+        "--after must be from 1 to {0}; give a number just above every snapshot that the cluster has given out"
+    )]
     OutOfRange(u64),
     #[error(transparent)]
     Disk(#[from] io::Error),

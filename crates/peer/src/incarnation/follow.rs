@@ -38,7 +38,8 @@ impl Follower {
             return None;
         }
         let is_blank = !own.knows_a_cluster && own.saved.incarnation == Incarnation::FIRST;
-        let of = |later| outsiders.iter().filter(move |it| it.said.incarnation == later && it.said.has_served);
+        let of =
+            |later| outsiders.iter().filter(move |it| it.said.incarnation == later && it.said.has_served);
         let dialled = |later| {
             of(later).filter(|it| it.was_dialled && (is_blank || !it.said.knows_you_elsewhere)).count()
         };
@@ -47,7 +48,8 @@ impl Follower {
         if let Some(&convincing) = later.iter().rfind(|&&it| dialled(it) > PARITY) {
             return Some(convincing);
         }
-        let is_likely = |&it: &Incarnation| is_blank && (dialled(it) > 0 || !of(it).any(|it| it.is_elsewhere));
+        let is_likely =
+            |&it: &Incarnation| is_blank && (dialled(it) > 0 || !of(it).any(|it| it.is_elsewhere));
         let likely = later.into_iter().filter(is_likely).max_by_key(|&it| dialled(it));
         self.awaited = likely.map(|it| self.awaited.filter(|awaited| awaited.0 == it).unwrap_or((it, now)));
         self.awaited.filter(|&(_, since)| now >= since + PATIENCE).map(|(later, _)| later)
@@ -61,8 +63,10 @@ mod tests {
     use super::*;
 
     const LATER: Incarnation = Incarnation(9);
-    const MEMBER: Own =
-        Own { saved: Saved { incarnation: Incarnation::FIRST, stage: Stage::Serving }, knows_a_cluster: true };
+    const MEMBER: Own = Own {
+        saved: Saved { incarnation: Incarnation::FIRST, stage: Stage::Serving },
+        knows_a_cluster: true,
+    };
     const BLANK: Own = Own { knows_a_cluster: false, ..MEMBER };
 
     fn met(count: u32, change: impl Fn(&mut Outsider)) -> Vec<Outsider> {

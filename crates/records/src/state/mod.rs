@@ -20,6 +20,7 @@ mod producers;
 mod recent;
 mod recovery;
 mod replace;
+mod restores;
 mod retention;
 mod rollups;
 mod salvage;
@@ -268,6 +269,10 @@ impl State {
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::Leap { after, since_1970, chance } => {
                 self.leap(after, self.snapshot, since_1970, chance);
+                Ok(Outcome::Done)
+            }
+            Command::LeapPast { number, old_end, since_1970, chance } => {
+                self.leap_past(number, old_end, since_1970, chance);
                 Ok(Outcome::Done)
             }
             Command::SetPanels(panels) => self.set_panels(panels),

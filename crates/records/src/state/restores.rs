@@ -9,7 +9,7 @@ use crate::change::CommonChange;
 
 impl State {
     pub fn last_append(&self) -> Snapshot {
-        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
+        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.iter());
         stripes.map(|stripe| stripe.last).fold(self.newest_deleted, Snapshot::max)
     }
 
