@@ -5,7 +5,7 @@ A cluster that goes back to a backup looks like one that had a blackout. It uses
 
 ## What we do
 
-Nothing tries to know that there was a restore, so a file system's snapshot is as good as a copy.
+This is what happens with no command. [incarnations](incarnations.md) has the command that came later. Nothing tries to know that there was a restore, so a file system's snapshot is as good as a copy.
 
 - **Clients get numbers, and peers keep places.** After each blackout the first leader commits a `Leap` with its clock. From that entry on, a snapshot's number is its place in the log plus the time in tenths of a millisecond (`records::numbering`).
   The ports convert. A new table's id has the same offset. No request fails for a leap, so a needless one costs nothing.

@@ -52,7 +52,7 @@ With nine voters, 4 old disks and one silent voter could then lose a commit. Now
 log notes how far it is committed, without a sync of its own, and the checkpoint keeps the last entry of each earlier leader. A voter that was only frozen
 must also leave Raft: openraft takes it for granted that a new leader agrees with all that a follower has applied.
 
-The first seed founds a cluster only when every seed says that it knows of none, and it has a permit, which it uses up ([bug 240](bugs/240-a-second-founding.md)). So a second
+The first seed founds a cluster only when every seed says that it knows of none, and it has been asked to ([foundings](foundings.md)). So a second
 cluster takes the loss of all the seeds' disks at once, and a new permit. Even then the two do not mix: every call carries the cluster's id.
 
 ## The model

@@ -13,6 +13,8 @@ The manual promises the first that the peer starts, so a refusal or a new flag w
 
 **Cost.** The first start after a move waits up to 5 s if the old address is silent.
 
-**What is left.** A copy of a peer's directory that is started at another address takes that peer's place, if the peer is off, paused or cut off just then. So does a moved peer's old machine, if it starts after the new one in a blackout. **Meanwhile.** Try backups on a network that cannot reach the cluster.
+**The command.** `shardcount restore` now says which wish it is. A trial that has had it is another [incarnation](../incarnations.md): it takes no place, and the real cluster never follows it, whether that runs, is paused or is off.
+
+**What is left.** A copy of a peer's directory that is started at another address without `shardcount restore` takes that peer's place, if the peer is off, paused or cut off just then. So does a moved peer's old machine, if it starts after the new one in a blackout. **Meanwhile.** Run `restore` on the copies of a trial.
 
 **Tests.** `recovery/test_trial_restore.py`.

@@ -1,6 +1,6 @@
 # 1400. One voter from an undone `recover` overthrows the restored catalog
 
-**Partly fixed.** Found by a developer, with a new test for [334](334-later-voters-after-a-restore.md). `recover` was run after a backup, and all peers but one voter were then put back. That voter started in a later blackout.
+**Limit.** Found by a developer, with a new test for [334](334-later-voters-after-a-restore.md). `recover` was run after a backup, and all peers but one voter were then put back. That voter started in a later blackout.
 All others copied its log. The rows since the restore were gone, and the table was unreadable.
 
 **Cause.** A recovery's log ranks above all earlier ones, and knows no entry from before it. So it contradicted nobody, which is how [333](333-late-voter-after-a-restore.md) tells a fork.
@@ -23,6 +23,9 @@ It does not help if the late peers are most of that recovery's voters, as while 
 **The paused sole voter.** 1610 asks whether others know of the recovery, which tells nothing once its list has spread. A running peer tells of that at once, and so does one that starts with only the claim.
 Any peer also tells one with an empty disk: a tester of 1610 lost the rows in one of five blackouts with one such disk, and in two of four with four. A running peer could check anew for each caller from before the recovery, but not before it has a log. That has not been built.
 
-**What is left.** A peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash. **Meanwhile.** Stop every peer for a restore, and empty the directory of each that it leaves out.
+**The command.** `shardcount restore` begins a new [incarnation](../incarnations.md), and no message of a peer that it left out reaches the others. With it, both cases that were left keep their rows.
 
-**Tests.** `recovery/test_paused_leader_of_an_undone_recover.py` and `recovery/test_interrupted_recover_then_restore.py`. The cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.
+**The limit.** Without the command, a peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash.
+Over four disks have then gone back, and they hold no trace of what followed the copies. To them the late peer is the winner of a `recover` that they have yet to hear of, whom they must follow. The safest default is the checks above, which stay.
+
+**Tests.** `recovery/test_interrupted_recover_then_restore.py`, with the command and without. Without it also `recovery/test_paused_leader_of_an_undone_recover.py`, and the cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

@@ -1,6 +1,6 @@
 # 1592. After a restore that undoes a `recover`, numbers fell, and were used again
 
-**Partly fixed.** An independent tester who recorded clients under faults found it. The restored cluster's snapshots were 2^31 lower. With a restore just under 60 hours after the `recover`, an old snapshot answered 1,000 and not 1.
+**Limit.** An independent tester who recorded clients under faults found it. The restored cluster's snapshots were 2^31 lower. With a restore just under 60 hours after the `recover`, an old snapshot answered 1,000 and not 1.
 The tester's lead was real too: the next `recover` had the same `recovered_at` as the undone one, so an append that named that one was stored.
 
 **Cause.** A number is a place plus the clock's ticks ([restores](../restores.md)). `recover` passes over 2^31 places, which the clock makes up in 60 hours. Tables' ids have the same offset and gap. `recovered_at` was a bare place.
@@ -14,6 +14,8 @@ So numbers would rise in both if `recover` went by the clock alone. But then a c
 
 **Cost.** `recovered_at` changes once in a cluster that an unreleased build of version 3 recovered. Numbers now fall after any such restore, and not only within 60 hours. They have 15 digits after some ten recoveries. The lead stops growing after some 70, to keep ids under a draft's mark, and later recoveries are as exposed as before.
 
-**What is left.** After a restore that undoes a `recover`, snapshots have lower numbers than those that it abandoned. **Meanwhile.** Take a backup after each `recover`. After restoring an earlier one, have clients forget the snapshots that they saw.
+**The command.** After `shardcount restore --after N` the numbers leap past N, whatever was undone ([incarnations](../incarnations.md)).
+
+**The limit.** Without the command, the snapshots after a restore that undoes a `recover` have lower numbers than those that it abandoned. The copies are bit for bit those of a blackout, as argued above. The safest default is the lead, by which no number is used again.
 
 **Tests.** `recovery/test_numbers_of_an_undone_recovery.py`, and those of `records::numbering`. The reuse of an id was not shown.

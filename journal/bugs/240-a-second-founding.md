@@ -7,7 +7,7 @@ Found by a tester of the operator's tools.
 
 **Cause.** p0 founded whenever no seed knew of a cluster. Nothing outside their directories said that there was one.
 
-**Fix.** p0 founds only if its directory holds a permit, an empty file named for the cluster, and deletes it before it joins (`catalog/src/join.rs`). The permit is kept with the data, so whatever empties
+**Fix.** A [request](../foundings.md) has since taken the place of the permit. At first p0 founded only if its directory held a permit, an empty file named for the cluster, and deletes it before it joins (`catalog/src/join.rs`). The permit is kept with the data, so whatever empties
 the seeds leaves none behind. `dev` and `host` write it just before they write a new `config/`. For a plan from `init` the operator runs `shardcount found`, which `init` does itself if all the peers are on its own machine.
 
 An earlier fix had p0 note `founded` in its file. That failed where the file was read-only, as under systemd, or a copy from before the founding. The key is gone, and so is a wait of 10 s that went with it.

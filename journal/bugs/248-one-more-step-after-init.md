@@ -14,6 +14,6 @@ cluster is down or cut off, and a founding loses acknowledged rows. They have th
 | the age of the files | A late first start would not form, and an early loss would found again |
 | a process that `init` leaves behind, and that calls p0 once | It is the same step, hidden, and lost with that machine's next restart |
 
-A cluster that waits for a command has lost nothing, so that was chosen.
+A cluster that waits for a command has lost nothing, so that was chosen. Since [foundings](../foundings.md), one on a single machine waits too.
 
 **Tests.** `test_founded_once.py::test_a_plan_from_another_machine_forms_once_its_peers_start` is expected to fail.

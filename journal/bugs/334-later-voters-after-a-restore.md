@@ -24,6 +24,8 @@ That is not traced. A guess is that its mark of the lost history had reached oth
 Four more runs of that case alone passed. By reading, the guess is possible: a read writes back the highest of its first nine marks, and a voter keeps any mark until it leaves Raft.
 A voter could refuse a mark of a later term than its own vote. That has not been built.
 
-**What is left.** A voter that is only paused throughout a restore now and then stops queries when it wakes. A peer that was left out of a restore can stop the cluster in a blackout or after a pause, if five of the voters that it knew are off, nine of them had no vote at the backup, or the backup is of version 2. So does one that was stopped in the first moments of a `recover`. **Meanwhile.** Empty its directory before it starts. Afterwards, start those voters on empty directories, or else run `recover`.
+**The command.** After `shardcount restore` no list, mark or claim of a peer that was left out reaches the others ([incarnations](../incarnations.md)). The three cases that are still marked pass with it.
+
+**What is left.** All of this takes copies that were put back without `shardcount restore`. A voter that is only paused throughout a restore now and then stops queries when it wakes. A peer that was left out of a restore can stop the cluster in a blackout or after a pause, if five of the voters that it knew are off, nine of them had no vote at the backup, or the backup is of version 2. So does one that was stopped in the first moments of a `recover`. **Meanwhile.** Run `restore`, or empty that peer's directory before it starts. Afterwards, start those voters on empty directories, or else run `recover`.
 
 **Tests.** `test_late_voter_after_a_restore.py`, whose case `to_voters_chosen_beyond_its_log` failed every time, and `test_later_voters_after_a_restore.py`.

@@ -10,14 +10,16 @@ from scenarios import DAY, UNREPEATED
 from audit.history import field, outcome
 
 ALARM, BACKUP = "54 the alarm for lost commits", "109 backups"
+MARGIN = 10**12  # years of the clock's ticks, which no blackout of a run can leap over
 
 
-def unpack(n: Nemesis, kept: int, is_emptied: bool) -> None:
-    """The judge takes it for a `recover` that kept the backup's snapshot."""
+def unpack(n: Nemesis, kept: int, is_emptied: bool, after: int) -> None:
+    """The judge takes it for a `recover` that kept the backup's snapshot. Copies over later files go back with no command."""
     def perform() -> dict[str, Any]:
         for peer in n.everyone():
             if is_emptied:
                 n.cluster.replace_disk(peer, old=True)
+                n.cluster.command("restore", "--config", n.cluster.file(peer), "--after", after)
             else:
                 shutil.copytree(n.cluster.home / f"{peer}.old", n.cluster.directory(peer), dirs_exist_ok=True)
         return {"status": 200, "body": {"kept": kept}}
@@ -45,7 +47,7 @@ def go_back(n: Nemesis, is_emptied: bool) -> None:
     abandoned = n.settle("/v1/tables/ledger/rows?producer=later&sequence=1", b"batch,port,bytes,who\n0,1,1,1\n")["body"]["snapshot"]
     answer(n, BACKUP, "DROP TABLE IF EXISTS ledger PURGE")
     n.rest(10, 14)
-    unpack(n, kept, is_emptied)
+    unpack(n, kept, is_emptied, after := abandoned + MARGIN)
 
     ledger.check_rows("after the restore")
     ledger.check_retries()
@@ -53,13 +55,15 @@ def go_back(n: Nemesis, is_emptied: bool) -> None:
         ledger.append()
         n.must_serve()
     ledger.check_rows("after appends to the restored table")
+    if is_emptied:
+        n.expect(BACKUP, "whether snapshots are above the number of the restore", answer(n, BACKUP, "SELECT 1")["snapshot"] > after, True)
     later = n.settle("/v1/sql", {"sql": "SELECT count(*) FROM ledger", "snapshot": abandoned})
     n.expect(BACKUP, "a snapshot from after the backup", outcome(later), "unknown_snapshot")
 
 
 @scenario(20, without=UNREPEATED)
 def backup(n: Nemesis) -> None:
-    """After a backup the leader is replaced, fragments move and a table is purged. Then all directories are emptied, and get their copies."""
+    """After a backup the leader is replaced, fragments move and a table is purged. Then all directories are emptied, get their copies, and `restore`."""
     go_back(n, is_emptied=True)
 
 

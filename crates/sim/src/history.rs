@@ -66,6 +66,8 @@ pub struct History {
     pub answered_when_given_up: Option<String>,
     /// Rows that a script of `--deletions` found gone.
     pub not_spared: Option<String>,
+    /// See [`crate::restores`].
+    pub not_restored: Option<String>,
     /// The snapshots that an operator's `recover` gave up.
     pub lost: Range<Snapshot>,
     /// The batches that were acknowledged at those.

@@ -18,6 +18,7 @@ mod log;
 mod nemesis;
 mod process;
 mod promises;
+mod restores;
 mod run;
 mod salvage;
 mod table;
@@ -97,11 +98,16 @@ struct Mode {
     /// Instead, try to have rows deleted that a search, a copy or the trash still needs.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "give_up", "zones", "days"])]
     deletions: bool,
+    // Off by default, since it has no load. Turn it on after a change to restores or to the hello: only it catches the bugs that are
+    // planted there. See journal/incarnations.md.
+    /// Instead, go back to backups with `restore`, and leave some peers out.
+    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "give_up", "zones", "deletions", "days"])]
+    restores: bool,
 }
 
 impl Mode {
     fn flags(self) -> impl Iterator<Item = &'static str> {
-        let Mode { large, alter, trash, writers, give_up, zones, deletions } = self;
+        let Mode { large, alter, trash, writers, give_up, zones, deletions, restores } = self;
         let flags = [
             (large, "--large"),
             (alter, "--alter"),
@@ -110,6 +116,7 @@ impl Mode {
             (give_up, "--give-up"),
             (zones, "--zones"),
             (deletions, "--deletions"),
+            (restores, "--restores"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }
@@ -145,6 +152,8 @@ fn run_one(seed: u64, mode: Mode) -> bool {
         World::of_zones(seed)
     } else if mode.deletions {
         World::of_deletions(seed)
+    } else if mode.restores {
+        World::of_restores(seed)
     } else {
         World::new(seed, mode)
     };
@@ -152,6 +161,8 @@ fn run_one(seed: u64, mode: Mode) -> bool {
         world.run(world.play_with_zones())
     } else if mode.deletions {
         world.run(world.play_deletion(seed))
+    } else if mode.restores {
+        world.run(world.play_with_restores())
     } else if mode.give_up {
         world.run(world.play_giving_up(seed))
     } else {

@@ -30,6 +30,8 @@ pub struct Process {
     pub powered: Arc<AtomicBool>,
     /// Ends if the peer asks to be started afresh.
     life: JoinHandle<()>,
+    /// Whether that is to join a restored cluster.
+    follows_a_restore: Arc<AtomicBool>,
 }
 
 /// What a machine's wall clock says when its peer starts, and how many times faster than the peer's timers it runs.
@@ -62,17 +64,38 @@ impl Process {
         });
         let (peer, powered) = (Arc::new(OnceLock::new()), port.powered.clone());
         let (started, hardware) = (peer.clone(), machine.clone());
+        let follows_a_restore = Arc::new(AtomicBool::new(false));
+        let follows = follows_a_restore.clone();
         let life = runtime.spawn(async move {
             // It reads the clock, which only inside the runtime is the simulated one.
             let host = Host::new(Arc::new(disk), Arc::new(port), hardware);
             let peer = Peer::start(config, host).await.expect("a peer starts on any disk");
-            started.get_or_init(|| peer).forked().await;
+            let peer = started.get_or_init(|| peer);
+            tokio::select! {
+                biased;
+                () = peer.forked() => {}
+                () = peer.keep_incarnation() => follows.store(true, Relaxed),
+            }
         });
-        Process { runtime, peer, machine, placed: None, clock: now, pauses: 0, powered, life }
+        Process {
+            runtime,
+            peer,
+            machine,
+            placed: None,
+            clock: now,
+            pauses: 0,
+            powered,
+            life,
+            follows_a_restore,
+        }
     }
 
     pub fn has_forked(&self) -> bool {
-        self.life.is_finished()
+        self.life.is_finished() && !self.follows_a_restore()
+    }
+
+    pub fn follows_a_restore(&self) -> bool {
+        self.follows_a_restore.load(Relaxed)
     }
 
     /// Runs from `from` to `to`. The time of a pause passes at once, with every timer in it overdue.

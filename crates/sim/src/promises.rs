@@ -10,7 +10,7 @@ use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 26] = [
+pub const PROMISES: [(&str, Checker); 27] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -31,6 +31,7 @@ pub const PROMISES: [(&str, Checker); 26] = [
     ("replaced", writers::replaced),
     ("stored", writers::stored),
     ("fenced", writers::fenced),
+    ("restored", |history| history.not_restored.clone()),
     ("given-up", |history| history.answered_when_given_up.clone()),
     ("errors", errors),
     ("available", available),

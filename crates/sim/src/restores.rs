@@ -63,7 +63,8 @@ impl World {
         self.add_rows(ledger).await?;
         self.all_are_sound().await?;
         self.peers().for_each(|peer| self.cut_power(peer));
-        let (copies, kept) = (Vec::from_iter(self.peers().map(|it| self.site(it).disk.after_power_loss())), ledger.sum);
+        let (copies, kept) =
+            (Vec::from_iter(self.peers().map(|it| self.site(it).disk.after_power_loss())), ledger.sum);
         // Each start takes an election, so the abandoned logs outrank the restored ones.
         for _ in 0..self.dice.roll(1..4) {
             self.restart_all(0).await;
@@ -72,7 +73,13 @@ impl World {
 
         let after = Incarnation(ledger.highest + self.dice.pick(&[1, 1_000_000, 10_u64.pow(13)]));
         let left_out = self.dice.some(self.dice.roll(0..PARITY as u64 + 1), self.peers());
-        let ways = [LeftOut::Stopped, LeftOut::Paused, LeftOut::Emptied, LeftOut::EmptiedAndDeclared, LeftOut::Forgotten];
+        let ways = [
+            LeftOut::Stopped,
+            LeftOut::Paused,
+            LeftOut::Emptied,
+            LeftOut::EmptiedAndDeclared,
+            LeftOut::Forgotten,
+        ];
         for (peer, copy) in self.peers().zip(copies) {
             let way = left_out.contains(&peer).then(|| self.dice.pick(&ways));
             tracing::warn!(%peer, ?way, ?after, "the restore");

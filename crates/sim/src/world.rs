@@ -282,6 +282,10 @@ impl World {
                 self.kill(peer);
                 self.start(peer);
             }
+            if self.site(peer).process.as_ref().is_some_and(Process::follows_a_restore) {
+                self.kill(peer);
+                self.start(peer);
+            }
         }
         self.now.set(to);
         crate::log::set_time(to);

@@ -65,6 +65,11 @@ fn a_former_member_keeps_given_up_rows_until_it_has_room_to_copy_them() {
 }
 
 #[test]
+fn a_restore_keeps_the_backups_rows_whoever_is_left_out() {
+    simulate(0, 12, &["--restores"]);
+}
+
+#[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 16, &["--give-up"]);
 }

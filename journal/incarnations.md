@@ -1,0 +1,55 @@
+# A restore begins an incarnation
+
+Copies that are put back look like a blackout ([restores](restores.md)). So a peer that was left out is one with a better log, and numbers can only leap by the clock. Five checks in `consensus::seat` narrowed
+[334](bugs/334-later-voters-after-a-restore.md) and [1400](bugs/1400-late-voter-of-an-undone-recovery.md), and ended neither. [1592](bugs/1592-numbers-of-an-undone-recovery.md) and [1300](bugs/1300-trial-restore-ends-the-cluster.md) had arguments that nothing could.
+All four lack the same fact, which only the operator has.
+
+A trial on the unchanged program showed what a fence is worth. With different digests of the founding token standing in for it, 1400's paused peer cost 50 of 60 rows in three runs of three without the fence, and none in three with it.
+
+## What we do
+
+- `shardcount restore --after N` writes N into the directory (`peer::incarnation`). It reads the log only to check N.
+- N ends each hello, and unequal ones refuse each other (`net::incarnation`).
+- No leader decides anything until the numbers' offset is above N (`catalog::steward::leap`).
+- A peer that was left out sets `catalog/`, `recovery/` and its list of revoked peers aside, and joins as one that has lost them. It keeps its fragments, which are named by their contents.
+
+The checks in `consensus::seat` stay, for copies that are put back with no command.
+
+## Whom a peer follows
+
+The first design had a peer follow any five with a higher N. That was dropped on paper, for three reasons.
+
+| case | what five hellos would do | the rule |
+| --- | --- | --- |
+| A trial's copies know the real addresses, and call them | The real cluster sets all its logs aside | Only peers count that this one has dialled. A refused caller's address is never learned. And a peer whose own catalog answers follows nobody |
+| The script ran for five peers, and died | The other nine set their logs aside, and the catalog is lost | Only peers count whose incarnation has served. One that has had the command follows nobody until it has served |
+| An old trial is started after a real restore | Its peers follow, and take the real peers' places | Peers do not count that know the caller's id at another address |
+
+A peer on an empty disk may have one living seed, or be found only by callers. It has no log to lose, so it takes one word, after 5 s in which nobody of its own incarnation has told it of a cluster.
+It takes no caller's word for an incarnation in which a seed has called from another address. So a trial can capture an empty peer only if the real cluster is silent, and none of the trial's callers is a seed. Emptying it again undoes that.
+
+Following is a restart of the process. Changing sides in place would race with a list of voters that is on its way.
+
+## Older programs
+
+Version 3 skips what it does not know at the end of a hello. It would take a trial's call, close its connections to the real peer and learn the trial's address, at every dial.
+
+| option | why not |
+| --- | --- |
+| Only a longer hello | That |
+| Mix N into the digest of the founding token | Version 2 has none, and version 3 would blame the token |
+| Claim a floor of 4 | Five such hellos end a version 3 peer that is starting |
+
+So a restored peer's hello has another version byte, which every release refuses before it reads on. The hello of a cluster that was never restored is unchanged. `restore` also marks version 4 as active on the disk, so that an older binary refuses to start there.
+
+## The leap
+
+An ordinary leap takes effect at its own entry. Copies of running peers have no leap between them and the abandoned history, so the places of the new leader's empty entry and of the joins would keep numbers that it gave to appends.
+`LeapPast` renumbers from the end of the copies. An ordinary leap must not: a voter may come in without a leader while one is serving, and leap days later.
+
+A cluster whose floor is 3 cannot have a new command. It gets an ordinary `Leap`, with a time that is late enough. That is why N must be a number that a clock could show, up to 3·10^14. There the first few places keep their old numbers, which matters only for copies of running peers.
+
+## Which N is too low
+
+The log's end will not do as a bound. Joins, ticks and a leap are entries that no client has seen, so an honest N can be far below it. The bound is the last append. An N that is too low only for the abandoned history cannot be seen, and the clock then does what it did before.
+Two restores of one backup with the same N are one incarnation, and are guarded only as plain copies are.
