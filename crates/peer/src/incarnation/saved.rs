@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::REVOKED_FILE;
 
-pub(super) const FILE: Kind<Saved> = Kind::first("restore/incarnation", 1);
+pub(super) const FILE: Kind<Saved> = Kind::first("restore/incarnation", 23);
 /// The directories whose files speak of the catalog's history. Fragments are named by their contents, and may still be of use.
 const OF_THE_HISTORY: [&str; 2] = ["catalog", "recovery"];
 
