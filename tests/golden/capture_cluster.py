@@ -76,6 +76,9 @@ class Capture:
         for statement in statements:
             eventually(lambda statement=statement: self.cluster.ask(statement), statement)
 
+    def dated(self, statement: str) -> str:
+        return f"{statement} AS OF {self.cluster.answer('SELECT 1')['snapshot']}"
+
     def ask_later(self, *queries: str) -> None:
         """Notes the present snapshot. The answers are taken at the end, when some rows have been dropped or have expired."""
         self.questions += [(sql, self.cluster.answer(sql)["snapshot"]) for sql in queries]
@@ -142,7 +145,7 @@ class Capture:
         self.ask_later(query)
         before = self.questions[-1][1]
         self.run(f"ALTER TABLE {table} SET (retention = '90 days')")
-        purged = lambda: self.cluster.ask(f"PURGE EXPIRED FROM {table}") and "error" in self.cluster.answer(query, snapshot=before)
+        purged = lambda: self.cluster.ask(self.dated(f"PURGE EXPIRED FROM {table}")) and "error" in self.cluster.answer(query, snapshot=before)
         eventually(purged, "expired rows to be deleted", every=1)
         self.ask_later(query)
 
@@ -231,9 +234,16 @@ class Capture:
         cluster.empty(*voters[:5], part="catalog")
         cluster.launch(*voters[:5])
         self.settle()
-        self.run("RESUME EXPIRY")
+        self.run(self.dated("RESUME EXPIRY"))
         cluster.command("zones", "p0=renamed")
         self.questions.append((QUERIES[0].format(era="checkpointed"), self.questions[-1][1] + 100_000))
+
+    def black_out(self) -> None:
+        """The snapshots' numbers leap."""
+        running = self.cluster.healthy()
+        self.cluster.kill(*running)
+        self.cluster.launch(*running)
+        self.settle()
 
     def dismiss(self, command: str) -> int:
         """Revokes or removes a peer of the larger cell."""
@@ -298,12 +308,14 @@ def main(binary: Path, out: Path) -> None:
     subprocess.run([binary, "init", "--out", home, "--data", home / "data", "--machines", machines, *map(str, FLAGS)], check=True)
     with tended(PeersOnDisk(binary, home, CAPTURE_NETWORK)) as cluster:
         cluster.launch(*range(PEERS))
+        subprocess.run([binary, "found", "--config", cluster.peers[0]["file"]], check=True)
         cluster.await_serving()
         capture = Capture(cluster)
         capture.live_through("checkpointed")
         capture.facts["revoked"] = capture.dismiss("revoke")
         capture.recover()
         capture.live_through("logged")
+        capture.black_out()
         capture.miss_a_member()
         capture.dismiss("remove")
         capture.listen()
