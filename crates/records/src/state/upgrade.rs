@@ -134,4 +134,15 @@ mod tests {
         );
         assert_eq!(spans.unwrap(), 150);
     }
+
+    #[test]
+    fn a_log_of_version_23_gives_its_old_receipts_and_state_up_to_a_floor_of_3() {
+        let spans = replay(
+            include_bytes!("../../../../tests/golden/80fad5c5/catalog-logs.zst"),
+            |state| decode(state),
+            |proposals| decode(proposals),
+            |receipts| decode(receipts),
+        );
+        assert_eq!(spans.unwrap(), 180);
+    }
 }
