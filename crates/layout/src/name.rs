@@ -72,6 +72,11 @@ impl StripeName {
         StripeName { appends: 0, digest: Digest(self.digest.0 % 256), ..self }
     }
 
+    /// One fragment in 256 of an abandoned history passes for such a name, so no rows are read by it.
+    pub fn is_narrow(&self) -> bool {
+        *self == self.by_one_byte()
+    }
+
     pub fn is_short(&self) -> bool {
         self.appends == 0
     }

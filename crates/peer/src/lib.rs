@@ -77,7 +77,6 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
-    stopwatch: detector::Stopwatch,
     definitions: salvage::Definitions,
     /// The peers of other cells that have said that they have rows of this one.
     strangers: tokio::sync::watch::Sender<std::collections::BTreeSet<net::PeerId>>,
@@ -152,7 +151,6 @@ impl Peer {
             alarm,
             doubt,
             intake: Default::default(),
-            stopwatch: Default::default(),
             definitions: Default::default(),
             strangers: Default::default(),
             claims: Default::default(),

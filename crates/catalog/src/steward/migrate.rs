@@ -31,7 +31,7 @@ impl Steward {
         let to = net.program().newest;
         let old_end = voter.began_without_leader().unwrap_or(Snapshot(voter.log_end()));
         let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        tracing::info!(%to, "migrating the catalog");
+        tracing::info!(%to, %old_end, "migrating the catalog");
         let migrate = Command::Migrate { to, old_end, since_1970, chance: host.random() };
         voter.write(&[Proposal::new(0, old_end, migrate)]).await.is_some()
     }

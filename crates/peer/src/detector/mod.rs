@@ -36,8 +36,7 @@ use self::plan::Planner;
 pub use self::present::Began;
 use self::probes::Readings;
 use self::purge::Purger;
-use self::stopwatch::Lap;
-pub(crate) use self::stopwatch::Stopwatch;
+use self::stopwatch::{Lap, Stopwatch};
 use self::stragglers::Stragglers;
 use crate::Peer;
 

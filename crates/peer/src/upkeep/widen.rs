@@ -13,8 +13,9 @@ use tokio::time::sleep;
 use crate::Peer;
 
 const BETWEEN_STEPS: Duration = Duration::from_millis(20);
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Queries of a narrow stripe wait, and then fail, so it is asked for again soon.
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+const AT_ONCE: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct TellNames(Vec<StripeId>);
@@ -35,48 +36,69 @@ impl Peer {
         });
     }
 
-    /// The first peer of each cell that is up does this, until it finds no narrow name.
+    /// The first peer of each cell that is up does this. A `recover` may bring narrow names back.
     pub(super) async fn widen_names(self) {
-        let mut pause = FIRST_PAUSE;
-        let is_first =
-            |view: &View| view.peers_of(view.cell()).find(|it| it.up).is_some_and(|it| it.id == self.id());
-        self.0.catalog.placed().await;
-        while !is_first(&self.0.catalog.view()) || self.widen_once().await > 0 {
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+        let (mut views, mut done_for) = (self.0.catalog.watch(), None);
+        let history = |view: &View| Some((view.cell(), view.recovered_at()));
+        loop {
+            let is_due = views.wait_for(|view| done_for != history(view) && self.is_to_widen(view));
+            let Ok(began) = is_due.await.map(|view| history(&view)) else { return };
+            let mut left = self.widen_all().await;
+            while !left.is_empty() && self.is_to_widen(&self.0.catalog.view()) {
+                sleep(BETWEEN_TRIES).await;
+                for names in std::mem::take(&mut left).chunks(AT_ONCE) {
+                    left.extend(self.widen(names.to_vec()).await);
+                }
+            }
+            if left.is_empty() {
+                done_for = began;
+            }
         }
     }
 
-    /// Returns how many narrow names it has met.
-    async fn widen_once(&self) -> usize {
-        let (mut cursor, mut met, mut widened) = (None, 0, 0);
+    fn is_to_widen(&self, view: &View) -> bool {
+        view.peers_of(view.cell()).find(|it| it.up).is_some_and(|it| it.id == self.id())
+    }
+
+    /// Returns the names that are still narrow.
+    async fn widen_all(&self) -> Vec<StripeName> {
+        let (mut cursor, mut met, mut left) = (None, 0, Vec::new());
         loop {
-            let view = self.0.catalog.view();
-            let (narrow, next) = view.narrow_names(cursor);
-            let names = self.agreed_names(&view, &narrow).await;
-            let agreed = names.len();
-            if agreed > 0
-                && matches!(
-                    self.0.catalog.propose(Command::Widen(names)).await,
-                    Ok((_, catalog::Outcome::Done))
-                )
-            {
-                widened += agreed;
-            }
+            let (narrow, next) = self.0.catalog.view().narrow_names(cursor);
             (cursor, met) = (next, met + narrow.len());
+            for names in narrow.chunks(AT_ONCE) {
+                left.extend(self.widen(names.to_vec()).await);
+            }
             if cursor.is_none() {
                 break;
             }
             sleep(BETWEEN_STEPS).await;
         }
-        if widened > 0 {
+        if met > 0 {
             tracing::info!(
-                widened,
-                left = met - widened,
+                widened = met - left.len(),
+                left = left.len(),
                 "stripes that version 2 folded have got wider names"
             );
         }
-        met
+        left
+    }
+
+    /// Returns those that are still narrow.
+    async fn widen(&self, mut names: Vec<StripeName>) -> Vec<StripeName> {
+        let catalog = &self.0.catalog;
+        let is_narrow =
+            |view: &View, name: &StripeName| view.stripe(name.id).is_some_and(|it| it.name().is_narrow());
+        let view = catalog.view();
+        names.retain(|name| is_narrow(&view, name));
+        let agreed = self.agreed_names(&view, &names).await;
+        if !agreed.is_empty()
+            && let Ok((snapshot, _)) = catalog.propose(Command::Widen(agreed)).await
+            && let Ok(view) = catalog.view_at(snapshot, None).await
+        {
+            names.retain(|name| is_narrow(&view, name));
+        }
+        names
     }
 
     /// For each of these stripes, the name that ten of its members give.

@@ -173,7 +173,7 @@ impl Relay<'_> {
         Ok(Gathered::of(partial.answer(&round.job, &round.ask)?, report))
     }
 
-    fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {
+    pub(super) fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {
         let spans =
             self.times.spans_of(&stripe.summary).filter(|span| span.is_some() || self.bounds.time.is_none());
         spans.map(move |time| LostRange {

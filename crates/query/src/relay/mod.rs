@@ -9,6 +9,7 @@ mod deleted;
 mod dispatch;
 mod doubts;
 mod links;
+mod narrow;
 mod news;
 mod retained;
 mod rolled;
@@ -19,6 +20,7 @@ mod times;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -122,10 +124,21 @@ impl Round {
 
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
         let account = Account { query: self.origin.claim.query, round: self.origin.round };
-        account.scope(Box::pin(self.gather(node, view))).await
+        let mut view = view.clone();
+        loop {
+            match account.scope(Box::pin(self.gather(node, &view))).await? {
+                ControlFlow::Break(gathered) => return Ok(gathered),
+                ControlFlow::Continue(later) => view = later,
+            }
+        }
     }
 
-    async fn gather(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
+    /// It may ask to begin again with a later view.
+    async fn gather(
+        &self,
+        node: &Node,
+        view: &Arc<View>,
+    ) -> Result<ControlFlow<Gathered, Arc<View>>, Failure> {
         assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
         self.check(view)?;
         let table = view.readable_table(self.job.table).ok_or(Failure::Dropped)?;
@@ -141,6 +154,13 @@ impl Round {
         for part in self.retained(view, table)? {
             let relay = Relay::new(node, &part, view, table);
             let sought = Sought::new(view, self, relay.bounds.time, &relay.times).await;
+            if sought.has_narrow_names {
+                match Box::pin(relay.await_wide_names(view, &sought)).await? {
+                    ControlFlow::Continue(later) => return Ok(ControlFlow::Continue(later)),
+                    ControlFlow::Break(lost) => gathered.lost.extend(lost),
+                }
+                continue;
+            }
             groups.extend(sought.lists.iter().map(|list| list.group));
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
@@ -167,7 +187,7 @@ impl Round {
         if self.origin.options.trace {
             gathered.report.name_members(view);
         }
-        Ok(gathered)
+        Ok(ControlFlow::Break(gathered))
     }
 
     fn bounds(&self, table: &Table) -> Bounds {

@@ -34,6 +34,7 @@ pub(crate) struct Sought<'a> {
     stretches: Vec<Stretch>,
     /// The ids of all, by group.
     pub lists: Vec<Encoded<StripeList>>,
+    pub has_narrow_names: bool,
 }
 
 /// Some that follow each other by id.
@@ -53,7 +54,7 @@ impl<'a> Sought<'a> {
         let (table, snapshot) = (round.job.table, round.snapshot);
         let wave = round.origin.options.wave.map_or(WAVE, |wave| wave.get().into());
         let (mut sample, mut stride, mut stretches) = (Vec::new(), 1, Vec::<Stretch>::new());
-        let mut lists = Lists::default();
+        let (mut lists, mut has_narrow_names) = (Lists::default(), false);
         let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, times));
         for (place, stripe) in (Box::new(all) as Stripes<Wanted>).enumerate() {
             if place % STRETCH.min(wave) == 0 {
@@ -62,6 +63,7 @@ impl<'a> Sought<'a> {
             let stretch = stretches.last_mut().expect("one has begun");
             (stretch.run.last, stretch.time) = (stripe.name.id, hull(stretch.time, stripe.summary.time));
             lists.add(&stripe);
+            has_narrow_names |= stripe.name.is_narrow();
             if place == wave * stride {
                 (sample, stride) = (sample.into_iter().step_by(2).collect(), stride * 2);
             }
@@ -73,7 +75,19 @@ impl<'a> Sought<'a> {
             }
         }
         let lists = lists.finish();
-        Sought { view, table, snapshot, wave, window, times, sample, stride, stretches, lists }
+        Sought {
+            view,
+            table,
+            snapshot,
+            wave,
+            window,
+            times,
+            sample,
+            stride,
+            stretches,
+            lists,
+            has_narrow_names,
+        }
     }
 
     /// The sum of `amount` over all of them, or a guess at it if they are many.

@@ -232,13 +232,17 @@ impl Chain<'_> {
         self.rechain(end..end, Some(build)).await.map(|()| Vec::new())
     }
 
-    /// The inner error names the stripes that are lost.
+    /// The inner error names the stripes that are lost, or have narrow names.
     async fn gather(
         &self,
         table: &Arc<Table>,
         job: &Arc<Job>,
         stripes: &[StripeRef<'_>],
     ) -> Result<Result<Reply, Vec<StripeId>>, Failure> {
+        let narrow = Vec::from_iter(stripes.iter().filter(|it| it.name().is_narrow()).map(|it| it.id));
+        if !narrow.is_empty() {
+            return Ok(Err(narrow));
+        }
         let claim = flow::Claim {
             query: flow::TokenTag::default().query_id(self.node.host.random()),
             ..<_>::default()

@@ -16,10 +16,6 @@ const STEP: usize = 1024;
 /// Where a search for narrow names goes on.
 pub type NarrowCursor = (TableId, StripeId);
 
-fn is_narrow(name: &StripeName) -> bool {
-    *name == name.by_one_byte()
-}
-
 impl View {
     /// The narrow names of some folded stripes, and where to go on. The last step gives those of unfolded ones.
     pub fn narrow_names(&self, from: Option<NarrowCursor>) -> (Vec<StripeName>, Option<NarrowCursor>) {
@@ -31,10 +27,10 @@ impl View {
         let next = volumes.next().map(|(&key, _)| key);
         if next.is_none() {
             names.extend(
-                self.holdings.stripes.iter().map(|stripe| stripe.name()).filter(is_narrow).take(STEP),
+                self.holdings.stripes.iter().map(|stripe| stripe.name()).filter(StripeName::is_narrow),
             );
         }
-        names.retain(is_narrow);
+        names.retain(StripeName::is_narrow);
         (names, next)
     }
 
