@@ -36,8 +36,7 @@ use self::plan::Planner;
 pub use self::present::Began;
 use self::probes::Readings;
 use self::purge::Purger;
-use self::stopwatch::Lap;
-pub(crate) use self::stopwatch::Stopwatch;
+use self::stopwatch::{Lap, Stopwatch};
 use self::stragglers::Stragglers;
 use crate::Peer;
 
@@ -216,10 +215,7 @@ impl Peer {
                 let mut leaving = liveness.lock().leaving(&view);
                 commands.extend(stragglers.judge(&view, &mut leaving));
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
-                // An earlier fold keeps too little of a name to tell a fragment of an abandoned history by.
-                if view.gate().floor >= format::V3 {
-                    commands.extend(view.fold(settings.loose_stripes as usize));
-                }
+                commands.extend(view.fold(settings.loose_stripes as usize));
                 let unsteady = liveness.lock().unsteady();
                 commands.extend(planner.rebalance(&view, &unsteady, &settings.catalog, Instant::now()));
                 let reading = self.read_clocks(&view, &answers);
