@@ -81,7 +81,6 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     intake: upkeep::Intake,
-    stopwatch: detector::Stopwatch,
     definitions: salvage::Definitions,
     /// The peers of other cells that have said that they have rows of this one.
     strangers: tokio::sync::watch::Sender<std::collections::BTreeSet<net::PeerId>>,
@@ -161,7 +160,6 @@ impl Peer {
             doubt,
             saved_incarnation,
             intake: Default::default(),
-            stopwatch: Default::default(),
             definitions: Default::default(),
             strangers: Default::default(),
             claims: Default::default(),
