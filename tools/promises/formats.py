@@ -234,7 +234,7 @@ def senders(n):
     count, total = len(numbers), sum(numbers)
     for app, severity in (("old", "notice"), ("new", "err"), ("framed", "info")):
         feeds.count(n, judge.SENDERS, f"SELECT max(sender), count(*), sum(message::INT), min(severity), min(host) FROM syslog WHERE app = '{app}'",
-                    [allowed, count, total, severity, "switch"])
+                    [address(peer), count, total, severity, "switch"])
     for at, rate in enumerate((1, 1, 10)):
         feeds.count(n, judge.SENDERS, f"SELECT max(dst_ip), count(*), sum(src_port), sum(bytes), sum(packets) FROM flows WHERE src_ip = '10.0.0.{at}'",
                     ["198.51.100.1", count, total, rate * (100 * count + total), rate * count])

@@ -15,6 +15,7 @@ use peer::{Error, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::counters::{Counters, Loss, Seldom};
+use crate::own_host::OwnHost;
 use crate::queue::Batches;
 use crate::record::{self, Record};
 use crate::{dating, presumption, totals, trail};
@@ -161,7 +162,8 @@ impl Producer {
     async fn attempt(&self, batch: &[Record], sequence: u64) -> (u64, Result<u64, Error>) {
         let table = self.table().await;
         self.table_id.store(table.id.0, Relaxed);
-        let (rows, misfit) = record::rows(batch, &table.schema.arrow());
+        let own_host = OwnHost::of(self.peer.net().address());
+        let (rows, misfit) = record::rows(batch, &table.schema.arrow(), &own_host);
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
         let open = self.peer.without_closed_times(&table, &rows);
         if open.num_rows() < rows.num_rows() {

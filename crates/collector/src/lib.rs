@@ -16,6 +16,7 @@ mod dating;
 mod deliver;
 mod duplicates;
 mod framing;
+mod own_host;
 mod parse;
 mod presumption;
 mod queue;

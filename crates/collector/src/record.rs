@@ -8,6 +8,7 @@ use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, SchemaRef};
 
 use crate::dating::Supplied;
+use crate::own_host::OwnHost;
 use crate::presumption::Presumption;
 use crate::totals::Running;
 
@@ -116,9 +117,11 @@ impl Record {
         size_of::<Self>() + beside
     }
 
-    fn text(&self, column: &str) -> Option<String> {
+    fn text(&self, column: &str, own_host: &OwnHost) -> Option<String> {
         match (&self.content, column) {
-            (Content::Message(_), "sender") | (Content::Flow(_), "exporter") => Some(self.sender.to_string()),
+            (Content::Message(_), "sender") | (Content::Flow(_), "exporter") => {
+                Some(own_host.name_of(self.sender))
+            }
             (Content::Message(message), "host") => message.host.clone(),
             (Content::Message(message), "facility") => Some(message.facility.into()),
             (Content::Message(message), "severity") => Some(message.severity.into()),
@@ -172,11 +175,11 @@ pub struct Misfit(String);
 
 /// The rows of the records that the table can hold, and why if that is not all of them. Columns are matched by name.
 /// One that the records know nothing of is NULL.
-pub fn rows(records: &[Record], schema: &SchemaRef) -> (RecordBatch, Option<Misfit>) {
+pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> (RecordBatch, Option<Misfit>) {
     let (mut fits, mut misfit, mut columns) = (vec![true; records.len()], None, Vec::new());
     for field in schema.fields() {
         let (name, ty) = (field.name(), field.data_type());
-        let given = values(records, name);
+        let given = values(records, name, own_host);
         let is_essential = !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
         let column = cast(&given, ty).ok().filter(|_| name != "ts" || matches!(ty, DataType::Timestamp(..)));
@@ -195,10 +198,10 @@ pub fn rows(records: &[Record], schema: &SchemaRef) -> (RecordBatch, Option<Misf
     (rows.expect("the rows that are left fit the schema"), misfit)
 }
 
-fn values(records: &[Record], name: &str) -> ArrayRef {
+fn values(records: &[Record], name: &str, own_host: &OwnHost) -> ArrayRef {
     if records.iter().any(|record| record.number(name).is_some()) {
         Arc::new(records.iter().map(|record| record.number(name)).collect::<Int64Array>())
     } else {
-        Arc::new(records.iter().map(|record| record.text(name)).collect::<StringArray>())
+        Arc::new(records.iter().map(|record| record.text(name, own_host)).collect::<StringArray>())
     }
 }

@@ -3,7 +3,7 @@
 
 CREATE TABLE IF NOT EXISTS flows (
     ts            TIMESTAMP NOT NULL, -- when the flow ended, or else when it was exported; for sFlow, when it arrived
-    exporter      VARCHAR   NOT NULL, -- the address that it came from; for sFlow, its agent's
+    exporter      VARCHAR   NOT NULL, -- the address that it came from, or the peer's host for loopback; for sFlow, its agent's
     in_interface  BIGINT,
     out_interface BIGINT,
     vlan          INT,

@@ -3,7 +3,7 @@
 
 CREATE TABLE IF NOT EXISTS syslog (
     ts       TIMESTAMP NOT NULL, -- the message's own time if it names a zone, or else when it arrived
-    sender   VARCHAR   NOT NULL, -- the address that it came from
+    sender   VARCHAR   NOT NULL, -- the address that it came from, or the peer's host for loopback
     host     VARCHAR,            -- the name that it gives
     facility VARCHAR   NOT NULL,
     severity VARCHAR   NOT NULL, -- emerg, alert, crit, err, warning, notice, info or debug

@@ -52,12 +52,13 @@ struct Sample {
 impl Agents {
     pub fn parse(&mut self, bytes: &[u8], arrival: Arrival) -> Vec<Parsed> {
         let Some((header, samples)) = header_and_samples(bytes) else { return vec![Err(Loss::Malformed)] };
+        let lost = samples.has_lost_some().then_some(Err(Loss::Malformed));
         self.note_sequence(arrival.sender.ip(), header);
         let sender = agent(header).unwrap_or(arrival.sender.ip());
         let supplied = Supplied::All(arrival.elapsed);
         let record = |flow| Record { time: arrival.time, supplied, sender, content: Content::Flow(flow) };
-        let flows = samples.iter().filter(|it| matches!(word(it, 0), Some(COMPACT_SAMPLE | EXPANDED_SAMPLE)));
-        flows.map(|sample| flow(header, sample, arrival.given).map(record)).collect()
+        let flows = samples.whole.iter().filter(|it| is_of_a_flow(it));
+        flows.map(|sample| flow(header, sample, arrival.given).map(record)).chain(lost).collect()
     }
 
     fn note_sequence(&mut self, sender: IpAddr, header: &[u8]) {
@@ -89,23 +90,44 @@ pub fn numbered(header: &[u8]) -> Numbered {
     Numbered { source: xxh3_64(agent), sequence, header: xxh3_64(header) }
 }
 
-fn header_and_samples(bytes: &[u8]) -> Option<(&[u8], Vec<&[u8]>)> {
+fn header_and_samples(bytes: &[u8]) -> Option<(&[u8], Items<'_>)> {
     let (header, rest) = bytes.split_at(header(bytes)?.len());
-    (word(bytes, 0)? == 5 && bytes.len() <= LARGEST_DATAGRAM).then_some(header).zip(items(rest))
+    (word(bytes, 0)? == 5 && bytes.len() <= LARGEST_DATAGRAM).then_some(header).zip(Items::of(rest))
 }
 
-/// Cuts up a list of samples or of records: a count, and then each with its kind and its length in front.
-fn items(mut list: &[u8]) -> Option<Vec<&[u8]>> {
-    take_items(&mut list).filter(|_| list.is_empty())
+fn is_of_a_flow(sample: &[u8]) -> bool {
+    matches!(word(sample, 0), Some(COMPACT_SAMPLE | EXPANDED_SAMPLE))
 }
 
-fn take_items<'a>(list: &mut &'a [u8]) -> Option<Vec<&'a [u8]>> {
-    let count = word(list.split_off(..4)?, 0)?;
-    let item = |_| {
-        let length = (word(list, 4)? as usize).min(LARGEST_DATAGRAM).next_multiple_of(4);
-        list.split_off(..8 + length)
-    };
-    (0..count).map(item).collect()
+/// A list of samples or of records: a count, and then each with its kind and its length in front.
+struct Items<'a> {
+    whole: Vec<&'a [u8]>,
+    /// Whether the count promises more.
+    is_cut_short: bool,
+    /// What follows them. Some routers pad their datagrams.
+    rest: &'a [u8],
+}
+
+impl<'a> Items<'a> {
+    fn of(mut rest: &'a [u8]) -> Option<Self> {
+        let count = word(rest.split_off(..4)?, 0)? as usize;
+        let whole = Vec::from_iter(std::iter::from_fn(|| take_item(&mut rest)).take(count));
+        Some(Self { is_cut_short: whole.len() < count, whole, rest })
+    }
+
+    /// Of samples: whether one is cut short, or a whole one lies past their count.
+    fn has_lost_some(&self) -> bool {
+        self.is_cut_short || take_item(&mut { self.rest }).is_some_and(is_of_a_flow)
+    }
+
+    fn all(self) -> Option<Vec<&'a [u8]>> {
+        (!self.is_cut_short).then_some(self.whole)
+    }
+}
+
+fn take_item<'a>(list: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = (word(list, 4)? as usize).min(LARGEST_DATAGRAM).next_multiple_of(4);
+    list.split_off(..8 + length)
 }
 
 fn head_and_records(kind: u32, sample: &[u8]) -> Option<(&[u8], &[u8])> {
@@ -114,8 +136,8 @@ fn head_and_records(kind: u32, sample: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// The parser reserves memory on the word of any length. So it gets only the records that are of use, with their lengths checked.
 fn vetted(kind: u32, sample: &[u8]) -> Option<Vec<u8>> {
-    let (head, mut list) = head_and_records(kind, sample)?;
-    let mut records = take_items(&mut list)?;
+    let (head, list) = head_and_records(kind, sample)?;
+    let mut records = Items::of(list)?.all()?;
     records.retain(|record| word(record, 0).is_some_and(|kind| USED_RECORDS.contains(&kind)));
     let is_cut_short = |record: &&[u8]| {
         word(record, 0) == Some(SAMPLED_HEADER) && word(record, 20) > Some(record.len() as u32)
@@ -164,7 +186,7 @@ impl Sample {
     fn readable_part(header: &[u8], kind: u32, content: &[u8]) -> Option<Self> {
         let (head, records) = head_and_records(kind, content)?;
         let alone = |record| Self::read(header, kind, &[head, &1u32.to_be_bytes(), record].concat());
-        items(records)?.into_iter().filter_map(alone).reduce(|mut all, one| {
+        Items::of(records)?.all()?.into_iter().filter_map(alone).reduce(|mut all, one| {
             all.records.extend(one.records);
             all
         })

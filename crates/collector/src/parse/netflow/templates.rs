@@ -13,9 +13,8 @@ use super::{LIFETIME, Moment};
 use crate::counters::Loss;
 use crate::parse::{short, word};
 
-/// Of flows, and as many of options.
-const MAX_TEMPLATES: usize = 32;
-const MAX_FIELDS: usize = 128;
+/// Of templates for flows, and as much for options. That is over 500 of 50 fields, and more than one datagram can hold.
+const MAX_BYTES: usize = 128 << 10;
 /// The length of a field that has its own length before each value.
 const VARIABLE: u16 = 65535;
 /// In a specifier that is kept, this bit marks a field of the reverse direction. On the wire it marks a vendor's field.
@@ -69,7 +68,7 @@ impl Templates {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|template| size_of::<Template>() + size_of_val(&*template.fields)).sum()
+        self.0.iter().map(Template::bytes).sum()
     }
 
     /// Their exporter may have changed them unseen.
@@ -151,14 +150,23 @@ impl Templates {
         if !context.may_grow && old.is_none_or(|old| old.fields.len() < new.fields.len()) {
             return Err(Loss::TooManyExporters);
         }
-        let alike = || (0..self.0.len()).filter(|&at| self.0[at].is_options == new.is_options);
-        if alike().count() == MAX_TEMPLATES {
-            self.0.remove(alike().min_by_key(|&at| self.0[at].used).expect("there are some"));
-        }
+        self.make_room_for(&new);
         self.0.reserve_exact(1);
         self.0.push(new);
         *context.has_news = true;
         Ok(())
+    }
+
+    /// Forgets those of its kind that were sent or used longest ago.
+    fn make_room_for(&mut self, new: &Template) {
+        let is_alike = |it: &Template| it.is_options == new.is_options;
+        let mut bytes =
+            new.bytes() + self.0.iter().filter(|it| is_alike(it)).map(Template::bytes).sum::<usize>();
+        while bytes > MAX_BYTES {
+            let oldest =
+                (0..self.0.len()).filter(|&at| is_alike(&self.0[at])).min_by_key(|&at| self.0[at].used);
+            bytes -= self.0.remove(oldest.expect("one template alone fits")).bytes();
+        }
     }
 }
 
@@ -190,11 +198,14 @@ fn take_fields(kind: u16, body: &mut &[u8]) -> Option<Vec<Specifier>> {
 
 impl Template {
     fn new(number: u16, is_options: bool, mut fields: Vec<Specifier>, now: Moment) -> Option<Self> {
-        let is_allowed = number >= FIRST_TEMPLATE && fields.len() <= MAX_FIELDS;
         // Without those of no length, a datagram has no more values than bytes.
         fields.retain(|&(_, length)| length > 0);
-        let fields = Some(fields).filter(|fields| is_allowed && !fields.is_empty())?.into();
+        let fields = Some(fields).filter(|fields| number >= FIRST_TEMPLATE && !fields.is_empty())?.into();
         Some(Self { number, is_options, fields, first_sent: now, used: now, is_confirmed: true })
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.fields)
     }
 
     fn is_current(&self, now: Moment) -> bool {
@@ -207,7 +218,15 @@ impl Template {
 
     /// Adds a set's records, and a loss if it has none, or more than padding after them.
     fn read<'a>(&mut self, mut body: &'a [u8], is_trusted: bool, now: Moment, sets: &mut Sets<'a>) {
-        let records = Vec::from_iter(std::iter::from_fn(|| take_record(&self.fields, &mut body)));
+        // Zeros after a flow are padding, also if they are as long as a record.
+        let padding =
+            if self.is_options { 0 } else { body.iter().rev().take_while(|&&byte| byte == 0).count() };
+        let mut records = Vec::new();
+        while (records.is_empty() || body.len() > padding)
+            && let Some(record) = take_record(&self.fields, &mut body)
+        {
+            records.push(record);
+        }
         let fits = !records.is_empty() && is_padding(body);
         if !fits && !is_trusted {
             return sets.push(Err(Loss::NoTemplate));

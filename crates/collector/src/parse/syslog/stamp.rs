@@ -17,18 +17,24 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
             (?: (?<year_inside> \d{4}) \s+)? )
         (?<time> \d\d?:\d\d?:\d\d? (?: \.\d{1,9})?) (?: \.\d+)?   # Huawei numbers the messages of one millisecond
         (?: (?: \x20 (?<year_before> \d{4}))? (?: \x20? (?<offset_before> [+-]\d\d:?\d\d))?
-            \x20 (?<zone> [A-NP-Z][A-Z]T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ | SA) [SD]T | MSK | UTC)
-            (?: \x20 (?<year_after> \d{4}))?
+            \x20 (?: (?<zone> [A-NP-Z][A-Z]T | (?: A[CEKW] | [CEMW]E | BR | CL | NZ | SA) [SD]T | MSK | UTC)
+                     (?: \x20 (?<year_after> \d{4}))?
+                   | (?<numbered_zone> [+-] (?: 0\d | 1[0-4]) (?: :?\d\d)?) \x20 (?<year_behind> \d{4}) )
             (?<then> :\x20+ (?: % | [\w.-]+\[\d+\]:)    # `CET:` is no tag if one follows
               | \x20+ [\w.-]+ \x20+ [!-9;-~]+: (?: \s|$))  # nor is `CET` a host if a host and a tag follow
           | (?: (?: \x20 (?<year_last> \d{4}))?
                 (?: (?: \x20 (?: UTC|GMT))? \x20? (?<offset> [+-]\d\d:?\d\d) (?: \x20DST)?
                   | \x20 (?: UTC|GMT) \x20? (?<short_offset> [+-]\d\d? (?: :\d\d)?)
+                  | \x20? (?<hours> [+-] (?: 0\d | 1[0-4]))    # many zones have no name but their number
                   | (?<utc> [Zz] | \x20UTC | \x20GMT) ))?
             (?<end> :? (?: \s|$) | :%) )
     ";
     Regex::new(pattern).expect("the pattern is sound")
 });
+
+const YEARS: [&str; 7] =
+    ["year", "year_first", "year_inside", "year_before", "year_after", "year_behind", "year_last"];
+const OFFSETS: [&str; 5] = ["offset", "offset_before", "short_offset", "numbered_zone", "hours"];
 
 /// Those with only one meaning. `AST`, `BST`, `CDT`, `CST`, `IST` and `PST` each have several.
 #[rustfmt::skip]
@@ -52,8 +58,7 @@ pub struct Stamp<'a> {
 pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
     let found = STAMP.captures(text)?;
     let rest = &text[found.name("then").or(found.name("end"))?.start()..];
-    let year =
-        number(&found, &["year", "year_first", "year_inside", "year_before", "year_after", "year_last"]);
+    let year = number(&found, &YEARS);
     Some(Stamp {
         micros: micros(&found, year, arrival),
         has_year: year.is_some(),
@@ -68,13 +73,11 @@ fn number(found: &Captures, names: &[&str]) -> Option<u16> {
 
 fn zone(found: &Captures) -> Option<FixedOffset> {
     let text = |name| found.name(name).map(|it| it.as_str());
-    if let Some(short) = text("short_offset") {
-        let (hours, minutes) = short[1..].split_once(':').unwrap_or((&short[1..], "00"));
-        return format!("{}{hours:0>2}:{minutes}", &short[..1]).parse().ok();
-    }
     let of_name = |name| Some(ZONES.iter().find(|(names, _)| names.split(' ').any(|it| it == name))?.1);
     let name = text("zone").or(text("utc").map(|_| "UTC"));
-    text("offset").or(text("offset_before")).or_else(|| of_name(name?))?.parse().ok()
+    let (sign, digits) = OFFSETS.into_iter().find_map(text).or_else(|| of_name(name?))?.split_at(1);
+    let (hours, minutes) = digits.split_once(':').unwrap_or_else(|| digits.split_at(digits.len().min(2)));
+    format!("{sign}{hours:0>2}:{minutes:0>2}").parse().ok()
 }
 
 fn micros(found: &Captures, year: Option<u16>, arrival: Time) -> Option<i64> {

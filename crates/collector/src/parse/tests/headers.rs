@@ -8,13 +8,24 @@ const ARRIVED: i128 = SENT + 9_000_000;
 
 /// A header, its host, app and process, and whether its time is kept.
 #[rustfmt::skip]
-const HEADERS: [(&str, [&str; 3], bool); 30] = [
+const HEADERS: [(&str, [&str; 3], bool); 41] = [
     ("417: sw1: Jan  6 15:00:00 Jakarta: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: *Jan  6 08:00:00.250: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: 000123: Jan  6 2027 08:00:00 UTC: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], true),
     ("417: 10.0.0.1: .Jan  6 08:00:00 UTC: %PORT-5-UP: ", ["10.0.0.1", "%PORT-5-UP", ""], false),
     ("417: Jan  6 09:00:00.000 CET: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], true),
     ("417: Jan  6 03:00:00 EST: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], true),
+    ("Jan  6 12:00:00 +04 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 05:00:00 -03 sw1 su[7]: ", ["sw1", "su", "7"], true),
+    ("Jan  6 05:00:00 -03 su: ", ["", "su", ""], true),
+    ("Jan  6 13:45:00 +0545 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 12:00:00 +04 2027 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 13:45:00 +0545 2027 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 12:00:00.000 2027 +04 sw1 su: ", ["sw1", "su", ""], true),
+    ("2027-01-06T05:00:00-03 sw1 su: ", ["sw1", "su", ""], true),
+    ("417: sw1: Jan  6 12:00:00.000 +04: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], true),
+    ("nx1: 2027 Jan  6 05:00:00 -03: %PORT-5-UP: ", ["nx1", "%PORT-5-UP", ""], true),
+    ("Jan  6 13:30:00 GMT+5:30 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 18:30:00 ACDT sw1 su: ", ["sw1", "su", ""], true),
     ("417: sw1: 1w2d: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: 00:01:02: %PORT-5-UP: ", ["", "%PORT-5-UP", ""], false),

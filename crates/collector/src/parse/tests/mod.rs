@@ -127,7 +127,7 @@ fn a_template_that_is_refused_beside_a_sound_one_still_ends_its_predecessor() {
         let mut parser = Parser::new(Protocol::Netflow);
         let mut parse = |sets: &[Vec<u8>]| parser.parse(&message(sets), arrival(1));
         assert!(only(parse(&[template(set_id), data()])).is_ok());
-        let both = set(set_id, shorts(&[vec![256, 130], [1, 4].repeat(130), vec![257, 1, 1, 4]].concat()));
+        let both = set(set_id, shorts(&[256, 1, 1, 0, 257, 1, 1, 4]));
         let parsed = parse(&[both, data(), set(257, words(&[1500]))]);
         assert!(matches!(parsed[..], [Err(Loss::Malformed), Err(Loss::NoTemplate), Ok(_)]), "{parsed:?}");
     }
@@ -156,6 +156,41 @@ fn a_sample_that_cannot_be_read_takes_no_others_with_it() {
         Parser::new(Protocol::Sflow).parse(&datagram, arrival(1))[..],
         [Ok(_), Err(Loss::Malformed), Ok(_)]
     ));
+}
+
+#[test]
+fn whole_samples_are_read_whatever_follows_them() {
+    let sound = sflow(sampled_udp());
+    let (header, sample) = (&sound[..24], &sound[28..]);
+    let outcomes = |count, rest: &[u8]| {
+        let datagram = [header, &words(&[count]), sample, rest].concat();
+        Vec::from_iter(Parser::new(Protocol::Sflow).parse(&datagram, arrival(1)).into_iter().map(Result::err))
+    };
+    for padding in [&[0; 20][..], &[0; 1], &[0xa5; 7], &[0xff; 64]] {
+        assert_eq!(outcomes(1, padding), [None]);
+    }
+    assert_eq!(outcomes(2, &sample[..40]), [None, Some(Loss::Malformed)]);
+    assert_eq!(outcomes(1, sample), [None, Some(Loss::Malformed)]);
+}
+
+#[test]
+fn templates_are_bounded_by_their_bytes_and_those_in_use_stay() {
+    let mut parser = Parser::new(Protocol::Netflow);
+    let mut send = |set| parser.parse(&ipfix(&[set]), arrival(1));
+    let wide = |number| set(2, shorts(&[vec![number, 250], [1, 4].repeat(250)].concat()));
+    let data = |number| set(number, words(&[7; 250]));
+    for number in 256..1000 {
+        assert_eq!(send(wide(number)), []);
+        assert_ne!(only(send(data(256))), Err(Loss::NoTemplate));
+    }
+    let kept = Vec::from_iter((257..1000).filter(|&it| only(send(data(it))) != Err(Loss::NoTemplate)));
+    assert_eq!(kept, Vec::from_iter(875..1000));
+}
+
+#[test]
+fn zeros_after_a_flow_are_no_flow() {
+    let padded = set(256, [&data()[4..], &[0; 40]].concat());
+    assert!(only(Parser::new(Protocol::Netflow).parse(&v9(&[template(0), padded]), arrival(1))).is_ok());
 }
 
 #[test]
@@ -265,6 +300,7 @@ proptest! {
                 .prop_map(|(tag, content)| sflow(tagged(tag, words(&content)))),
         ]
     ) {
-        prop_assert!(Parser::new(Protocol::Sflow).parse(&bytes, arrival(1)).len() <= 1);
+        let parsed = Parser::new(Protocol::Sflow).parse(&bytes, arrival(1));
+        prop_assert!(matches!(parsed[..], [] | [_] | [_, Err(Loss::Malformed)]));
     }
 }
