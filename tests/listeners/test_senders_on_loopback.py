@@ -19,9 +19,11 @@ SENT = [
 def move_to_a_switch(cluster, peer):
     """Gives the peer a host of its own, sends it a record of each protocol from 127.0.0.1, and returns that host."""
     host, loopback, argv = own_address(), own_address(), cluster.peers[peer]["argv"]
-    settings = json.loads(Path(argv[argv.index("--config") + 1]).read_text())["peer"]
+    settings = json.loads((file := Path(argv[argv.index("--config") + 1])).read_text())
+    settings["peer"] |= {"listen": f"{host}:7402", "advertise": f"{host}:7402"}
+    file.write_text(json.dumps(settings))
     listeners = [keys | {"listen": f"{loopback}:{port}", "allow": ["127.0.0.1"]} for port, (keys, _) in enumerate(SENT, 4739)]
-    cluster.reconfigure(peer, peer=settings | {"listen": f"{host}:7402", "advertise": f"{host}:7402"}, listeners=listeners)
+    cluster.reconfigure(peer, listeners=listeners)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.bind(("127.0.0.1", 0))
         for port, (_, datagram) in enumerate(SENT, 4739):
