@@ -79,7 +79,7 @@ class Console:
         """What the chart library has drawn: its type, its labels, and each series with its heights."""
         return self.driver.execute_async_script("""import("./console/vendor/libraries.min.js").then(({ Chart }) => {
             const { config, data } = Chart.getChart(document.querySelector("canvas"));
-            arguments[0]([config.type, data.labels, data.datasets.map((it) => [it.label, it.data.map((point) => point?.y ?? point)])]);
+            arguments[0]([config.type, data.labels, data.datasets.map((it) => [it.label, it.data.map((point) => point?.y === undefined ? point : point.y)])]);
         })""")
 
     def complaints(self):

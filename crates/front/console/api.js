@@ -20,10 +20,13 @@ export async function request(path, options = {}) {
   throw new Error(`${reply.error.code}: ${reply.error.message}${ranges.join("")}`);
 }
 
+/** Whether a statement surely changes nothing. */
+export const isQuery = (sql) => /^(\s|\(|--.*\n|\/\*((?!\/\*|\*\/)[^])*\*\/)*(select|with|explain)\b/i.test(sql);
+
 /** Aborting the signal hangs up, which stops the query on every peer. */
 export async function ask(sql, { signal, ...keys } = {}) {
   const send = () => request("v1/sql", { method: "POST", body: JSON.stringify({ sql, timeout_ms: TIMEOUT_MS, ...keys }), signal });
-  if (/^\s*(select|with|explain)\b/i.test(sql)) return send();
+  if (isQuery(sql)) return send();
   // If a connection breaks, the browser sends its request again without a word. The ticket makes that copy harmless.
   const [id] = crypto.getRandomValues(new BigUint64Array(1));
   keys.once = { id: Number(id >> 11n), after: (await ask("SELECT 1", { signal })).snapshot };

@@ -27,7 +27,7 @@ export function chartOf({ columns, rows }) {
   const keys = keysOf(columns, rows.slice(0, MAX_POINTS));
   const measures = [...columns.keys()].filter((place) => place >= keys.length && isNumeric(columns[place]));
   if (rows.length < 2 || measures.length === 0) return null;
-  const time = keys.find((place) => ["TIMESTAMP", "DATE"].includes(columns[place].type));
+  const time = keys.find((place) => ["TIMESTAMP", "TIMESTAMPTZ", "DATE"].includes(columns[place].type));
   const canvas = html("canvas", { role: "img", "aria-label": "The answer as a chart" });
   const note = html("span", { class: "hint" });
   const draw = (measure) => {
@@ -76,12 +76,40 @@ function lines(rows, keys, time, measure) {
     line.peak = Math.max(line.peak, Math.abs(point.y));
   }
   const datasets = [...series.values()].sort((a, b) => b.peak - a.peak).slice(0, COLORS.length);
+  const step = stepOf([...series.values()].flatMap(({ data }) => data.map(({ x }) => x)));
+  const times = [];
   for (const line of datasets) {
-    line.data = thinned(line.data.sort((a, b) => a.x - b.x), MAX_POINTS / datasets.length);
-    line.pointRadius = line.data.length > 40 ? 0 : 2;
+    const points = thinned(inStretches(line.data.sort((a, b) => a.x - b.x), step), MAX_POINTS / datasets.length);
+    times.push(...points.map(({ x }) => x));
+    line.data = withGaps(points);
+    const isAlone = (place) => line.data[place - 1]?.y == null && line.data[place + 1]?.y == null;
+    line.pointRadius = line.data.map((_, place) => (points.length <= 40 || isAlone(place) ? 2 : 0));
   }
-  const times = datasets.flatMap(({ data }) => data.map(({ x }) => x));
   return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times)) };
+}
+
+/** An answer does not say how wide its buckets are, but none is wider than the least distance between two of them. */
+function stepOf(times) {
+  const sorted = Float64Array.from(new Set(times)).sort();
+  return sorted.reduce((least, time, place) => (place > 0 ? Math.min(least, time - sorted[place - 1]) : least), Infinity);
+}
+
+/** Numbers the stretches of points that have no bucket missing. Months and local days differ in length, but not by half. */
+function inStretches(points, step) {
+  let stretch = 0;
+  return points.map((point, place) => {
+    const before = points[place - 1];
+    if (before && (point.x - before.x > 1.5 * step || before.y === null)) stretch += 1;
+    return { ...point, stretch };
+  });
+}
+
+/** No line joins two stretches: it would show rows at times that have none. */
+function withGaps(points) {
+  return points.flatMap((point, place) => {
+    const before = points[place - 1];
+    return before?.y != null && before.stretch !== point.stretch ? [{ x: (before.x + point.x) / 2, y: null }, point] : [point];
+  });
 }
 
 /** At most `most` of the points: the highest of each run, so that no peak is lost. */

@@ -6,6 +6,10 @@ import { byId, counted, fact, html, number } from "./dom.js";
 
 /** Each look asks every peer. */
 const PAUSE_MS = 5000;
+/** An older map is not shown, whatever has kept the next one. */
+const FRESH_MS = PAUSE_MS + 4000;
+const PATIENCE_MS = 30_000;
+const SILENT = "This peer has not answered yet. If that lasts, open the console at another.";
 
 const STATES = {
   up: "up",
@@ -17,6 +21,8 @@ const STATES = {
 };
 
 let map;
+/** When the map that is shown arrived, by the wall clock, which goes on while the machine sleeps. */
+let arrivedAt = 0;
 /** The name of the cell that the user chose, if any. */
 let chosen;
 let watching;
@@ -25,20 +31,36 @@ export async function watchCluster(isShown) {
   watching?.abort();
   watching = new AbortController();
   const { signal } = watching;
-  while (isShown && !signal.aborted) {
+  if (!isShown) return;
+  const watch = setInterval(hideIfOld, 500);
+  signal.addEventListener("abort", () => clearInterval(watch));
+  hideIfOld();
+  while (!signal.aborted) {
     if (!document.hidden) await look(signal);
     await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
   }
 }
 
 async function look(signal) {
+  const patience = AbortSignal.timeout(PATIENCE_MS);
   try {
-    map = await request("v1/map", { signal });
+    map = await request("v1/map", { signal: AbortSignal.any([signal, patience]) });
+    arrivedAt = Date.now();
     byId("map-error").textContent = "";
+    byId("map").hidden = false;
     draw();
   } catch (error) {
-    if (!signal.aborted) byId("map-error").textContent = `The map is out of date. ${error.message}`;
+    if (!signal.aborted) hideMap(patience.aborted ? SILENT : error.message);
   }
+}
+
+function hideIfOld() {
+  if (!byId("map").hidden && Date.now() - arrivedAt > FRESH_MS) hideMap(SILENT);
+}
+
+function hideMap(why) {
+  byId("map").hidden = true;
+  byId("map-error").textContent = `The map is out of date. ${why}`;
 }
 
 function draw() {

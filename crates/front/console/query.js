@@ -1,6 +1,6 @@
 // The query page: runs a statement, and lays out its answer.
 
-import { ask } from "./api.js";
+import { ask, isQuery } from "./api.js";
 import { chartOf, disposeChart } from "./chart.js";
 import { byId, counted, fact, html, number } from "./dom.js";
 import { Editor } from "./editor.js";
@@ -14,14 +14,25 @@ const EXPLAIN = /^\s*explain\b/i;
 let editor;
 /** The controller of the statement that is under way. */
 let running;
+/** While a change is under way no other statement begins, so that its outcome is shown, and it is sent once. */
+let isChanging = false;
 
 export function openQueryPage() {
   editor = new Editor(byId("editor"), runStatement);
-  byId("run").addEventListener("click", runStatement);
+  // A change can have ended before the second half of a double click, or before a key that is held down repeats.
+  byId("run").addEventListener("click", (event) => event.detail > 1 || runStatement());
+  byId("query").addEventListener("keydown", ignoreHeldRun, { capture: true });
   byId("explain").addEventListener("click", () => run(`EXPLAIN ${editor.statement.replace(EXPLAIN, "")}`));
   byId("cancel").addEventListener("click", () => running?.abort(new Error("The query was cancelled.")));
   byId("progress").textContent = HINT;
   refreshTables();
+}
+
+function ignoreHeldRun(event) {
+  const runs = event.key === "Enter" && (event.ctrlKey || event.metaKey || event.target === byId("run"));
+  if (!runs || !event.repeat) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 async function refreshTables() {
@@ -37,7 +48,8 @@ async function refreshTables() {
 const runStatement = () => run(editor.statement);
 
 async function run(sql) {
-  if (!byId("snapshot").reportValidity()) return;
+  if (isChanging || !byId("snapshot").reportValidity()) return;
+  isChanging = !isQuery(sql);
   running?.abort();
   const mine = (running = new AbortController());
   const began = Date.now();
@@ -49,12 +61,16 @@ async function run(sql) {
     (error) => ({ error }),
   );
   clearInterval(clock);
-  if (running === mine) showOutcome(outcome);
+  if (running === mine) {
+    isChanging = false;
+    showOutcome(outcome);
+  }
   if (outcome.answer?.columns.length === 0) refreshTables();
 }
 
 function showOutcome({ busy = false, answer, error }) {
   byId("cancel").hidden = !busy;
+  for (const button of ["run", "explain"]) byId(button).ariaDisabled = isChanging;
   byId("answer").ariaBusy = busy;
   byId("progress").textContent = busy ? "Running" : HINT;
   byId("query-error").textContent = error?.message ?? "";

@@ -1,0 +1,91 @@
+"""One gesture in the console stores rows once, and its pages show nothing that is not so."""
+import time
+
+import pytest
+from selenium.webdriver import ActionChains, Keys
+
+from browser import Console, chromium
+from cluster import eventually
+from conftest import running
+
+
+@pytest.fixture(scope="module")
+def cluster(binary, tmp_path_factory):
+    with running(binary, tmp_path_factory.mktemp("console"), flags=["--drag"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def console(cluster):
+    with chromium() as driver:
+        console = Console(driver)
+        console.open(cluster)
+        console.sign_in(cluster.token)
+        console.await_shown("#tables > *")
+        yield console
+
+
+def double_click(console, _cluster):
+    ActionChains(console.driver).double_click(console.find("#run")).perform()
+
+
+def slow_double_click(console, _cluster):
+    """The rows are stored before the second click."""
+    console.find("#run").click()
+    console.outcome()
+    console.script("run.dispatchEvent(new MouseEvent('click', {detail: 2}))")
+
+
+def held_keys(console, _cluster):
+    [editor] = console.in_editor(".cm-content")
+    editor.send_keys(Keys.CONTROL, Keys.ENTER)
+    console.outcome()
+    repeat = "new KeyboardEvent('keydown', {key: 'Enter', ctrlKey: true, repeat: true, bubbles: true, composed: true, cancelable: true})"
+    console.script(f"arguments[0].dispatchEvent({repeat})", editor)
+
+
+def impatience(console, cluster):
+    """The user runs it again and again while the first INSERT waits to be committed."""
+    [editor] = console.in_editor(".cm-content")
+    cluster.drag(5, sync_ms=1500)
+    editor.send_keys(Keys.CONTROL, Keys.ENTER)
+    time.sleep(0.5)
+    console.script("if (!cancel.hidden) run.click()")
+    cluster.drag(5)
+
+
+@pytest.mark.parametrize("gesture", [double_click, slow_double_click, held_keys, impatience])
+def test_one_gesture_stores_rows_once(cluster, console, gesture):
+    table = gesture.__name__
+    cluster.ask(f"CREATE TABLE {table} (a INT, b INT)")
+    console.type(f"INSERT INTO {table} VALUES (1, 2)")
+    gesture(console, cluster)
+    console.outcome()
+    assert console.facts()["Stored"] == "1 row"
+    assert console.run(f"INSERT INTO {table} VALUES (3, 4)") == []
+    assert cluster.rows(f"SELECT a, count(*) FROM {table} GROUP BY 1 ORDER BY 1") == [[1, 1], [3, 1]]
+
+
+def test_the_map_of_a_frozen_peer_is_taken_down(cluster, console):
+    console.click("Cluster")
+    eventually(lambda: console.facts().get("Peers up") == "14 of 14", "the map")
+    with cluster.while_frozen(0):
+        assert "out of date" in console.await_shown("#map-error")[0]
+        assert console.facts() == {} and console.texts(".chip, .tile") == []
+    eventually(lambda: "Peers up" in console.facts() and not console.texts("#map-error"), "the map to return")
+
+
+def test_a_chart_draws_no_line_through_times_without_rows(cluster, console):
+    cluster.ask("CREATE TABLE outage (ts TIMESTAMP, site VARCHAR, bytes INT)")
+    hours = {"oslo": [0, 1, 2, 6, 7, 9], "lima": [0, 2]}
+    cluster.deliver("outage", "ts,site,bytes\n" + "".join(f"2027-01-04 {hour:02}:30,{site},5\n" for site in hours for hour in hours[site]))
+    console.run("SELECT date_trunc('hour', ts), site, sum(bytes) FROM outage GROUP BY 1, 2")
+    assert dict(console.chart()[2]) == {"oslo": [5, 5, 5, None, 5, 5, None, 5], "lima": [5, None, 5]}
+    console.photograph("outage")
+
+
+def test_months_of_unequal_length_leave_no_gap(cluster, console):
+    cluster.ask("CREATE TABLE months (ts TIMESTAMP, site VARCHAR, bytes INT)")
+    cluster.deliver("months", "ts,bytes\n" + "".join(f"2026-{month:02}-15,{month}\n" for month in (1, 2, 3, 4, 6)))
+    console.run("SELECT date_trunc('month', ts), sum(bytes) FROM months GROUP BY 1")
+    assert console.chart()[2][0][1] == [1, 2, 3, 4, None, 6]
