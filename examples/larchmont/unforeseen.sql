@@ -2,6 +2,9 @@
 --
 -- The format and the parameters are those of queries.sql. There are two more parameters: :subnet, a /16 of
 -- subscribers' addresses, and :address, one far end.
+--
+-- The two bills pass over the busiest twentieth of the period's intervals, and take the next. A percentile of the sums
+-- would leave out the idle intervals, which have no row, and so overcharge.
 
 -- packets_by_app 8 adhoc
 SELECT app, sum(bytes), sum(packets), avg(duration_ms) FROM traffic WHERE ts >= :from AND ts < :to GROUP BY 1 ORDER BY 1;
@@ -47,14 +50,18 @@ SELECT src_ip, count(DISTINCT dst_ip) AS n FROM traffic
 WHERE ts >= :from AND ts < :to AND dst_port = 22 GROUP BY 1 ORDER BY n DESC LIMIT 20;
 
 -- billing_region 2 heavy
-SELECT subscriber_id, quantile_disc(b, 0.95) AS p95 FROM (
-  SELECT subscriber_id, time_bucket(INTERVAL '5 minutes', ts) AS t, sum(bytes) AS b FROM traffic
-  WHERE ts >= :from AND ts < :to AND region = :region GROUP BY 1, 2) AS s GROUP BY 1 ORDER BY p95 DESC LIMIT 100;
+SELECT subscriber_id, b AS p95 FROM (
+  SELECT subscriber_id, b, row_number() OVER (PARTITION BY subscriber_id ORDER BY b DESC) AS place FROM (
+    SELECT subscriber_id, time_bucket(INTERVAL '5 minutes', ts) AS t, sum(bytes) AS b FROM traffic
+    WHERE ts >= :from AND ts < :to AND region = :region GROUP BY 1, 2) AS s) AS r
+WHERE place = 1 + floor((extract(epoch FROM :to) - extract(epoch FROM :from)) / 300 / 20) ORDER BY p95 DESC LIMIT 100;
 
 -- billing_switch 2 adhoc
-SELECT subscriber_id, quantile_disc(b, 0.95) AS p95 FROM (
-  SELECT subscriber_id, time_bucket(INTERVAL '5 minutes', ts) AS t, sum(bytes) AS b FROM traffic
-  WHERE ts >= :from AND ts < :to AND switch_id = :switch GROUP BY 1, 2) AS s GROUP BY 1 ORDER BY p95 DESC LIMIT 100;
+SELECT subscriber_id, b AS p95 FROM (
+  SELECT subscriber_id, b, row_number() OVER (PARTITION BY subscriber_id ORDER BY b DESC) AS place FROM (
+    SELECT subscriber_id, time_bucket(INTERVAL '5 minutes', ts) AS t, sum(bytes) AS b FROM traffic
+    WHERE ts >= :from AND ts < :to AND switch_id = :switch GROUP BY 1, 2) AS s) AS r
+WHERE place = 1 + floor((extract(epoch FROM :to) - extract(epoch FROM :from)) / 300 / 20) ORDER BY p95 DESC LIMIT 100;
 
 -- top_networks_hourly 4 heavy
 SELECT date_trunc('hour', ts) AS hour, dst_asn, sum(bytes) FROM traffic WHERE ts >= :from AND ts < :to AND dst_asn IN (

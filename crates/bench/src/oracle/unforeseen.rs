@@ -16,7 +16,7 @@ const FIVE_MINUTES: Millis = HOUR / 12;
 
 /// `None` for a query of another mix.
 pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
-    let like = question.like;
+    let (like, period) = (question.like, question.time.end - question.time.start);
     let app = |key: usize| Cell::text(APPS[key].name);
     let number = |key: usize| Int(key as i64);
     let near = |key: usize, world: &World| Text(world.subscriber_address(key as u32).to_string());
@@ -111,8 +111,8 @@ pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
                 leaders(20, counts, |key| vec![near(key, world)])
             },
         ),
-        "billing_region" => billing(move |f| f.region == like.region),
-        "billing_switch" => billing(move |f| f.switch == like.switch),
+        "billing_region" => billing(period, move |f| f.region == like.region),
+        "billing_switch" => billing(period, move |f| f.switch == like.switch),
         "top_networks_hourly" => by_pairs(
             |f| Some((f.dst_asn, bucket(f, HOUR))),
             move |networks, _| {
@@ -132,15 +132,16 @@ pub fn fold(question: &Question, world: &World) -> Option<Box<dyn Fold>> {
     })
 }
 
-/// The hundred subscribers whose five-minute sums have the largest 95th percentile.
-fn billing(is_billed: impl Fn(&Flow) -> bool + Send + 'static) -> Box<dyn Fold> {
-    let p95 = |(subscriber, mut buckets): (usize, Vec<(usize, i64)>)| {
-        buckets.sort_unstable_by_key(|&(_, bytes)| bytes);
-        (subscriber, buckets[(buckets.len() * 95).div_ceil(100) - 1].1)
+/// The hundred subscribers whose five-minute sums have the largest 95th percentile, among all intervals of the period.
+fn billing(period: Millis, is_billed: impl Fn(&Flow) -> bool + Send + 'static) -> Box<dyn Fold> {
+    let forgiven = (period / FIVE_MINUTES / 20) as usize;
+    let p95 = move |(subscriber, mut buckets): (usize, Vec<(usize, i64)>)| {
+        buckets.sort_unstable_by_key(|&(_, bytes)| -bytes);
+        Some((subscriber, buckets.get(forgiven)?.1))
     };
     by_pairs(
         move |f| is_billed(f).then(|| (f.subscriber, bucket(f, FIVE_MINUTES))),
-        move |subscribers, _| leaders(100, subscribers.into_iter().map(p95), |key| vec![Int(key as i64)]),
+        move |subscribers, _| leaders(100, subscribers.into_iter().filter_map(p95), |key| vec![Int(key as i64)]),
     )
 }
 
