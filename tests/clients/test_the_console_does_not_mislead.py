@@ -1,18 +1,9 @@
 """One gesture in the console stores rows once, and its pages show nothing that is not so."""
-import time
-
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
 from browser import Console, chromium
 from cluster import eventually
-from conftest import running
-
-
-@pytest.fixture(scope="module")
-def cluster(binary, tmp_path_factory):
-    with running(binary, tmp_path_factory.mktemp("console"), flags=["--drag"]) as cluster:
-        yield cluster
 
 
 @pytest.fixture
@@ -25,18 +16,18 @@ def console(cluster):
         yield console
 
 
-def double_click(console, _cluster):
+def double_click(console):
     ActionChains(console.driver).double_click(console.find("#run")).perform()
 
 
-def slow_double_click(console, _cluster):
+def slow_double_click(console):
     """The rows are stored before the second click."""
     console.find("#run").click()
     console.outcome()
     console.script("run.dispatchEvent(new MouseEvent('click', {detail: 2}))")
 
 
-def held_keys(console, _cluster):
+def held_keys(console):
     [editor] = console.in_editor(".cm-content")
     editor.send_keys(Keys.CONTROL, Keys.ENTER)
     console.outcome()
@@ -44,14 +35,17 @@ def held_keys(console, _cluster):
     console.script(f"arguments[0].dispatchEvent({repeat})", editor)
 
 
-def impatience(console, cluster):
-    """The user runs it again and again while the first INSERT waits to be committed."""
-    [editor] = console.in_editor(".cm-content")
-    cluster.drag(5, sync_ms=1500)
-    editor.send_keys(Keys.CONTROL, Keys.ENTER)
-    time.sleep(0.5)
-    console.script("if (!cancel.hidden) run.click()")
-    cluster.drag(5)
+def impatience(console):
+    """The user clicks again while the reply is on its way."""
+    console.script("""const send = fetch, arrives = new Promise((resolve) => (window.arrive = resolve));
+        window.fetch = (path, options) => send(path, options).then((reply) => {
+            if (!options.body?.includes("INSERT")) return reply;
+            window.isStored = true;
+            return arrives.then(() => reply);
+        })""")
+    console.find("#run").click()
+    eventually(lambda: console.script("return window.isStored"), "the row to be stored")
+    console.script("run.click(); arrive()")
 
 
 @pytest.mark.parametrize("gesture", [double_click, slow_double_click, held_keys, impatience])
@@ -59,7 +53,7 @@ def test_one_gesture_stores_rows_once(cluster, console, gesture):
     table = gesture.__name__
     cluster.ask(f"CREATE TABLE {table} (a INT, b INT)")
     console.type(f"INSERT INTO {table} VALUES (1, 2)")
-    gesture(console, cluster)
+    gesture(console)
     console.outcome()
     assert console.facts()["Stored"] == "1 row"
     assert console.run(f"INSERT INTO {table} VALUES (3, 4)") == []
