@@ -43,3 +43,5 @@ that follows the protocol have a whole record in its files or its memory at one 
 Tests: `test_records_on_one_disk.py`, of which two are expected to fail, and `test_sql_against_postgres.py::test_a_cast_that_loses_nothing_does_not_let_records_out`.
 
 **Attacked.** With chains of casts and zones, and four rollups. The guards held; arithmetic and casts that lose something pass them, as documented. The order of families was not attacked.
+
+**What is left.** One disk can give away a whole row if a table has only two families, or only two besides the time. That takes rows that are mostly NULL, or a row with few others near it in time. A `GROUP BY` whose groups are single rows shows those rows to the peers that merge them. A peer that secretly keeps all that it is sent can [piece some rows together](../../docs/privacy.md#where-a-complete-record-does-exist).

@@ -63,3 +63,5 @@ Which three tests had timed out at first is not known.
 
 Two runs of the rough benchmark on 1,000 peers on one busy machine, with the fixes for memory, had 10 peers frozen by turns. They had 395 freezes and 12 deaths, 5 with the disk emptied. All 424 answers were right, and no query failed or was refused.
 The tables had 2.3 and 0.4 million rows, since the loading was cut short. An earlier try, on f3b1eb3, got about two cores, took almost no appends, and was given up before any query.
+
+**What is left.** Under heavy load, two voters have failed to come back after a restart, and starved peers have taken up to 732 MiB against a limit of 256. Two ways past that limit are mended. Neither failure can be reproduced, so a cause may be left.
