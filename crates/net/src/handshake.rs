@@ -225,6 +225,20 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn earlier_programs_can_read_the_hello_only_of_a_peer_that_was_never_restored() {
+        for (incarnation, is_readable) in [(Incarnation::FIRST, true), (Incarnation(7), false)] {
+            let (near, mut far) = tokio::io::duplex(512);
+            let terms =
+                Terms { restored: Restored { incarnation, ..Restored::default() }, ..Terms::default() };
+            let hello = Hello { id: PeerId(1), process: 1, address: String::new() };
+            hello.write(terms, &mut (Box::new(near) as Box<dyn Stream>)).await.unwrap();
+            let mut sent = Vec::new();
+            far.read_to_end(&mut sent).await.unwrap();
+            assert_eq!(sent.starts_with(b"SHRD\x1e"), is_readable);
+        }
+    }
+
+    #[tokio::test]
     async fn a_member_cannot_claim_another_members_id() {
         let nets = Net::loopback(&Host::real("unused"), 3).await.unwrap();
         let greet_as = async |id| {

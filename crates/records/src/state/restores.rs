@@ -28,3 +28,26 @@ impl State {
         self.leap(self.snapshot, self.snapshot, time, 0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use format::Gate;
+
+    use super::*;
+    use crate::{Command, Proposal};
+
+    #[test]
+    fn the_leap_renumbers_all_after_the_copies_and_a_second_copy_of_it_nothing() {
+        let (mut state, number, old_end) = (State::default(), 10_u64.pow(14), Snapshot(5));
+        state.common.gate = Gate::at(format::V4);
+        let leap = || Command::LeapPast { number, old_end, since_1970: Duration::ZERO, chance: 0 };
+        let mut numbers_after_leap_at = |at| {
+            state.apply(Snapshot(at), vec![Proposal::new(0, old_end, leap())]);
+            assert_eq!(state.common.lost.last_leap(), Snapshot(9));
+            [5, 6, 9].map(|place| state.common.lost.number_of(Snapshot(place)))
+        };
+        let numbers = numbers_after_leap_at(9);
+        assert!(numbers[0] == 5 && number < numbers[1] && numbers[1] < numbers[2]);
+        assert_eq!(numbers_after_leap_at(10), numbers);
+    }
+}
