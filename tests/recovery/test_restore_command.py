@@ -8,6 +8,7 @@ import pytest
 
 from cluster import PATIENCE, Refused, eventually
 from installation import Tally, install, within  # noqa: F401
+from known_issues import open_bug
 from operator_tools import copy_out, outcome, put_back, status
 from recovery.lost_end import PATIENT, LostEnd, ask, voters_now
 from recovery.restoring import above_all, declare, file_of, incarnation_file, run_restore
@@ -265,3 +266,20 @@ def test_a_token_that_was_revoked_since_the_backup_works_at_a_peer_that_was_left
     declare(cluster, ALL[1:], after)
     cluster.restart(*ALL)
     assert cluster.rows("SELECT 1", peer=0, token=token) == [[1]]
+
+
+@open_bug(1780, raises=(AssertionError, Refused))
+def test_a_voter_that_was_not_put_back_and_had_the_command_takes_nothing_from_the_copies(start_cluster, backup):
+    cluster = start_cluster(flags=PATIENT)
+    ask(cluster, "CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", ROW)
+    cluster.kill(*ALL)
+    copy_out(cluster, backup, ALL)
+    cluster.restart(*ALL)
+    cluster.deliver("t", ROW)
+    after, late = above_all(cluster), int(status(cluster)["catalog"]["leader"][1:])
+    cluster.kill(*ALL)
+    put_back(cluster, backup, set(ALL) - {late})
+    declare(cluster, ALL, after)
+    cluster.restart(*ALL)
+    assert counts(cluster) == {1}
