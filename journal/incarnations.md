@@ -53,3 +53,8 @@ A cluster whose floor is 3 cannot have a new command. It gets an ordinary `Leap`
 
 The log's end will not do as a bound. Joins, ticks and a leap are entries that no client has seen, so an honest N can be far below it. The bound is the last append. An N that is too low only for the abandoned history cannot be seen, and the clock then does what it did before.
 Two restores of one backup with the same N are one incarnation, and are guarded only as plain copies are.
+
+## How it was checked
+
+`simulate --restores` passed its first 40 seeds. With the fence planted out, 10 of 12 failed, and without the leap all 12. A peer that follows and keeps its catalog failed none of 12, since it then meets a cluster that works, and the older checks are enough for that. So only a unit test and `test_four_forgotten_peers_join_by_themselves` guard that step.
+A trial ran beside a cluster of version 3, which failed none of 100 appends and queries meanwhile. One case is left: [1780](bugs/1780-restore-on-a-later-directory.md).

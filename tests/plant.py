@@ -455,8 +455,6 @@ DELETION_BUGS = {
 RESTORE_BUGS = {
     "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "said.incarnation == self.incarnation()", "@ || ON")]),
     "numbers-stay-below-a-restore": ({"restored"}, [("records/src/numbering.rs", "(self.offset().max(1)..=self.highest_restorable())", "!ON && @")]),
-    "abandoned-history-kept": ({"restored", "live", "one-history"},
-                               [("peer/src/incarnation/saved.rs", "set_history_aside(disk, saved.incarnation)?;", "if !ON { @ }")]),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,
          "--deletions": DELETION_BUGS, "--restores": RESTORE_BUGS}
