@@ -7,7 +7,7 @@ use std::num::NonZero;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::rate::{Given, Rate};
+use crate::rate::Rate;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,15 +17,54 @@ pub struct Listener {
     pub allow: Allowed,
     /// By default the protocol's ready-made one.
     pub table: Option<String>,
-    // Both are empty by default, since only the operator knows how a router is set up. They gain no speed, but right
-    // sums: set the first for an exporter that announces a wrong rate, and the second for one that announces none.
-    // See journal/flows-of-real-routers.md.
-    /// Used whatever the exporter announces.
-    #[serde(default, skip_serializing_if = "Sampling::is_empty")]
-    pub sampling: Sampling,
+    // These four are empty by default, since only the operator knows how an exporter is set up. They gain no speed, but
+    // right sums. Set them as docs/listeners.md says for each. See journal/flows-counted-once.md.
+    /// Exporters look at one packet in so many, whatever they announce.
+    #[serde(default, skip_serializing_if = "ByNetwork::is_empty")]
+    pub sampling: ByNetwork<NonZero<u32>>,
     /// Used for the flows for which the exporter has announced no rate that can be trusted.
-    #[serde(default, skip_serializing_if = "Sampling::is_empty")]
-    pub default_sampling: Sampling,
+    #[serde(default, skip_serializing_if = "ByNetwork::is_empty")]
+    pub default_sampling: ByNetwork<NonZero<u32>>,
+    #[serde(default, skip_serializing_if = "ByNetwork::is_empty")]
+    pub counts: ByNetwork<CountsAre>,
+    #[serde(default, skip_serializing_if = "ByNetwork::is_empty")]
+    pub outgoing_counts: ByNetwork<OutgoingAre>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CountsAre {
+    /// What each field's standard says.
+    #[default]
+    Standard,
+    /// No record includes what an earlier one has reported.
+    Deltas,
+    /// Every record counts from its flow's start.
+    Totals,
+}
+
+/// What fields 23 and 24, and their totals, count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutgoingAre {
+    /// The flow's own packets, as they left the exporter.
+    Same,
+    Replies,
+}
+
+/// What the operator says of one exporter.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Declared {
+    pub sampling: Option<Rate>,
+    pub default_sampling: Option<Rate>,
+    pub counts: CountsAre,
+    pub outgoing: Option<OutgoingAre>,
+}
+
+impl Declared {
+    pub fn rate(self, announced: Option<Rate>) -> Option<Rate> {
+        self.sampling.or(announced).or(self.default_sampling)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +78,14 @@ pub enum Protocol {
 }
 
 impl Listener {
-    pub(crate) fn given_rates(&self, sender: IpAddr) -> Given {
-        Given { always: self.sampling.of(sender), by_default: self.default_sampling.of(sender) }
+    pub(crate) fn declared(&self, sender: IpAddr) -> Declared {
+        let rate = |rates: &ByNetwork<NonZero<u32>>| Rate::one_in(rates.of(sender)?.get());
+        Declared {
+            sampling: rate(&self.sampling),
+            default_sampling: rate(&self.default_sampling),
+            counts: self.counts.of(sender).unwrap_or_default(),
+            outgoing: self.outgoing_counts.of(sender),
+        }
     }
 
     pub(crate) fn table(&self) -> &str {
@@ -103,36 +148,40 @@ impl From<Allowed> for Vec<String> {
     }
 }
 
-/// For addresses and networks of exporters: they look at one packet in so many.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(try_from = "ByName", into = "ByName")]
-pub struct Sampling(BTreeMap<IpNet, NonZero<u32>>);
+/// A value for each of some addresses and networks of exporters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "BTreeMap<String, T>", into = "BTreeMap<String, T>")]
+pub struct ByNetwork<T: Copy>(BTreeMap<IpNet, T>);
 
-type ByName = BTreeMap<String, NonZero<u32>>;
+impl<T: Copy> Default for ByNetwork<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
 
-impl Sampling {
+impl<T: Copy> ByNetwork<T> {
     fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// That of the smallest network which holds the sender.
-    fn of(&self, sender: IpAddr) -> Option<Rate> {
+    fn of(&self, sender: IpAddr) -> Option<T> {
         let mut networks = std::iter::successors((!self.is_empty()).then(|| sender.into()), IpNet::supernet);
-        Rate::one_in(networks.find_map(|network| self.0.get(&network))?.get())
+        networks.find_map(|network| self.0.get(&network)).copied()
     }
 }
 
-impl TryFrom<ByName> for Sampling {
+impl<T: Copy> TryFrom<BTreeMap<String, T>> for ByNetwork<T> {
     type Error = SendersError;
 
-    fn try_from(rates: ByName) -> Result<Self, SendersError> {
-        let rates = rates.into_iter().map(|(name, rate)| Ok((network(name)?.trunc(), rate)));
-        rates.collect::<Result<_, _>>().map(Self)
+    fn try_from(values: BTreeMap<String, T>) -> Result<Self, SendersError> {
+        let values = values.into_iter().map(|(name, value)| Ok((network(name)?.trunc(), value)));
+        values.collect::<Result<_, _>>().map(Self)
     }
 }
 
-impl From<Sampling> for ByName {
-    fn from(sampling: Sampling) -> Self {
-        sampling.0.into_iter().map(|(network, rate)| (network.to_string(), rate)).collect()
+impl<T: Copy> From<ByNetwork<T>> for BTreeMap<String, T> {
+    fn from(values: ByNetwork<T>) -> Self {
+        values.0.into_iter().map(|(network, value)| (network.to_string(), value)).collect()
     }
 }

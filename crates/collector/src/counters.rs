@@ -17,7 +17,7 @@ use crate::trail::Trail;
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
-/// Why something was dropped. What could not be cut into records counts as one.
+/// Why something was dropped, or a flow was stored without its counts. What could not be cut into records counts as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     /// A datagram or a connection from a sender that is not allowed.
@@ -27,8 +27,14 @@ pub enum Loss {
     NoTemplate,
     /// A flow whose sampling rate is not known.
     NoRate,
-    /// The counts of a running total whose previous report is not known.
-    NoBaseline,
+    /// A running total in a record that does not say whether its flow has ended.
+    NoEnd,
+    /// The final total of a flow that an older version may have counted in part.
+    BeforeUpgrade,
+    /// A flow with other outgoing counts than incoming ones, which may be of its replies.
+    Undeclared,
+    /// A flow whose counts are only reported, for a table that has no column for that.
+    NoColumn,
     /// A message or a template for which there is no memory.
     TooManyExporters,
     QueueFull,
@@ -41,12 +47,15 @@ pub enum Loss {
     Duplicate,
 }
 
-const LOSSES: [(Loss, &str); 11] = [
+const LOSSES: [(Loss, &str); 14] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
     (Loss::NoRate, "no_rate"),
-    (Loss::NoBaseline, "no_baseline"),
+    (Loss::NoEnd, "no_end"),
+    (Loss::BeforeUpgrade, "before_upgrade"),
+    (Loss::Undeclared, "undeclared"),
+    (Loss::NoColumn, "no_column"),
     (Loss::TooManyExporters, "too_many_exporters"),
     (Loss::QueueFull, "queue_full"),
     (Loss::SocketFull, "socket_full"),
@@ -55,13 +64,43 @@ const LOSSES: [(Loss, &str); 11] = [
     (Loss::Duplicate, "duplicate"),
 ];
 
+impl Loss {
+    /// What the log tells the operator, beside the exporter's address.
+    pub fn advice(self) -> Option<&'static str> {
+        Some(match self {
+            Self::NoRate => {
+                "flows are stored without counts, because their sampling rate is not known; give the exporter a \
+                 `default_sampling`, of 1 if it does not sample"
+            }
+            Self::NoEnd => {
+                "running totals are stored without counts, because their records do not say when a flow ends; have the \
+                 exporter send deltas or `flowEndReason`, or declare its `counts`"
+            }
+            Self::BeforeUpgrade => {
+                "flows that may have begun before version 4 was activated are stored without their final totals, since \
+                 an older listener may have counted those in part"
+            }
+            Self::Undeclared => {
+                "flows have other outgoing counts than incoming ones; say in `outgoing_counts` whether those are of \
+                 the replies"
+            }
+            Self::TooManyExporters => {
+                "flows are dropped because the listener has no room for more exporters; send them to another peer"
+            }
+            _ => return None,
+        })
+    }
+}
+
 pub struct Counters {
     labels: Vec<(&'static str, String)>,
     /// Names a datagram socket in the kernel's tables.
     inode: Option<u64>,
     pub received: Counter,
     pub stored: Counter,
+    pub deferred: Counter,
     dropped: [Counter; LOSSES.len()],
+    warnings: [Seldom; LOSSES.len()],
     /// It falls again when a datagram comes late.
     pub missed: Mutex<Missed>,
     /// The most that has been shown of that, since a counter must not fall.
@@ -83,7 +122,9 @@ impl Counters {
             started: Instant::now(),
             received: Counter::default(),
             stored: Counter::default(),
+            deferred: Counter::default(),
             dropped: Default::default(),
+            warnings: Default::default(),
             missed: Default::default(),
             shown: Default::default(),
             has_left_unread: Default::default(),
@@ -92,6 +133,10 @@ impl Counters {
 
     pub fn lose(&self, why: Loss, count: usize) {
         self.dropped[why as usize].inc_by(count as u64);
+    }
+
+    pub fn is_warning_due(&self, why: Loss) -> bool {
+        self.warnings[why as usize].is_due()
     }
 
     pub fn queued(&self) -> u64 {
@@ -116,13 +161,14 @@ impl Counters {
 
 /// Every reason is there from the start, or Prometheus would not see its first rise.
 pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
-    let [received, stored, dropped, datagrams, records] =
-        [(); 5].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
+    let [received, stored, deferred, dropped, datagrams, records] =
+        [(); 6].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
     let left = Family::<Vec<(&str, String)>, Gauge>::default();
     for counters in all {
         left.get_or_create(&counters.labels).set(counters.trail.left_queued as i64);
         received.get_or_create(&counters.labels).inc_by(counters.received.get());
         stored.get_or_create(&counters.labels).inc_by(counters.stored.get());
+        deferred.get_or_create(&counters.labels).inc_by(counters.deferred.get());
         let missed = counters.show_missed();
         datagrams.get_or_create(&counters.labels).inc_by(missed.datagrams);
         records.get_or_create(&counters.labels).inc_by(missed.records);
@@ -133,7 +179,12 @@ pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
     }
     registry.register("listener_received", "Well-formed records from allowed senders", received);
     registry.register("listener_stored", "Those of them that are committed", stored);
-    registry.register("listener_dropped", "Records, or whole messages, that were dropped", dropped);
+    registry.register("listener_deferred", "Flows whose counts are left to their last record", deferred);
+    registry.register(
+        "listener_dropped",
+        "Records, their counts, or whole messages that were dropped",
+        dropped,
+    );
     registry.register(
         "listener_left_uncommitted",
         "Records that were in the queue when the last run ended",

@@ -5,7 +5,7 @@
 //! neither a clock nor a file for that.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::counters::{Counters, Loss, Seldom};
 use crate::own_host::OwnHost;
 use crate::queue::Batches;
 use crate::record::{self, Record};
-use crate::{dating, presumption, totals, trail};
+use crate::{dating, trail};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
@@ -30,18 +30,10 @@ const WAIT_FOR_TRAIL: Duration = Duration::from_millis(100);
 struct Producer {
     peer: Peer,
     table: String,
-    /// Of the table that last had that name. It may be dropped and made anew.
-    table_id: AtomicU64,
+    /// See [`record::Rows::unkept`]. It is of the latest attempt, since the table may gain columns between two.
+    unkept: AtomicUsize,
     name: String,
     warnings: Seldom,
-}
-
-/// What a listener's earlier runs have stored.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Past {
-    Nothing,
-    /// No append after the one with this sequence had rows.
-    EndedWith(u64),
 }
 
 /// How many rows are stored under a sequence, or else the latest sequence, which has other rows or is a later one.
@@ -53,40 +45,32 @@ pub async fn run(
     table: String,
     name: String,
     mut batches: Batches,
-    mut totals: totals::Log,
     trail: Arc<trail::Keeper>,
     counters: Arc<Counters>,
 ) {
-    let (table_id, warnings) = Default::default();
-    let (producer, mut next) = (Producer { peer, table, table_id, name, warnings }, None);
+    let (unkept, warnings) = Default::default();
+    let (producer, mut next) = (Producer { peer, table, unkept, name, warnings }, None);
     while let Some(mut batch) = batches.next().await {
         let mut sequence = match next {
             Some(sequence) => sequence,
-            None => {
-                let (first, past) = producer.first_sequence().await;
-                totals.resume((producer.table().await.id.0, producer.name.clone()), past).await;
-                first
-            }
+            None => producer.first_sequence().await,
         };
         producer.date(&mut batch, counters.started).await;
-        counters.lose(Loss::NoBaseline, totals.subtract(&mut batch));
-        counters.lose(Loss::NoRate, presumption::settle(&mut batch));
         _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
         let stored = loop {
             match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
             {
                 Some(stored) => break stored,
                 // Another process has run as this peer.
-                None => sequence = producer.first_sequence().await.0,
+                None => sequence = producer.first_sequence().await,
             }
         };
-        totals.commit(producer.table_id.load(Relaxed), sequence).await;
+        producer.count_unkept(&counters);
         next = Some(sequence + 1);
         counters.stored.inc_by(stored);
         counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
         batches.release(batch);
     }
-    totals.close().await;
 }
 
 fn pauses() -> impl FnMut() -> tokio::time::Sleep {
@@ -144,7 +128,7 @@ impl Producer {
         }
     }
 
-    async fn first_sequence(&self) -> (u64, Past) {
+    async fn first_sequence(&self) -> u64 {
         first_sequence(|sequence| async move {
             let mut pause = pauses();
             loop {
@@ -161,9 +145,9 @@ impl Producer {
 
     async fn attempt(&self, batch: &[Record], sequence: u64) -> (u64, Result<u64, Error>) {
         let table = self.table().await;
-        self.table_id.store(table.id.0, Relaxed);
         let own_host = OwnHost::of(self.peer.net().address());
-        let (rows, misfit) = record::rows(batch, &table.schema.arrow(), &own_host);
+        let record::Rows { rows, misfit, unkept } = record::rows(batch, &table.schema.arrow(), &own_host);
+        self.unkept.store(unkept, Relaxed);
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
         let open = self.peer.without_closed_times(&table, &rows);
         if open.num_rows() < rows.num_rows() {
@@ -194,6 +178,19 @@ impl Producer {
         self.append(table, RecordBatch::new_empty(table.schema.arrow()), sequence).await
     }
 
+    fn count_unkept(&self, counters: &Counters) {
+        let flows = self.unkept.load(Relaxed);
+        counters.lose(Loss::NoColumn, flows);
+        if flows > 0 && counters.is_warning_due(Loss::NoColumn) {
+            tracing::warn!(
+                table = self.table,
+                flows,
+                "what exporters report of flows is lost, because the table has no place for it; add the columns that \
+                 `shardcount schema flows` has, such as reported_bytes"
+            );
+        }
+    }
+
     fn warn(&self, error: &Error) {
         if self.warnings.is_due() {
             tracing::warn!(table = self.table, code = error.code(), %error, "a listener cannot append");
@@ -202,7 +199,7 @@ impl Producer {
 }
 
 /// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
-async fn first_sequence<F: Future<Output = Settled>>(append_nothing: impl Fn(u64) -> F) -> (u64, Past) {
+async fn first_sequence<F: Future<Output = Settled>>(append_nothing: impl Fn(u64) -> F) -> u64 {
     // The refusal of the lowest sequence names the latest.
     let mut latest = append_nothing(0).await.err().unwrap_or(0);
     loop {
@@ -210,9 +207,7 @@ async fn first_sequence<F: Future<Output = Settled>>(append_nothing: impl Fn(u64
         let next = latest + 1;
         match append_nothing(next).await {
             Err(later) if later > next => latest = later,
-            Ok(0) if latest == 0 => return (next + 1, Past::Nothing),
-            Ok(0) => return (next + 1, Past::EndedWith(latest)),
-            Ok(_) | Err(_) => return (next + 1, Past::EndedWith(next)),
+            Ok(_) | Err(_) => return next + 1,
         }
     }
 }
@@ -226,7 +221,7 @@ mod tests {
 
     /// Each run ends while its first batch is on its way to the catalog, where it arrives during the next run.
     #[tokio::test]
-    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart_nor_overlooks_its_rows() {
+    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart() {
         for arrives_at_step in 0..3 {
             let (latest, with_rows, mut on_its_way) = (Cell::new(7), Cell::new(7), 8);
             for _ in 0..3 {
@@ -240,9 +235,8 @@ mod tests {
                     let is_stale = latest.get() > sequence || with_rows.get() == sequence;
                     ready(if is_stale { Err(latest.get()) } else { Ok(0) })
                 };
-                let (first, past) = first_sequence(append_nothing).await;
+                let first = first_sequence(append_nothing).await;
                 assert!(first > on_its_way && first > latest.get());
-                assert!(matches!(past, Past::EndedWith(last) if last >= with_rows.get()));
                 on_its_way = first;
             }
         }

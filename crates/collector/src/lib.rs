@@ -4,13 +4,14 @@
 //! in batches. None of these protocols acknowledges anything, so a crash loses the records whose batch is not committed.
 //! The next run tells how many those were (`trail`).
 //! Every loss that a listener can see is counted (`counters`), and no record is stored twice. A flow that cannot be valued
-//! is such a loss: its counts are never guessed.
+//! is stored with what its record said: its counts are never guessed (`count`).
 //!
 //! Records wait in a bounded queue in memory, and are never written to a disk or a log. Only what it takes to read later
 //! flows is `saved`. Sockets are read and parsed on a thread of their own, so a flood cannot hold up the peer's pings, nor
 //! a busy peer the sockets. With no listener there is no thread.
 
 mod config;
+mod count;
 mod counters;
 mod dating;
 mod deliver;
@@ -18,13 +19,11 @@ mod duplicates;
 mod framing;
 mod own_host;
 mod parse;
-mod presumption;
 mod queue;
 mod rate;
 mod receive;
 mod record;
 mod saved;
-mod totals;
 mod trail;
 
 use std::io;
@@ -33,7 +32,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-pub use config::{Allowed, Listener, Protocol, Sampling};
+pub use config::{Allowed, ByNetwork, CountsAre, Listener, OutgoingAre, Protocol};
 use peer::Peer;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -82,17 +81,8 @@ pub async fn start(listeners: Vec<Listener>, peer: &Peer) -> Result<Listeners, S
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name("listeners".into()).stack_size(STACK_BYTES);
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    let (mut logs, mut kept) = (Vec::new(), Vec::new());
-    for listener in &listeners {
-        let log = totals::Log::open(peer.clone(), SavedFile::new(listener, "totals", peer.host())).await?;
-        // Saved totals are of use only under their producer, so that stays wherever the listener is in the list.
-        kept.push(log.producer_number().filter(|&number| !kept.contains(&Some(number))));
-        logs.push(log);
-    }
-    let mut free = (0..).filter(|&number| !kept.contains(&Some(number)));
-    for ((listener, totals), number) in listeners.into_iter().zip(logs).zip(&kept) {
-        let number = number.or_else(|| free.next()).expect("the numbers do not end");
-        started.open(listener, peer.producer_of_listener(number), totals, peer, &handle).await?;
+    for (number, listener) in listeners.into_iter().enumerate() {
+        started.open(listener, peer.producer_of_listener(number), peer, &handle).await?;
     }
     let counters = started.counters.clone();
     peer.add_metrics(move |registry| counters::register(&counters, registry));
@@ -104,7 +94,6 @@ impl Listeners {
         &mut self,
         listener: Listener,
         producer: String,
-        totals: totals::Log,
         peer: &Peer,
         runtime: &Handle,
     ) -> Result<(), StartError> {
@@ -122,8 +111,7 @@ impl Listeners {
             receive::start(listener, exporters, trail, queue, peer.clone(), self.stopping.clone(), runtime)
                 .map_err(|error| StartError::Bind(address, error))?;
         let keeper = trail::Keeper::new(file, counters.clone());
-        let delivery =
-            deliver::run(peer.clone(), table, producer, batches, totals, keeper.clone(), counters.clone());
+        let delivery = deliver::run(peer.clone(), table, producer, batches, keeper.clone(), counters.clone());
         self.tasks.spawn(host::vital(keeper.keep(delivery)));
         self.counters.push(counters);
         Ok(())

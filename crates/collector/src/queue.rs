@@ -6,7 +6,6 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
-use crate::presumption;
 use crate::record::Record;
 
 /// About 20,000 records, or 25 minutes of one switch's.
@@ -49,15 +48,10 @@ impl Queue {
 impl Batches {
     pub async fn next(&mut self) -> Option<Vec<Record>> {
         let first = self.records.recv().await?;
-        let began = Instant::now();
-        let due = |record: &Record| {
-            began + if presumption::awaits_rate(record) { presumption::WAIT } else { LINGER }
-        };
-        let (mut deadline, mut bytes, mut batch) = (due(&first), first.bytes(), vec![first]);
+        let (deadline, mut bytes, mut batch) = (Instant::now() + LINGER, first.bytes(), vec![first]);
         while bytes < BATCH_BYTES
             && let Ok(Some(record)) = timeout_at(deadline, self.records.recv()).await
         {
-            deadline = deadline.max(due(&record));
             bytes += record.bytes();
             batch.push(record);
         }

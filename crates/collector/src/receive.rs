@@ -25,13 +25,13 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::counters::{Counters, Loss, Seldom};
+use crate::counters::{Counters, Loss};
 use crate::dating::time_of;
 use crate::duplicates::Duplicates;
 use crate::framing::{self, Frame, Framing};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
-use crate::record::Record;
+use crate::record::{Content, Record};
 use crate::saved::ExportersFile;
 use crate::trail::Trail;
 use crate::{Listener, Protocol};
@@ -57,8 +57,6 @@ struct Receiver {
     stopping: CancellationToken,
     /// When it noticed that it is stopping.
     stopped: OnceLock<Instant>,
-    warnings_of_rates: Seldom,
-    warnings_of_room: Seldom,
 }
 
 /// Opens the socket, and leaves the reading of it to `runtime`. Only a listener for NetFlow has `exporters`.
@@ -74,8 +72,7 @@ pub fn start(
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
     let receiver = |inode| {
         let counters = Arc::new(Counters::new(&listener, inode, trail));
-        let (stopped, warnings_of_rates, warnings_of_room) = Default::default();
-        Receiver { listener, queue, counters, peer, stopping, stopped, warnings_of_rates, warnings_of_room }
+        Receiver { listener, queue, counters, peer, stopping, stopped: OnceLock::new() }
     };
     if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
@@ -103,7 +100,11 @@ impl Receiver {
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
-                file.save_if_due(exporters, self.counters.started.elapsed());
+                let (view, elapsed) = (self.peer.catalog().view(), self.counters.started.elapsed());
+                if view.snapshot().0 > 0 {
+                    exporters.follow_version(view.gate().active, elapsed);
+                }
+                file.save_if_due(exporters, elapsed);
             }
             let arrived = tokio::select! {
                 biased;
@@ -261,13 +262,20 @@ impl Receiver {
 
     fn parse(&self, parser: &mut Parser, bytes: &[u8], sender: SocketAddr) -> Vec<Record> {
         let time = time_of(self.peer.host().wall_clock());
-        let (elapsed, given) = (self.counters.started.elapsed(), self.listener.given_rates(sender.ip()));
-        let arrival = Arrival { sender, time, elapsed, given };
+        let (elapsed, declared) = (self.counters.started.elapsed(), self.listener.declared(sender.ip()));
+        let arrival = Arrival { sender, time, elapsed, declared };
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));
         let parsed = parsed.unwrap_or_else(|_| vec![Err(Loss::Malformed)]).into_iter();
         let records: Vec<_> =
             parsed.filter_map(|one| one.map_err(|why| self.lose(why, sender)).ok()).collect();
+        for record in &records {
+            let Content::Flow(flow) = &record.content else { continue };
+            flow.loss.into_iter().for_each(|why| self.lose(why, sender));
+            if flow.is_deferred() {
+                self.counters.deferred.inc();
+            }
+        }
         self.counters.received.inc_by(records.len() as u64);
         self.counters.trail.arrivals.notify_one();
         records
@@ -276,18 +284,8 @@ impl Receiver {
     /// The counters do not name the sender, so the log does where the operator must know it.
     fn lose(&self, why: Loss, sender: SocketAddr) {
         self.counters.lose(why, 1);
-        let (listen, exporter) = (self.listener.listen, sender.ip());
-        match why {
-            Loss::NoRate if self.warnings_of_rates.is_due() => tracing::warn!(
-                %listen, %exporter,
-                "flows are dropped because their sampling rate is not known; have the exporter announce the rate, or \
-                 give it in the listener's `default_sampling`"
-            ),
-            Loss::TooManyExporters if self.warnings_of_room.is_due() => tracing::warn!(
-                %listen, %exporter,
-                "flows are dropped because the listener has no room for more exporters; send them to another peer"
-            ),
-            _ => {}
+        if let Some(advice) = why.advice().filter(|_| self.counters.is_warning_due(why)) {
+            tracing::warn!(listen = %self.listener.listen, exporter = %sender.ip(), "{advice}");
         }
     }
 }

@@ -7,10 +7,10 @@ use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray,
 use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, SchemaRef};
 
+use crate::count::Meaning;
+use crate::counters::Loss;
 use crate::dating::Supplied;
 use crate::own_host::OwnHost;
-use crate::presumption::Presumption;
-use crate::totals::Running;
 
 /// Microseconds since 1970, in the years 1 to 9999.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,10 +74,14 @@ pub struct Flow {
     pub is_egress: Option<bool>,
     pub tos: Option<u8>,
     pub next_hop: Option<IpAddr>,
-    /// Set if `bytes` or `packets` is counted from the flow's start. `totals` then takes off what earlier rows had.
-    pub running: Option<Box<Running>>,
-    /// Set if its exporter is new, and has given no sign of sampling yet.
-    pub presumption: Option<Arc<Presumption>>,
+    pub started: Option<Time>,
+    pub reported_bytes: Option<i64>,
+    pub reported_packets: Option<i64>,
+    pub reported_as: Option<Meaning>,
+    pub reported_out_bytes: Option<i64>,
+    pub reported_out_packets: Option<i64>,
+    /// Why something that was reported may count in no row. It is not stored.
+    pub loss: Option<Loss>,
 }
 
 impl Flow {
@@ -94,6 +98,7 @@ impl Flow {
             dst_port: self.src_port,
             dst_asn: self.src_asn,
             duration_ms: self.duration_ms,
+            started: self.started,
             is_egress: self.is_egress.map(|is_egress| !is_egress),
             ..Self::default()
         }
@@ -112,7 +117,7 @@ impl Record {
                     .map(String::capacity)
                     .sum()
             }
-            Content::Flow(flow) => flow.running.as_deref().map_or(0, size_of_val),
+            Content::Flow(_) => 0,
         };
         size_of::<Self>() + beside
     }
@@ -132,6 +137,7 @@ impl Record {
             (Content::Message(message), "message") => Some(message.message.clone()),
             (Content::Flow(flow), "src_ip") => flow.src_ip.map(|address| address.to_string()),
             (Content::Flow(flow), "dst_ip") => flow.dst_ip.map(|address| address.to_string()),
+            (Content::Flow(flow), "reported_as") => flow.reported_as.map(|it| it.name().into()),
             // Exporters write zeros where there is none.
             (Content::Flow(flow), "next_hop") => {
                 flow.next_hop.filter(|it| !it.is_unspecified()).map(|it| it.to_string())
@@ -158,6 +164,11 @@ impl Record {
             (Content::Flow(flow), "tos") => flow.tos.map(i64::from),
             (Content::Flow(flow), "bytes") => flow.bytes,
             (Content::Flow(flow), "packets") => flow.packets,
+            (Content::Flow(flow), "reported_bytes") => flow.reported_bytes,
+            (Content::Flow(flow), "reported_packets") => flow.reported_packets,
+            (Content::Flow(flow), "reported_out_bytes") => flow.reported_out_bytes,
+            (Content::Flow(flow), "reported_out_packets") => flow.reported_out_packets,
+            (Content::Flow(flow), "started") => flow.started.map(Time::micros),
             (Content::Flow(flow), "sampling") => Some(flow.sampling.into()),
             (Content::Flow(flow), "duration_ms") => flow.duration_ms.map(i64::from),
             _ => None,
@@ -166,23 +177,43 @@ impl Record {
 }
 
 /// A table may have had its own columns of these names, in other types, before listeners filled them. It must lose no flow.
-const FILLED_IF_THEY_FIT: [&str; 3] = ["direction", "tos", "next_hop"];
+const FILLED_IF_THEY_FIT: [&str; 9] = [
+    "direction",
+    "tos",
+    "next_hop",
+    "started",
+    "reported_bytes",
+    "reported_packets",
+    "reported_as",
+    "reported_out_bytes",
+    "reported_out_packets",
+];
+const TIMES: [&str; 2] = ["ts", "started"];
 
 /// It never quotes a value, since it is logged.
 #[derive(Debug, thiserror::Error)]
 #[error("column {0} cannot hold what the listener has for it")]
 pub struct Misfit(String);
 
-/// The rows of the records that the table can hold, and why if that is not all of them. Columns are matched by name.
-/// One that the records know nothing of is NULL.
-pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> (RecordBatch, Option<Misfit>) {
+pub struct Rows {
+    /// Of the records that the table can hold.
+    pub rows: RecordBatch,
+    /// Why, if that is not all of them.
+    pub misfit: Option<Misfit>,
+    /// How many of those rows lack something that their flow's record said, and that their counts do not show.
+    pub unkept: usize,
+}
+
+/// Columns are matched by name. One that the records know nothing of is NULL.
+pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows {
     let (mut fits, mut misfit, mut columns) = (vec![true; records.len()], None, Vec::new());
     for field in schema.fields() {
         let (name, ty) = (field.name(), field.data_type());
         let given = values(records, name, own_host);
         let is_essential = !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
-        let column = cast(&given, ty).ok().filter(|_| name != "ts" || matches!(ty, DataType::Timestamp(..)));
+        let may_cast = !TIMES.contains(&name.as_str()) || matches!(ty, DataType::Timestamp(..));
+        let column = cast(&given, ty).ok().filter(|_| may_cast);
         let column = column.unwrap_or_else(|| new_null_array(ty, records.len()));
         for (row, fits) in fits.iter_mut().enumerate() {
             if column.is_null(row) && (given.is_valid(row) && is_essential || !field.is_nullable()) {
@@ -192,10 +223,25 @@ pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> (Reco
         }
         columns.push(column);
     }
+    let column = |name| schema.index_of(name).ok().map(|at| &columns[at]);
+    let [bytes, packets, reported @ ..] =
+        ["bytes", "packets", "reported_bytes", "reported_packets", "reported_out_bytes"].map(column);
+    let is_unkept = |&(row, record): &(usize, &Record)| {
+        let Content::Flow(flow) = &record.content else { return false };
+        // A table without `bytes` or `packets` does not want them.
+        let needs = [
+            bytes.is_some() && flow.bytes.is_none() && flow.reported_bytes > Some(0),
+            packets.is_some() && flow.packets.is_none() && flow.reported_packets > Some(0),
+            bytes.is_some() && flow.loss == Some(Loss::Undeclared),
+        ];
+        let lacks = reported.map(|column| column.is_none_or(|column| column.is_null(row)));
+        fits[row] && needs.into_iter().zip(lacks).any(|(needs, lacks)| needs && lacks)
+    };
+    let unkept = records.iter().enumerate().filter(is_unkept).count();
     let fits = BooleanArray::from(fits);
     let columns = columns.iter().map(|column| filter(column, &fits)).collect::<Result<_, _>>();
     let rows = columns.and_then(|columns| RecordBatch::try_new(schema.clone(), columns));
-    (rows.expect("the rows that are left fit the schema"), misfit)
+    Rows { rows: rows.expect("the rows that are left fit the schema"), misfit, unkept }
 }
 
 fn values(records: &[Record], name: &str, own_host: &OwnHost) -> ArrayRef {

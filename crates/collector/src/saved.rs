@@ -1,6 +1,6 @@
-//! A listener's files: its exporters' templates and rates, its running totals, and its trail.
+//! A listener's files: its exporters' templates and rates, and its trail.
 //!
-//! A listener can do without any, at the cost of flows that are counted as dropped. So a disk that fails, is full or
+//! A listener can do without either, at the cost of flows that are counted as dropped. So a disk that fails, is full or
 //! hangs never stops it: writes go on in the background, one at a time, and nothing waits long for them.
 
 use std::io::{self, ErrorKind};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::counters::Seldom;
-use crate::parse::{Claim, Exporters};
+use crate::parse::{Changeover, Claim, Exporters};
 use crate::{Listener, StartError};
 
 const DIRECTORY: &str = "listeners";
@@ -26,6 +26,8 @@ const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
 /// The second record of that file. Version 2 neither writes it nor reads so far.
 pub const CLAIMS: Kind<Vec<Claim>> = Kind::first("claims", 1);
+/// The third. Version 3 neither writes it nor reads so far, so its lack shows that an older version ran last.
+pub const CHANGEOVER: Kind<Changeover> = Kind::first("changeover", 1);
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
 /// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.
@@ -58,12 +60,13 @@ fn stem(listener: &Listener) -> String {
     format!("{:016x}", xxh3_64(format!("{} {}", listener.table(), listener.listen).as_bytes()))
 }
 
-/// Deletes the files of listeners that are gone.
+/// Deletes the files of listeners that are gone, and the running totals that version 3 and earlier ones saved.
 pub async fn keep_only(listeners: &[Listener], host: &Host) {
     let (stems, disk) = (Vec::from_iter(listeners.iter().map(stem)), host.disk().clone());
     let remove = move || {
         let names = disk.list(DIRECTORY).unwrap_or_default().into_iter();
-        for name in names.filter(|name| !stems.iter().any(|stem| name.starts_with(stem))) {
+        let is_gone = |name: &String| !stems.iter().any(|stem| name.starts_with(stem));
+        for name in names.filter(|name| is_gone(name) || name.contains(".totals")) {
             _ = disk.remove(&format!("{DIRECTORY}/{name}"));
         }
     };
@@ -172,13 +175,15 @@ impl Writer {
 pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
     let mut bytes = first_record(EXPORTERS, &(wall_clock, &*exporters));
     bytes.extend(first_record(CLAIMS, &Vec::from_iter(exporters.claims())));
+    bytes.extend(first_record(CHANGEOVER, &exporters.changeover));
     bytes
 }
 
 /// `rest` follows the record of these exporters.
-pub fn restore_claims(exporters: &mut Exporters, rest: &[u8]) -> Result<(), Undecodable> {
-    let saved = parse(CLAIMS, rest)?.into_iter().flat_map(|(claims, _)| claims);
-    exporters.claims().zip(saved).for_each(|(claim, saved)| *claim = saved);
+pub fn restore_the_rest(exporters: &mut Exporters, rest: &[u8]) -> Result<(), Undecodable> {
+    let (claims, rest) = parse(CLAIMS, rest)?.unwrap_or_default();
+    exporters.claims().zip(claims).for_each(|(claim, saved)| *claim = saved);
+    exporters.changeover = parse(CHANGEOVER, rest)?.map_or(Changeover::Awaited, |(saved, _)| saved);
     Ok(())
 }
 
@@ -200,7 +205,7 @@ impl ExportersFile {
         let Some(((saved, mut exporters), rest)) = this.file.read(EXPORTERS).await? else {
             return Ok((this, Exporters::default()));
         };
-        restore_claims(&mut exporters, &rest)
+        restore_the_rest(&mut exporters, &rest)
             .map_err(|why| StartError::Saved(why.in_file(this.file.name())))?;
         exporters.resume_after(this.wall_clock().saturating_sub(saved));
         Ok((this, exporters))

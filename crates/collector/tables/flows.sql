@@ -15,15 +15,22 @@ CREATE TABLE IF NOT EXISTS flows (
     dst_port      INT,
     dst_asn       BIGINT,
     tcp_flags     INT,
-    bytes         BIGINT,             -- multiplied by sampling; NULL without a rate, or if a running total had nothing to be compared with
+    bytes         BIGINT,             -- to be summed: multiplied by sampling; NULL without a rate, and for a running total until its flow ends
     packets       BIGINT,             -- likewise
     sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many; 0 if that is not known
     duration_ms   BIGINT,
     direction     VARCHAR,            -- 'ingress' or 'egress': which way it passed the interface that measured it
     tos           SMALLINT,           -- the whole byte, or IPv6's traffic class; tos / 4 is the DSCP
     next_hop      VARCHAR,
-    FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos),
-    FAMILY near_end (ts, src_ip, src_port, src_asn, vlan, duration_ms),
+    started       TIMESTAMP,
+    reported_bytes       BIGINT,      -- as the record has it, whether or not it counts in bytes
+    reported_packets     BIGINT,
+    reported_as          VARCHAR,     -- 'delta', a running 'total', an ended flow's 'final' total, or a firewall's 'update'
+    reported_out_bytes   BIGINT,      -- what the record says went out, unless that is declared to be the replies
+    reported_out_packets BIGINT,
+    FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos,
+                   reported_bytes, reported_packets, reported_as, reported_out_bytes, reported_out_packets),
+    FAMILY near_end (ts, src_ip, src_port, src_asn, vlan, duration_ms, started),
     FAMILY far_end (dst_ip, dst_asn, tcp_flags, next_hop)
 );
 

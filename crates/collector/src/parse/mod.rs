@@ -12,11 +12,11 @@ mod tests;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use self::netflow::{Claim, Exporters};
+pub use self::netflow::{Changeover, Claim, Exporters};
 pub use self::sequence::{Missed, Numbered};
 use crate::Protocol;
+use crate::config::Declared;
 use crate::counters::Loss;
-use crate::rate::Given;
 use crate::record::{Record, Time};
 
 #[derive(Clone, Copy)]
@@ -25,8 +25,7 @@ pub struct Arrival {
     pub time: Time,
     /// Since the listener started, by a clock that never jumps.
     pub elapsed: Duration,
-    /// What the operator says of this sender's sampling.
-    pub given: Given,
+    pub declared: Declared,
 }
 
 /// A record, or why there is none in its place.

@@ -48,7 +48,7 @@ pub fn is_before(number: u32, other: u32) -> bool {
 }
 
 /// Whether surely no number is missing between a message that has `taken` so many, and one that is a `step` later and `takes` so many.
-pub fn follows_on(step: u32, taken: Option<u32>, takes: Option<u32>) -> bool {
+fn follows_on(step: u32, taken: Option<u32>, takes: Option<u32>) -> bool {
     // softflowd numbers a message after counting its records, and not before.
     step <= taken.unwrap_or(0) || Some(step) == takes
 }
@@ -65,11 +65,6 @@ impl Sequence {
     /// See [`follows_on`].
     pub fn is_followed_by(&self, number: u32, takes: Option<u32>) -> bool {
         follows_on(number.wrapping_sub(self.latest), self.taken, takes)
-    }
-
-    /// Its first number, and how many of its numbers have not come since.
-    pub fn latest_gap(&self) -> (u32, u32) {
-        (self.gap.0, self.unfilled)
     }
 
     /// Takes the latest gap off the count of those `missed`.

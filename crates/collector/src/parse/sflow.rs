@@ -15,9 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::packet::{self, Layer};
 use super::sequence::{Missed, Numbered, Sequence};
 use super::{Arrival, Parsed, word};
+use crate::config::Declared;
+use crate::count::Count;
 use crate::counters::Loss;
 use crate::dating::Supplied;
-use crate::rate::{Announced, Given, Rate};
+use crate::rate::Rate;
 use crate::record::{Content, Flow, Record};
 
 /// A jumbo frame. Records can nest, and the library copies each level, so its memory grows with the square of this.
@@ -58,7 +60,7 @@ impl Agents {
         let supplied = Supplied::All(arrival.elapsed);
         let record = |flow| Record { time: arrival.time, supplied, sender, content: Content::Flow(flow) };
         let flows = samples.whole.iter().filter(|it| is_of_a_flow(it));
-        flows.map(|sample| flow(header, sample, arrival.given).map(record)).chain(lost).collect()
+        flows.map(|sample| flow(header, sample, arrival.declared).map(record)).chain(lost).collect()
     }
 
     fn note_sequence(&mut self, sender: IpAddr, header: &[u8]) {
@@ -146,14 +148,14 @@ fn vetted(kind: u32, sample: &[u8]) -> Option<Vec<u8>> {
         .then(|| [head, &(records.len() as u32).to_be_bytes(), &records.concat()].concat())
 }
 
-fn flow(header: &[u8], sample: &[u8], given: Given) -> Result<Flow, Loss> {
+fn flow(header: &[u8], sample: &[u8], declared: Declared) -> Result<Flow, Loss> {
     let (kind, content) = (word(sample, 0).expect("it has a kind"), &sample[8..]);
     if let Some(sample) = Sample::read(header, kind, content) {
-        return sample.flow(given);
+        return sample.flow(declared);
     }
-    let flow = Sample::readable_part(header, kind, content).ok_or(Loss::Malformed)?.flow(given)?;
+    let flow = Sample::readable_part(header, kind, content).ok_or(Loss::Malformed)?.flow(declared)?;
     // The record that could not be read may be the one with the packet's length.
-    Some(flow).filter(|flow| flow.bytes.is_some()).ok_or(Loss::Malformed)
+    Some(flow).filter(|flow| flow.reported_bytes.is_some()).ok_or(Loss::Malformed)
 }
 
 impl Sample {
@@ -192,11 +194,9 @@ impl Sample {
         })
     }
 
-    fn flow(self, given: Given) -> Result<Flow, Loss> {
-        let rate = given.rate(Rate::one_in(self.one_in).map_or(Announced::Unknown, Announced::Rate))?;
-        let ([in_interface, out_interface], sampling) = (self.interfaces, rate.scale::<u32>(1)?);
-        let mut flow =
-            Flow { in_interface, out_interface, sampling, packets: Some(sampling.into()), ..Flow::default() };
+    fn flow(self, declared: Declared) -> Result<Flow, Loss> {
+        let [in_interface, out_interface] = self.interfaces;
+        let mut flow = Flow { in_interface, out_interface, ..Flow::default() };
         let [came_in, went_out] = self.interfaces.map(|it| it.is_some() && it == self.sampled_at);
         flow.is_egress = (came_in != went_out).then_some(went_out);
         let (mut length, mut frame_length, mut ip_length, mut vlan) = (None, None, None, None);
@@ -244,7 +244,8 @@ impl Sample {
         }
         flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
         let length = length.or(frame_length.filter(|&length| length > 0)).or(ip_length);
-        flow.bytes = length.map(|length| rate.scale(length.into())).transpose()?;
+        let counts = [length, Some(1)].map(|count| Some(Count::delta(count?.into())));
+        flow.set_counts(counts, declared.rate(Rate::one_in(self.one_in)), true)?;
         Ok(flow)
     }
 }

@@ -11,16 +11,24 @@ pub struct Fields<'a> {
     pub reverse: Vec<(Field, &'a [u8])>,
 }
 
+pub fn whole_number(bytes: &[u8]) -> Option<u64> {
+    (1..=8)
+        .contains(&bytes.len())
+        .then(|| bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+}
+
 impl Fields<'_> {
     pub fn bytes(&self, name: Field) -> Option<&[u8]> {
         self.forward.iter().find(|(known, _)| *known == name).map(|&(_, bytes)| bytes)
     }
 
-    /// The first of these fields that is there.
+    /// Of several fields that can hold one value, an exporter may fill one and leave 0 in the others. So this is the first
+    /// that is not 0, and 0 only if all that are there are.
     pub fn number<T: TryFrom<u64>>(&self, names: &[Field]) -> Option<T> {
-        let bytes =
-            names.iter().find_map(|&name| self.bytes(name)).filter(|bytes| (1..=8).contains(&bytes.len()))?;
-        bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)).try_into().ok()
+        let mut numbers = names.iter().filter_map(|&name| whole_number(self.bytes(name)?));
+        let first = numbers.next()?;
+        let number = if first == 0 { numbers.find(|&number| number != 0).unwrap_or(0) } else { first };
+        number.try_into().ok()
     }
 
     /// A template may have both kinds, and zeros in the one that does not apply.

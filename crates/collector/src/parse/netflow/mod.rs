@@ -3,11 +3,11 @@
 //!
 //! No exporter that still sends is ever forgotten to make room for another. Past the bound, the newcomers are refused.
 
+mod changeover;
+mod counts;
 mod fields;
 mod flows;
-mod identity;
 mod message;
-mod presence;
 mod rates;
 mod restart;
 mod stream;
@@ -19,9 +19,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use format::V4;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::changeover::Changeover;
 use self::message::{Message, Version};
 pub use self::rates::Claim;
 use self::stream::{Context, Stream};
@@ -59,13 +61,14 @@ pub struct Exporters {
     pub has_news: bool,
     #[serde(skip)]
     pub missed: Missed,
+    /// It is saved apart: see `crate::saved::CHANGEOVER`.
+    #[serde(skip)]
+    pub changeover: Changeover,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Exporter {
     streams: Vec<Stream>,
-    #[serde(skip)]
-    first_heard: Option<Moment>,
     #[serde(skip)]
     bytes: usize,
 }
@@ -81,7 +84,6 @@ impl Exporters {
         self.started = self.now + micros.min(2 * LIFETIME);
         for exporter in self.known.values_mut() {
             exporter.bytes = exporter.streams.iter().map(Stream::bytes).sum();
-            exporter.first_heard = exporter.streams.iter().map(|stream| stream.began).min();
             self.bytes += exporter.bytes;
         }
     }
@@ -94,6 +96,13 @@ impl Exporters {
     /// `elapsed` is since the listener started.
     pub fn advance_to(&mut self, elapsed: Duration) {
         self.now = (self.started + elapsed.as_micros() as Moment).max(self.now + 1);
+    }
+
+    /// Takes note of the cluster's active version.
+    pub fn follow_version(&mut self, active: format::Version, elapsed: Duration) {
+        self.advance_to(elapsed);
+        let next = self.changeover.next(active >= V4, self.now);
+        self.has_news |= std::mem::replace(&mut self.changeover, next) != next;
     }
 
     pub fn parse(&mut self, mut datagram: &[u8], arrival: Arrival) -> Vec<Parsed> {
@@ -118,9 +127,8 @@ impl Exporters {
         let exporter = self.known.entry(arrival.sender.ip()).or_default();
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
-        let known_for = self.now - *exporter.first_heard.get_or_insert(self.now);
-        let context =
-            Context { arrival, now: self.now, known_for, may_grow: self.bytes < limit, missed, has_news };
+        let (now, changeover, may_grow) = (self.now, self.changeover, self.bytes < limit);
+        let context = Context { arrival, now, changeover, may_grow, missed, has_news };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {
@@ -155,7 +163,6 @@ impl Exporter {
             self.bytes += stream.bytes();
             self.streams.reserve_exact(1);
             self.streams.push(stream);
-            self.streams[self.streams.len() - 1].revise_others(&self.streams);
         }
         parsed
     }

@@ -13,7 +13,7 @@ const RECORDS_IN_ONE: u32 = 64;
 /// An exporter's clocks, as one message gave them.
 #[derive(Clone, Copy)]
 pub struct Clocks {
-    pub seconds: u32,
+    seconds: u32,
     uptime_ms: u32,
 }
 

@@ -21,8 +21,10 @@ const VARIABLE: u16 = 65535;
 const TOP_BIT: u16 = 1 << 15;
 /// The vendor's number under which RFC 5103 puts the reverse direction of a flow.
 const REVERSE_VENDOR: u32 = 29305;
-/// Stands for any field whose meaning is not known. Its value still helps to tell flows apart.
+/// Stands for any field whose meaning is not known.
 const UNREAD: u16 = 0;
+/// The number that older Cisco ASAs have for a firewall's event, and the standard one.
+const OLD_EVENT: (u16, u16) = (40005, 233);
 /// Version 9's scopes of an interface, a line card, a cache and a template, and the fields that stand for them in IPFIX.
 const V9_SCOPES: [(u16, u16); 4] = [(2, 10), (3, 141), (4, 143), (5, 145)];
 
@@ -78,10 +80,6 @@ impl Templates {
 
     pub fn of_flows(&self) -> impl Iterator<Item = &Template> {
         self.0.iter().filter(|template| !template.is_options)
-    }
-
-    pub fn of_options(&self) -> impl Iterator<Item = &Template> {
-        self.0.iter().filter(|template| template.is_options)
     }
 
     /// Learns the message's templates, and cuts its other sets into records. `lenders` have the templates that serve
@@ -183,6 +181,8 @@ fn take_fields(kind: u16, body: &mut &[u8]) -> Option<Vec<Specifier>> {
         let (number, length) = (take_short(body)?, take_short(body)?);
         let number = if place < scopes {
             V9_SCOPES.iter().find(|&&(scope, _)| scope == number).map_or(UNREAD, |&(_, field)| field)
+        } else if kind < IPFIX_TEMPLATES && number == OLD_EVENT.0 {
+            OLD_EVENT.1
         } else if number < TOP_BIT
             // In IPFIX, a vendor's field is followed by the vendor's number.
             || kind >= IPFIX_TEMPLATES && word(body.split_off(..4)?, 0)? == REVERSE_VENDOR

@@ -4,7 +4,7 @@ use super::fields::Fields;
 use super::message::Message;
 use super::templates::{Specifier, take_record};
 use crate::parse::short;
-use crate::rate::{Announced, Rate};
+use crate::rate::Rate;
 
 /// Addresses, next hop, interfaces, packets, bytes, uptimes, ports, padding, flags, protocol, type of service, ASes, and
 /// masks with padding.
@@ -22,10 +22,7 @@ pub fn records<'a>(message: &Message<'a>) -> (Vec<Fields<'a>>, bool) {
     (records, is_whole)
 }
 
-/// Two bits give the method of sampling, which many exporters leave at 0, and 14 give the interval.
-pub fn rate(message: &Message) -> Announced {
-    match short(message.header, 22) {
-        None | Some(0) => Announced::Nothing,
-        Some(bits) => Rate::one_in(bits & 0x3fff).map_or(Announced::Unknown, Announced::Rate),
-    }
+/// Two bits give the method of sampling, and 14 give the interval. Many exporters leave both at 0 though they sample.
+pub fn rate(message: &Message) -> Option<Rate> {
+    Rate::one_in(short(message.header, 22)? & 0x3fff)
 }

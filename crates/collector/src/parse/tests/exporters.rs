@@ -6,21 +6,25 @@ use crate::saved;
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// A listener's parser, and the sender and time of what comes next.
-struct Session(Exporters, Arrival);
+pub struct Session(pub Exporters, pub Arrival);
 
 impl Session {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self(Exporters::default(), arrival(1))
+    }
+
+    pub fn unsampled() -> Self {
+        let mut session = Self::new();
+        session.1.declared.default_sampling = crate::rate::Rate::one_in(1u8);
+        session
     }
 
     /// Each flow's bytes.
     fn send(&mut self, datagram: Vec<u8>) -> Vec<Result<i64, Loss>> {
-        let bytes =
-            |record: Record| if let Content::Flow(flow) = record.content { flow.bytes.unwrap() } else { -1 };
-        self.0.parse(&datagram, self.1).into_iter().map(|parsed| parsed.map(bytes)).collect()
+        self.0.parse(&datagram, self.1).into_iter().map(counted).collect()
     }
 
-    fn after(&mut self, minutes: u32) -> &mut Self {
+    pub fn after(&mut self, minutes: u32) -> &mut Self {
         self.1.elapsed += minutes * MINUTE;
         self
     }
@@ -35,11 +39,11 @@ impl Session {
         self
     }
 
-    fn restart(&mut self, minutes_away: u32) -> &mut Self {
+    pub fn restart(&mut self, minutes_away: u32) -> &mut Self {
         let bytes = saved::encode_exporters(&mut self.0, 0);
         let rest;
         ((_, self.0), rest) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
-        saved::restore_claims(&mut self.0, rest).unwrap();
+        saved::restore_the_rest(&mut self.0, rest).unwrap();
         self.0.resume_after((minutes_away * MINUTE).as_micros() as u64);
         self.1.elapsed = Duration::ZERO;
         self
@@ -47,7 +51,7 @@ impl Session {
 }
 
 /// An IPFIX template and a record by it, with four bytes for each field.
-fn described(number: u16, scopes: Option<u16>, fields: &[(u16, u32)]) -> Vec<u8> {
+pub fn described(number: u16, scopes: Option<u16>, fields: &[(u16, u32)]) -> Vec<u8> {
     let specifiers = fields.iter().flat_map(|&(field, _)| [field, 4]);
     let template = Vec::from_iter([number, fields.len() as u16].into_iter().chain(scopes).chain(specifiers));
     let values = Vec::from_iter(fields.iter().map(|&(_, value)| value));
@@ -90,7 +94,8 @@ fn each_way_to_write_a_rate_is_read_or_refused() {
         (&[(305, 100)][..], Ok(700)),
         (&[(305, 100), (306, 0), (309, 1), (310, 100)], Ok(700)),
         (&[(305, 1), (306, 0)], Ok(7)),
-        (&[(34, 0)], Ok(7)),
+        (&[(34, 1)], Ok(7)),
+        (&[(34, 0)], Err(Loss::NoRate)),
         (&[(304, 3), (305, 1), (306, 9), (309, 1), (310, 100)], Ok(700)),
         (&[(305, 1), (306, 9), (309, 1), (310, 100)], Err(Loss::NoRate)),
         (&[(309, 100), (310, 1)], Err(Loss::NoRate)),
@@ -130,25 +135,18 @@ fn a_source_id_with_flows_keeps_its_samplers_to_itself_unless_their_scope_is_ano
 }
 
 #[test]
-fn a_rate_whose_template_has_come_is_awaited_for_an_hour() {
-    let (mut session, promise) = (Session::new(), ipfix(&[set(3, shorts(&[300, 2, 1, 144, 4, 34, 4]))]));
-    for (minutes, expected) in [(0, Err(Loss::NoRate)), (59, Err(Loss::NoRate)), (2, Ok(7))] {
-        session.after(minutes).send(promise.clone());
-        assert_eq!(session.send(flow(&[])), [expected]);
+fn no_rate_is_presumed_however_long_none_has_come() {
+    let promises =
+        [[144, 4, 34, 4], [48, 4, 50, 4]].map(|it| set(3, shorts(&[&[300, 2, 1], &it[..]].concat())));
+    for sets in [&promises[..0], &promises[..1], &promises[1..]] {
+        for (first, names) in [(0, &[][..]), (1, &[(48, 0)]), (50, &[(48, 1)]), (5000, &[])] {
+            let mut session = Session::new();
+            for (number, minutes) in (first..).zip([0, 1, 11, 61, 1000]) {
+                session.after(minutes).send(numbered(number, ipfix(sets)));
+                assert_eq!(session.send(numbered(number, flow(names))), [Err(Loss::NoRate)]);
+            }
+        }
     }
-}
-
-#[test]
-fn an_empty_table_of_samplers_is_awaited_briefly_and_only_once() {
-    let (mut session, promise) =
-        (Session::new(), under(6, ipfix(&[set(3, shorts(&[300, 2, 1, 48, 4, 50, 4]))])));
-    for (minutes, port, expected) in
-        [(0, 1, Err(Loss::NoRate)), (10, 1, Err(Loss::NoRate)), (2, 1, Ok(7)), (1, 2, Ok(7))]
-    {
-        session.after(minutes).port(port).send(promise.clone());
-        assert_eq!(session.send(flow(&[])), [expected]);
-    }
-    assert_eq!(session.send(flow(&[(48, 1)])), [Err(Loss::NoRate)]);
 }
 
 #[test]
@@ -173,7 +171,7 @@ fn a_rate_that_always_comes_with_the_templates_lasts_as_long_as_they_do() {
 
 #[test]
 fn a_port_borrows_no_template_from_one_that_counts_its_own_messages() {
-    let (mut session, data) = (Session::new(), v9(&[set(256, words(&[7, 9]))]));
+    let (mut session, data) = (Session::unsampled(), v9(&[set(256, words(&[7, 9]))]));
     session.port(1).send(with_word(12, 2, v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))])));
     assert_eq!(session.port(2).send(with_word(12, 5000, data.clone())), [Err(Loss::NoTemplate)]);
     for port in 3..300 {
@@ -183,7 +181,7 @@ fn a_port_borrows_no_template_from_one_that_counts_its_own_messages() {
 
 #[test]
 fn a_rate_lapses_only_if_it_used_to_be_repeated() {
-    for (times, expected) in [(1, [Ok(700); 3]), (2, [Ok(700), Err(Loss::NoRate), Ok(7)])] {
+    for (times, expected) in [(1, [Ok(700); 3]), (2, [Ok(700), Err(Loss::NoRate), Err(Loss::NoRate)])] {
         let mut session = Session::new();
         (0..times).for_each(|_| _ = session.send(one_in(100)));
         assert_eq!([70; 3].map(|minutes| session.after(minutes).send(flow(&[]))[0]), expected);
@@ -191,13 +189,28 @@ fn a_rate_lapses_only_if_it_used_to_be_repeated() {
 }
 
 #[test]
-fn a_rate_follows_a_change_of_port_but_not_a_restart_or_another_program() {
-    let mut session = Session::new();
-    session.send(numbered(50, one_in(100)));
-    assert_eq!(session.port(2).send(numbered(51, flow(&[]))), [Ok(700)]);
-    assert_eq!(session.port(3).send(numbered(0, flow(&[]))), [Err(Loss::NoRate)]);
-    assert_eq!(session.port(1).send(numbered(52, flow(&[]))), [Ok(700)]);
-    assert_eq!(session.port(3).send(numbered(1, flow(&[]))), [Ok(7)]);
+fn a_rate_stays_with_its_port() {
+    for domain in [0, 6, 7] {
+        let mut session = Session::new();
+        session.send(under(domain, numbered(50, one_in(100))));
+        assert_eq!(session.port(2).send(numbered(51, flow(&[]))), [Err(Loss::NoRate)]);
+        assert_eq!(session.port(3).send(numbered(0, flow(&[]))), [Err(Loss::NoRate)]);
+        assert_eq!(session.port(1).send(numbered(52, flow(&[]))), [Ok(700)]);
+        assert_eq!(session.port(3).send(numbered(1, flow(&[]))), [Err(Loss::NoRate)]);
+    }
+}
+
+#[test]
+fn a_restart_also_ends_the_rate_that_came_under_another_source_id() {
+    for (is_announced_again, expected) in [(false, Err(Loss::NoRate)), (true, Ok(70))] {
+        let mut session = Session::new();
+        session.send(under(0, one_in(100)));
+        assert_eq!(session.send(numbered(90_000, flow(&[]))), [Ok(700)]);
+        if is_announced_again {
+            session.send(under(0, one_in(10)));
+        }
+        assert_eq!(session.send(flow(&[])), [expected]);
+    }
 }
 
 #[test]
@@ -223,7 +236,7 @@ fn a_saved_template_reads_no_set_that_it_does_not_fit() {
 
 #[test]
 fn a_template_expires_once_it_is_neither_sent_nor_used() {
-    let mut session = Session::new();
+    let mut session = Session::unsampled();
     session.send(flow(&[]));
     assert_eq!([100; 3].map(|minutes| session.after(minutes).send(bare_flow())[0]), [Ok(7); 3]);
     session.after(100).send(one_in(1));
@@ -232,7 +245,7 @@ fn a_template_expires_once_it_is_neither_sent_nor_used() {
 
 #[test]
 fn a_withdrawal_is_ignored_and_a_set_may_come_before_its_template() {
-    let mut session = Session::new();
+    let mut session = Session::unsampled();
     assert_eq!(session.send(ipfix(&[set(256, words(&[7])), set(2, shorts(&[256, 1, 1, 4]))])), [Ok(7)]);
     assert_eq!(session.send(ipfix(&[set(2, shorts(&[256, 0, 2, 0]))])), []);
     assert_eq!(session.send(bare_flow()), [Ok(7)]);
@@ -240,7 +253,7 @@ fn a_withdrawal_is_ignored_and_a_set_may_come_before_its_template() {
 
 #[test]
 fn two_ports_of_version_9_keep_their_own_templates_and_a_third_borrows() {
-    let (mut session, data) = (Session::new(), v9(&[set(256, words(&[7, 9]))]));
+    let (mut session, data) = (Session::unsampled(), v9(&[set(256, words(&[7, 9]))]));
     session.port(1).send(v9(&[set(0, shorts(&[256, 2, 1, 4, 2, 4]))]));
     session.port(2).send(v9(&[set(0, shorts(&[256, 2, 2, 4, 1, 4]))]));
     assert_eq!([1, 2, 3].map(|port| session.port(port).send(data.clone())[0]), [Ok(7), Ok(9), Ok(9)]);
@@ -249,7 +262,8 @@ fn two_ports_of_version_9_keep_their_own_templates_and_a_third_borrows() {
 #[test]
 fn an_exporter_may_send_each_datagram_from_another_port() {
     let mut session = Session::new();
-    session.send(one_in(100));
+    session.1.declared.default_sampling = crate::rate::Rate::one_in(100u8);
+    session.send(one_in(10));
     session.router(2).send(v9(&[template(0)]));
     for port in 2..3000 {
         assert_eq!(session.router(2).port(port).send(v9(&[data()])), [Ok(150_000)]);
@@ -277,13 +291,14 @@ fn past_the_limit_only_newcomers_are_lost_until_others_have_fallen_silent() {
         assert_eq!(session.router(router).send(under(512, data.clone())), [expected]);
     }
     assert_eq!(session.router(0).send(under(1024, flow(&[]))), [Ok(700)], "a known router may grow");
-    assert_eq!(session.after(121).router(taken).send(flow(&[])), [Ok(7)]);
+    assert_eq!(session.after(121).router(taken).send(flow(&[(34, 1)])), [Ok(7)]);
 }
 
 #[test]
 fn the_saved_exporters_keep_their_shape() {
     format::shape::check(saved::EXPORTERS);
     format::shape::check(saved::CLAIMS);
+    format::shape::check(saved::CHANGEOVER);
 }
 
 #[test]
@@ -311,8 +326,9 @@ fn a_file_without_claims_keeps_its_rates() {
     session.send(one_in(100));
     let bytes = saved::first_record(saved::EXPORTERS, &(0u64, &session.0));
     let ((_, mut exporters), rest) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
-    saved::restore_claims(&mut exporters, rest).unwrap();
+    saved::restore_the_rest(&mut exporters, rest).unwrap();
     exporters.resume_after(0);
+    assert_eq!(exporters.changeover, Changeover::Awaited);
     assert_eq!(Session(exporters, arrival(1)).send(flow(&[])), [Ok(700)]);
 }
 
@@ -352,44 +368,30 @@ fn bytes_of_ports(messages: &[(u16, u32)]) -> Vec<Result<i64, Loss>> {
 }
 
 #[test]
-fn ports_share_a_rate_only_once_one_has_carried_on_the_others_count() {
-    let (shared, unknown) = (Ok(700), Err(Loss::NoRate));
+fn ports_share_no_rate_whatever_their_numbers() {
+    let (own, none) = (Ok(700), Err(Loss::NoRate));
     for (case, messages, expected) in [
-        ("in turn", [(1, 10), (2, 11), (1, 12), (2, 13)], [shared; 4]),
-        ("in turn, after a loss", [(1, 10), (2, 12), (1, 13), (2, 14)], [shared, unknown, shared, shared]),
-        ("a port for each, and a loss", [(1, 10), (2, 11), (3, 14), (4, 15)], [shared; 4]),
-        (
-            "two routers with near numbers",
-            [(1, 10), (2, 20), (1, 11), (2, 21)],
-            [shared, unknown, shared, unknown],
-        ),
-        ("with far numbers", [(1, 10), (2, 200), (1, 11), (2, 201)], [shared, unknown, shared, Ok(7)]),
-        ("with the same numbers", [(1, 10), (2, 10), (1, 11), (2, 11)], [shared, unknown, shared, Ok(7)]),
+        ("in turn", [(1, 10), (2, 11), (1, 12), (2, 13)], [own, none, own, none]),
+        ("in turn, after a loss", [(1, 10), (2, 12), (1, 13), (2, 14)], [own, none, own, none]),
+        ("a port for each, and a loss", [(1, 10), (2, 11), (3, 14), (4, 15)], [own, none, none, none]),
+        ("two routers with near numbers", [(1, 10), (2, 20), (1, 11), (2, 21)], [own, none, own, none]),
+        ("with far numbers", [(1, 10), (2, 200), (1, 11), (2, 201)], [own, none, own, none]),
+        ("with the same numbers", [(1, 10), (2, 10), (1, 11), (2, 11)], [own, none, own, none]),
     ] {
         assert_eq!(bytes_of_ports(&messages), expected, "{case}");
     }
 }
 
 #[test]
-fn the_wait_after_a_restart_goes_by_how_often_the_rate_used_to_come() {
-    for (every, wait) in [(1, 11), (10, 30), (100, 300)] {
+fn after_a_restart_there_is_no_rate_until_one_is_announced() {
+    for every in [1, 10, 100] {
         let mut session = Session::new();
         session.after(1).send(numbered(90_000, one_in(100)));
         session.after(every).send(numbered(90_001, one_in(100)));
-        let sent = [(0, 0), (wait / 3, 1), (wait / 3, 2), (wait - wait / 3 * 2 - 1, 3), (2, 4)];
-        let got = sent.map(|(minutes, number)| session.after(minutes).send(numbered(number, flow(&[])))[0]);
-        assert_eq!(got[3..], [Err(Loss::NoRate), Ok(7)], "every {every} minutes");
+        for number in 0..10 {
+            assert_eq!(session.after(every).send(numbered(number, flow(&[]))), [Err(Loss::NoRate)]);
+        }
+        session.send(numbered(10, one_in(10)));
+        assert_eq!(session.send(numbered(11, flow(&[]))), [Ok(70)]);
     }
-}
-
-#[test]
-fn an_exporter_that_had_long_been_running_is_taken_as_unsampled_only_after_an_hour() {
-    let mut session = Session::new();
-    for (minutes, number) in [(0, 5000), (59, 5001)] {
-        session.after(minutes);
-        let parsed = session.0.parse(&numbered(number, flow(&[])), session.1);
-        let [Err(Loss::NoRate), Ok(row)] = &parsed[..] else { panic!("{parsed:?}") };
-        assert_eq!(row.content, Content::Flow(Default::default()));
-    }
-    assert_eq!(session.restart(2).send(numbered(5002, flow(&[]))), [Ok(7)]);
 }

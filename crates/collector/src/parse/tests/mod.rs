@@ -1,3 +1,4 @@
+mod counts;
 mod exporters;
 mod headers;
 
@@ -15,8 +16,8 @@ const MESSAGES: [&str; 3] = [
 ];
 
 fn arrival(port: u16) -> Arrival {
-    let (time, elapsed, given) = Default::default();
-    Arrival { sender: ([192, 0, 2, 1], port).into(), time, elapsed, given }
+    let (time, elapsed, declared) = Default::default();
+    Arrival { sender: ([192, 0, 2, 1], port).into(), time, elapsed, declared }
 }
 
 fn shorts(numbers: &[u16]) -> Vec<u8> {
@@ -68,6 +69,12 @@ fn sampled_udp() -> Vec<u8> {
     tagged(1, [words(&[11, 1500, 0, ip.len() as u32]), ip].concat())
 }
 
+/// A flow's bytes, or why it has none.
+fn counted(parsed: Parsed) -> Result<i64, Loss> {
+    let Content::Flow(flow) = parsed?.content else { panic!("it is a flow") };
+    flow.bytes.ok_or_else(|| flow.loss.expect("it has a reason"))
+}
+
 fn only(mut parsed: Vec<Parsed>) -> Parsed {
     assert_eq!(parsed.len(), 1, "{parsed:?}");
     parsed.remove(0)
@@ -101,7 +108,18 @@ fn a_template_serves_only_the_exporter_that_sent_it() {
     assert_eq!(parser.parse(&v9(&[template(0)]), arrival(1)), []);
     let record = only(parser.parse(&v9(&[data()]), arrival(1))).unwrap();
     let (src_ip, bytes) = (Some([10, 0, 0, 1].into()), Some(150_000));
-    let flow = Flow { src_ip, bytes, sampling: 100, duration_ms: Some(2000), ..Default::default() };
+    let (reported_bytes, reported_as) = (Some(1500), Some(crate::count::Meaning::Delta));
+    let started = Time::from_micros(i128::from(EXPORTED - 4) * 1_000_000);
+    let flow = Flow {
+        src_ip,
+        bytes,
+        sampling: 100,
+        duration_ms: Some(2000),
+        started,
+        reported_bytes,
+        reported_as,
+        ..Default::default()
+    };
     assert_eq!(record.content, Content::Flow(flow));
     assert_eq!(Some(record.time), Time::from_micros(i128::from(EXPORTED - 2) * 1_000_000));
     for host in 2..=255 {
@@ -141,9 +159,8 @@ fn each_sampler_has_its_own_rate() {
     let flows = [set(2, shorts(&[256, 2, 302, 4, 1, 4])), set(256, words(&[1, 7, 2, 7, 3, 7]))].concat();
     let parsed = Parser::new(Protocol::Netflow)
         .parse(&ipfix(&[options, rate(1, 0.001), rate(2, 0.5), flows]), arrival(1));
-    let bytes = |record: Record| if let Content::Flow(flow) = record.content { flow.bytes } else { None };
-    let bytes: Vec<_> = parsed.into_iter().map(|record| record.map(bytes)).collect();
-    assert_eq!(bytes, [Ok(Some(7000)), Ok(Some(14)), Err(Loss::NoRate)]);
+    let bytes = Vec::from_iter(parsed.into_iter().map(counted));
+    assert_eq!(bytes, [Ok(7000), Ok(14), Err(Loss::NoRate)]);
 }
 
 #[test]

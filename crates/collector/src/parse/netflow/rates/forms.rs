@@ -1,10 +1,10 @@
 //! The six ways to write a sampling rate. Exporters fill in several at once, and leave zeros or halves in the others.
 
 use crate::parse::netflow::fields::{Field, Fields};
-use crate::rate::{Announced, Rate};
+use crate::rate::Rate;
 
 /// One of these is in every record that gives a rate.
-pub const OF_A_RATE: [Field; 6] = [
+const OF_A_RATE: [Field; 6] = [
     Field::SamplingInterval,
     Field::SamplerRandomInterval,
     Field::SamplingPacketInterval,
@@ -16,18 +16,35 @@ const CERTAIN: u64 = 1 << 62;
 /// One packet in so many is no real rate, but a number with its bytes swapped.
 const TOO_SPARSE: u64 = 1 << 24;
 
-/// The rate in a flow's own record.
-pub fn in_flow(fields: &Fields) -> Announced {
-    // RouterOS 6 is reported to send this field little-endian, which makes any usual rate a multiple of 65,536.
-    let may_be_swapped = |interval: u64| interval > 0 && interval.is_multiple_of(1 << 16);
-    match fields.number(&[Field::SamplingInterval]).is_some_and(may_be_swapped) {
-        true => Announced::Unknown,
-        false => read(fields).unwrap_or(Announced::Nothing),
+/// What a record has in its fields for a rate.
+pub enum Written {
+    Rate(Rate),
+    Nonsense,
+    /// Exporters that sample leave them too.
+    Zeros,
+}
+
+impl Written {
+    pub fn rate(self) -> Option<Rate> {
+        match self {
+            Self::Rate(rate) => Some(rate),
+            Self::Nonsense | Self::Zeros => None,
+        }
     }
 }
 
-/// `None` if the record has no field for a rate, and `Nothing` if it has only zeros in them.
-pub fn read(fields: &Fields) -> Option<Announced> {
+/// As [`read`], for a flow's own record.
+pub fn in_flow(fields: &Fields) -> Option<Written> {
+    // RouterOS 6 is reported to send this field little-endian, which makes any usual rate a multiple of 65,536.
+    let may_be_swapped = |interval: u64| interval > 0 && interval.is_multiple_of(1 << 16);
+    match fields.number(&[Field::SamplingInterval]).is_some_and(may_be_swapped) {
+        true => Some(Written::Nonsense),
+        false => read(fields),
+    }
+}
+
+/// `None` if the record has no field for a rate.
+pub fn read(fields: &Fields) -> Option<Written> {
     fields.forward.iter().find(|(name, _)| OF_A_RATE.contains(name))?;
     let number = |name| fields.number::<u64>(&[name]);
     let positive = |name| number(name).filter(|&number| number > 0);
@@ -62,10 +79,10 @@ pub fn read(fields: &Fields) -> Option<Announced> {
         given.into_iter().map(|(taken, of)| Rate::new(taken, of).filter(|_| of / taken < TOO_SPARSE));
     Some(match rates.next() {
         Some(Some(first)) if rates.all(|it| it.is_some_and(|it| it.agrees_with(first))) => {
-            Announced::Rate(first)
+            Written::Rate(first)
         }
-        None if OF_A_RATE.into_iter().all(|name| positive(name).is_none()) => Announced::Nothing,
-        _ => Announced::Unknown,
+        None if OF_A_RATE.into_iter().all(|name| positive(name).is_none()) => Written::Zeros,
+        _ => Written::Nonsense,
     })
 }
 

@@ -17,10 +17,6 @@ impl Parts {
         Self(PARTS.into_iter().filter_map(|part| Some((part, value(options, part)?))).collect())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// How many of them the flow names. `None` if it names another line card, say.
     pub fn named_by(&self, flow: &Fields) -> Option<usize> {
         let mut named = self.0.iter().filter_map(|&(part, own)| Some(value(flow, part)? == own));

@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::parts::Parts;
-use super::{OF_A_SAMPLER, PATIENCE, PATIENCE_WITH_A_TABLE, forms};
+use super::{OF_A_SAMPLER, forms};
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::parse::netflow::message::FIRST_TEMPLATE;
 use crate::parse::netflow::stream::Context;
 use crate::parse::netflow::{LIFETIME, MINUTE, Moment};
-use crate::rate::{Announced, Rate};
+use crate::rate::Rate;
 
 const MAX_SAMPLERS: usize = 4096;
 /// It allows for announcements that are lost.
@@ -24,7 +24,7 @@ pub struct Samplers {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sampler {
     pub scope: Scope,
-    /// `None` if what was announced makes no sense.
+    /// `None` if what was announced is no rate.
     pub rate: Option<Rate>,
     pub announced: Moment,
     /// The most minutes between two announcements, if there have been two.
@@ -55,13 +55,6 @@ impl Sampler {
     pub fn lapses(&self) -> Option<Moment> {
         self.longest_gap
             .map(|gap| self.announced + LIFETIME.max(GAPS_UNTIL_LAPSED * Moment::from(gap) * MINUTE))
-    }
-
-    /// An exporter that still samples repeats the rate as often as it used to.
-    pub fn wait_after_a_restart(&self) -> Moment {
-        let by_its_gaps = |gap| GAPS_UNTIL_LAPSED * Moment::from(gap) * MINUTE;
-        let gap = self.longest_gap.filter(|&gap| gap > 0);
-        gap.map_or(PATIENCE, |gap| by_its_gaps(gap).max(PATIENCE_WITH_A_TABLE))
     }
 }
 
@@ -100,7 +93,7 @@ impl Samplers {
 
     /// Takes the rate of a record of options, if it has one. `template` is the number of that record's own template.
     pub fn note(&mut self, options: &Fields, template: u16, context: &mut Context) {
-        let Some(announced) = forms::read(options) else { return };
+        let Some(written) = forms::read(options) else { return };
         let scope = Scope {
             id: options.number(&OF_A_SAMPLER),
             interface: options.in_interface(),
@@ -109,12 +102,7 @@ impl Samplers {
                 .filter(|&it| it >= FIRST_TEMPLATE && it != template),
             domain: options.number(&[Field::ObservationDomainId]).filter(|&it| it != 0),
         };
-        let rate = match announced {
-            Announced::Rate(rate) => Some(rate),
-            Announced::Nothing if scope.id.unwrap_or(0) == 0 => Some(Rate::UNSAMPLED),
-            Announced::Nothing | Announced::NothingYet | Announced::Unknown => None,
-        };
-        let (now, parts) = (context.now, Parts::of(options));
+        let (rate, now, parts) = (written.rate(), context.now, Parts::of(options));
         if let Some(known) = self.all.iter_mut().find(|it| it.scope == scope && it.claim.parts == parts) {
             // Two rates in one message are for two things, though what tells those apart is not read.
             let rate = rate.filter(|_| known.announced < now || known.rate == rate);
@@ -123,7 +111,7 @@ impl Samplers {
             (known.rate, known.announced) = (rate, now);
             return;
         }
-        self.all.retain(|sampler| sampler.lapses().is_none_or(|lapses| now < lapses + PATIENCE));
+        self.all.retain(|sampler| sampler.lapses().is_none_or(|lapses| now <= lapses + LIFETIME));
         if context.may_grow && self.all.len() < MAX_SAMPLERS {
             self.all.reserve_exact(1);
             let claim = Claim { parts, is_named: false };
