@@ -1,5 +1,7 @@
 # The flows of real routers
 
+No rate is awaited, presumed or lent between ports any more: see [flows-counted-once.md](flows-counted-once.md).
+
 **The problem.** Captures of Cisco, Juniper and MikroTik routers showed sums that were 1,000 times too small, or missing, mostly with no counter moving ([540](bugs/540-flows-of-real-routers.md),
 [541](bugs/541-one-exporter-too-many.md)). Each case had a small cause. The common one was that the listener guessed wherever it did not know.
 

@@ -1,5 +1,7 @@
 # What a listener keeps across a restart
 
+Running totals are no longer subtracted or saved: see [flows-counted-once.md](flows-counted-once.md).
+
 **The problem.** A restart lost the queue, stored sampled flows as unsampled, and counted running totals a second time ([542](bugs/542-listeners-and-restarts.md), [269](bugs/269-totals-and-rates-of-flows.md)).
 Every change of a peer's settings takes a restart. No disk may hold a complete record, and a listener must go on if its disk fails.
 

@@ -6,23 +6,27 @@ import signal
 import socket
 import subprocess
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 from cluster import PATIENCE, Cluster, eventually, own_address
 
 PORT, PEER = 5514, 13
 STRANGER = "127.255.255.254"
+UNSAMPLED = {"127.0.0.0/8": 1}
 NUMBERS = itertools.count()
 Rows = list[list[Any]]
 
 
 class Listener:
-    """The only one of its peer, with a ready-made table under a new name."""
+    """The only one of its peer, with a ready-made table under a new name. Exporters of NetFlow have a `default_sampling` of 1, unless one is given."""
 
     def __init__(self, cluster: Cluster, protocol: str, allow: Sequence[str] = ("127.0.0.1",), create: bool = True, **settings: object) -> None:
         self.cluster, self.protocol, self.host = cluster, protocol, own_address()
         self.address, self.kind = f"{self.host}:{PORT}", "syslog" if protocol.startswith("syslog") else "flows"
         self.table = f"{self.kind}{next(NUMBERS)}"
+        if protocol == "netflow":
+            settings.setdefault("default_sampling", UNSAMPLED)
         if create:
             self.create()
         cluster.reconfigure(PEER, listeners=[{"protocol": protocol, "listen": self.address, "allow": allow, "table": self.table, **settings}])
@@ -88,8 +92,15 @@ def heard(cluster: Cluster, protocol: str, sql: str, *datagrams: bytes) -> Rows:
     return listener.answer(sql)
 
 
+def documented(words: str) -> str:
+    """The block of SQL in the listeners' manual that has these words, with `t` for the table that it reads."""
+    manual = (Path(__file__).parent.parent / "docs/listeners.md").read_text()
+    [block] = [it for it in re.findall(r"```sql\n(.*?)```", manual, re.DOTALL) if words in it]
+    return str(block).replace("FROM flows", "FROM t")
+
+
 def dropped(counts: dict[str, int]) -> int:
-    return sum(count for name, count in counts.items() if name not in ("received", "stored"))
+    return sum(count for name, count in counts.items() if name not in ("received", "stored", "deferred"))
 
 
 def terminate(cluster: Cluster) -> int:

@@ -3,7 +3,7 @@ import struct
 
 from test_listener_losses import BYTES, PACKETS, SOURCE_PORT, ipfix, record, template
 from test_listeners import Listener
-from test_totals_and_rates_of_flows import END_SECONDS, START_SECONDS, TOTAL_BYTES, at
+from test_totals_and_rates_of_flows import ACTIVE, END_SECONDS, ENDED, REASON, START_SECONDS, TOTAL_BYTES, at
 
 SENT = 1_700_000_000
 START_DELTA, END_DELTA, DURATION_MS, DURATION_US = 158, 159, 161, 162
@@ -14,7 +14,7 @@ TIMES = {START_SECONDS: SENT - 90, END_SECONDS: SENT - 60}
 
 def stored(cluster, *flows):
     """Each is sent from a port of its own."""
-    listener = Listener(cluster, "netflow")
+    listener = Listener(cluster, "netflow", outgoing_counts={"127.0.0.1": "same"})
     listener.send(*(at(SENT, ipfix(template(256, SOURCE_PORT, *flow), record(256, port, *flow.values()))) for port, flow in enumerate(flows)))
     listener.await_stored(len(flows))
     return listener.rows("SELECT max(extract(epoch FROM ts))::BIGINT, max(duration_ms), sum(bytes), sum(packets) FROM t GROUP BY src_port ORDER BY src_port")
@@ -38,15 +38,15 @@ def test_nor_does_an_end_of_zero(cluster):
 
 def test_totals_count_once_though_the_duration_does_not_grow(cluster):
     listener = Listener(cluster, "netflow")
-    fields = template(256, START_SECONDS, DURATION_MS, TOTAL_BYTES)
-    listener.send(*(at(SENT + 60 * n, ipfix(fields, record(256, SENT, 60_000, 1000 * n))) for n in (1, 2, 3)))
-    listener.await_stored(3)
+    fields = template(256, START_SECONDS, DURATION_MS, TOTAL_BYTES, REASON)
+    listener.send(*(at(SENT + 60 * n, ipfix(fields, record(256, SENT, 60_000, 1000 * n, ENDED if n == 3 else ACTIVE))) for n in (1, 2, 3)))
+    listener.await_stored(3, deferred=2)
     assert listener.rows("SELECT sum(bytes) FROM t") == [[3000]]
 
 
 def test_each_way_to_give_the_counts_of_a_flow(cluster):
-    counts = [{OUT_BYTES: 1000, OUT_PACKETS: 3}, {OUT_TOTAL_BYTES: 1000, OUT_TOTAL_PACKETS: 3}, {INITIATOR_BYTES: 1000, INITIATOR_PACKETS: 3},
-              {OUT_BYTES: 7, OUT_PACKETS: 1} | COUNTS, {OUT_BYTES: 7, TOTAL_BYTES: 1000, PACKETS: 3}]
+    counts = [{OUT_BYTES: 1000, OUT_PACKETS: 3}, {OUT_TOTAL_BYTES: 1000, OUT_TOTAL_PACKETS: 3, REASON: ENDED}, {INITIATOR_BYTES: 1000, INITIATOR_PACKETS: 3},
+              {OUT_BYTES: 7, OUT_PACKETS: 1} | COUNTS, {OUT_BYTES: 7, TOTAL_BYTES: 1000, PACKETS: 3, REASON: ENDED}]
     assert stored(cluster, *(TIMES | each for each in counts)) == [[SENT - 60, 30_000, 1000, 3]] * len(counts)
 
 

@@ -17,10 +17,10 @@ def under(domain, message):
 
 def test_a_long_flow_that_is_reported_three_times_counts_once(cluster):
     listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
-    fields = TOTAL_BYTES, TOTAL_PACKETS
-    reports = [(n * 1000, n * 10) for n in (1, 2, 3)]
+    fields = TOTAL_BYTES, TOTAL_PACKETS, REASON
+    reports = [(n * 1000, n * 10, ENDED if n == 3 else ACTIVE) for n in (1, 2, 3)]
     listener.send(*(ipfix(template(256, SOURCE_PORT, START_SECONDS, *fields), record(256, 443, start, *report)) for report in reports))
-    assert settled(listener) == {"received": 3, "stored": 3}
+    assert settled(listener) == {"received": 3, "stored": 3, "deferred": 2}
     assert listener.rows("SELECT sum(bytes), sum(packets) FROM t") == [[3000, 30]]
 
 
@@ -28,21 +28,9 @@ def test_other_flows_between_the_same_ports_count_in_full(cluster):
     """One starts later, and one ends at the same time, so it differs in a field that is not read."""
     listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
     flows = [(start, start + 60, 1000), (start, start + 60, 2000), (start + 60, start + 120, 4000)]
-    listener.send(*(ipfix(template(256, START_SECONDS, END_SECONDS, TOTAL_BYTES), record(256, *flow)) for flow in flows))
+    listener.send(*(ipfix(template(256, START_SECONDS, END_SECONDS, TOTAL_BYTES, REASON), record(256, *flow, ENDED)) for flow in flows))
     settled(listener)
     assert listener.rows("SELECT sum(bytes) FROM t") == [[7000]]
-
-
-def test_a_long_flow_counts_once_among_very_many(cluster):
-    listener, start = Listener(cluster, "netflow"), int(time.time()) - 180
-    send = lambda *values: listener.send(ipfix(template(256, SOURCE_PORT, START_SECONDS, TOTAL_BYTES), record(256, *values)))
-    send(443, start, 1000)
-    for first in range(1000, 31_000, 3000):
-        send(*(value for port in range(first, first + 3000) for value in (port, start, 0)))
-        settled(listener)
-    send(443, start, 2000)
-    settled(listener)
-    assert listener.rows("SELECT sum(bytes) FROM t") == [[2000]]
 
 
 @pytest.mark.parametrize("names_sampler", [False, True], ids=["no_sampler", "named_sampler"])
@@ -69,15 +57,13 @@ def at(seconds, message):
 
 def test_reports_that_are_idle_close_together_or_swapped(cluster):
     listener, t = Listener(cluster, "netflow"), int(time.time()) - 600
-    plain = lambda *values: ipfix(template(256, SOURCE_PORT, START_SECONDS, END_SECONDS, TOTAL_BYTES), record(256, *values))
-    reasoned = lambda *values: ipfix(template(257, SOURCE_PORT, START_SECONDS, END_SECONDS, REASON, TOTAL_BYTES), record(257, *values))
+    report = lambda port, end, reason, total: ipfix(template(257, SOURCE_PORT, START_SECONDS, END_SECONDS, REASON, TOTAL_BYTES), record(257, port, t, t + end, reason, total))
     cases = {
-        "control": (3000, [plain(1, t, t + 60 * n, 1000 * n) for n in (1, 2, 3)]),
-        "control with reasons": (1040, [reasoned(2, t, t + 60, ACTIVE, 1000), reasoned(2, t, t + 61, ENDED, 1040)]),
+        "control": (1040, [report(2, 60, ACTIVE, 1000), report(2, 61, ENDED, 1040)]),
         # A permanent cache exports every entry at each interval, also one that has had no packet since.
-        "idle flow reported again": (1000, [at(t + 60 * n, plain(3, t, t + 30, 1000)) for n in range(1, 6)]),
-        "last packet just after a report": (1040, [reasoned(4, t, t + 60, ACTIVE, 1000), reasoned(4, t, t + 60, ENDED, 1040)]),
-        "two reports swapped": (4000, [plain(7, t, t + 60 * n, 1000 * n) for n in (1, 3, 2, 4)]),
+        "idle flow reported again": (1000, [at(t + 60 * n, report(3, 30, ENDED if n == 5 else ACTIVE, 1000)) for n in range(1, 6)]),
+        "last packet just after a report": (1040, [report(4, 60, ACTIVE, 1000), report(4, 60, ENDED, 1040)]),
+        "two reports swapped": (4000, [report(7, 60 * n, ENDED if n == 4 else ACTIVE, 1000 * n) for n in (1, 3, 2, 4)]),
     }
     listener.send(*(message for _, messages in cases.values() for message in messages))
     settled(listener)
@@ -109,16 +95,20 @@ def test_active_timeouts_do_not_hide_other_bytes(cluster):
     flow = lambda port, end, hop, reason, total: ipfix(template(256, *fields), record(256, port, t, t + end, hop, reason, total))
     cases = {
         "control: two ended flows": (3000, [flow(1, 60, 1, ENDED, 1000), flow(1, 60, 2, ENDED, 2000)]),
-        "two flows that end together, smaller first": (3000, [flow(2, 60, 1, ACTIVE, 1000), flow(2, 60, 2, ACTIVE, 2000)]),
-        "two flows that end together, larger first": (3000, [flow(3, 60, 1, ACTIVE, 2000), flow(3, 60, 2, ACTIVE, 1000)]),
-        "counters begin anew at each report": (6000, [flow(4, 60 * n, 1, ACTIVE, 4000 - 1000 * n) for n in (1, 2, 3)]),
-        "a small flow that ended before a long one's report": (2500, [flow(5, 60, 1, ACTIVE, 2000), flow(5, 10, 2, ENDED, 500)]),
+        "two flows that are reported together": (3000, [flow(2, 60, hop, reason, 1000 * hop) for reason in (ACTIVE, ENDED) for hop in (1, 2)]),
+        "a small flow that ended before a long one's report": (2500, [flow(5, 60, 1, ACTIVE, 2000), flow(5, 10, 2, ENDED, 500), flow(5, 60, 1, ENDED, 2000)]),
         "last report overtakes the one before": (3000, [flow(6, 60, 1, ACTIVE, 1000), flow(6, 121, 1, ENDED, 3000), flow(6, 120, 1, ACTIVE, 2000)]),
     }
     listener.send(*(message for _, messages in cases.values() for message in messages))
     settled(listener)
     sums = [total for _, total in listener.rows("SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1")]
     assert dict(zip(cases, sums)) == {name: total for name, (total, _) in cases.items()}
+
+
+def test_totals_that_begin_anew_at_each_report_are_declared_as_deltas(cluster):
+    listener = Listener(cluster, "netflow", counts={"127.0.0.1": "deltas"})
+    listener.send(*(ipfix(template(256, REASON, TOTAL_BYTES), record(256, ACTIVE, 4000 - 1000 * n)) for n in (1, 2, 3)))
+    assert listener.answer("SELECT sum(bytes) FROM t") == [[6000]]
 
 
 def test_the_rate_for_a_flows_interface_wins_over_that_for_another(cluster):

@@ -1,12 +1,12 @@
 # 1053. Running totals were counted twice, or merged
 
-**Partly fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
+**Fixed.** An independent tester of the listeners and of `load`, and reviews of the project's documents and journal, found it.
 
 **How it showed.** 1,000,040 bytes became 2,000,040. A total that wrapped was counted in full. An exporter that moved away and back had 19,000 bytes for 10,000.
 
 **Cause.** Version 9's ends can go back by a second. A report that followed no other counted in full. Nothing looked at a gap in the sequence.
 
-**Fix.** An end may go back by under a second. A later report with a known key and start that follows nothing is a baseline. So is each flow's first report after a gap of over 30 seconds in the sequence.
+**First fix.** An end may go back by under a second. A later report with a known key and start that follows nothing is a baseline. So is each flow's first report after a gap of over 30 seconds in the sequence.
 The TCP flags are folded into the saved report's variant, so its shape stays. Reports that differ in them are of one flow only if the flags have added up by a later scan, or by a FIN or RST. Making the flags a plain variant was rejected, since nearly every long connection would then have cost a baseline. So would every lost datagram, if all gaps counted.
 A tester of the fix found that two swapped datagrams passed for such a gap. A gap that is filled is now taken back, also for the reports that are still queued.
 A shorter gap is still bridged, so the other listener must not count in it. One that hears an exporter in mid-stream, or after a long gap, counts only ended flows for 30 seconds, and for longer while it misses datagrams (`totals::elsewhere`). Claiming each exporter in the catalog was rejected: it would take commits for each lost datagram.
@@ -23,6 +23,8 @@ Not built: at number 0, ask the table's other listeners whether they have heard 
 
 **Cost.** Flows that go on have no counts in a listener's first 30 seconds with a running exporter. A quiet exporter's lost datagram costs one report of each running flow, counted as `no_baseline`. Losing its datagram number 1 costs 30 seconds of them. One report is also the cost of a flag that an exporter clears between two reports. An exporter that counts from 1 loses the first total of each flow that began before its first datagram, or within a second of it.
 
-**What is left.** Running totals are counted twice if their exporter moves to another listener and numbers its datagrams from 0 again. **Meanwhile.** Have exporters send deltas, or keep each with one listener.
+**What was left.** Running totals are counted twice if their exporter moves to another listener and numbers its datagrams from 0 again.
 
-**Tests.** `tests/listeners/test_totals_counted_again.py`, `test_flows_that_look_alike.py` and `test_listeners_wrong_values.py`. That tester's cases are in `tests/listeners/test_totals_out_of_order.py`, and the later one's in `test_totals_at_two_listeners.py`.
+**Fix.** No listener subtracts totals any more. A total counts once, in the record that ends its flow. See [the decision](../flows-counted-once.md).
+
+**Tests.** `tests/listeners/test_totals_count_once.py`.

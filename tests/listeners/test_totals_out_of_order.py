@@ -8,7 +8,7 @@ from cluster import eventually
 from listeners.datagrams import NOW, SRC_PORT, flows
 from listening import PORT, Listener, heard
 
-START, END, TOTAL, THEN = (152, 8), (153, 8), (85, 8), NOW - 900
+START, END, TOTAL, REASON, THEN = (152, 8), (153, 8), (85, 8), (136, 1), NOW - 900
 
 
 @pytest.mark.parametrize("kind", ["long_flows", "short_flows"])
@@ -17,7 +17,8 @@ def test_the_first_two_datagrams_of_one_minutes_burst(cluster, order, kind):
     def report(minute, place):
         sent = THEN + 60 * (minute + 1)
         start, total = (THEN, 1000 * (minute + 1)) if kind == "long_flows" else (sent - 20, 1000)
-        return flows(10, {SRC_PORT: place, START: start * 1000, END: (sent - 5) * 1000, TOTAL: total}, sequence=20 * minute + place, sent=sent)
+        record = {SRC_PORT: place, START: start * 1000, END: (sent - 5) * 1000, TOTAL: total, REASON: 2 if (kind, minute) == ("long_flows", 0) else 3}
+        return flows(10, record, sequence=20 * minute + place, sent=sent)
 
     sent = [report(0, place) for place in range(20)] + [report(1, place) for place in [*order, *range(2, 20)]]
     assert heard(cluster, "netflow", "SELECT sum(bytes) FROM t", *sent) == [[40_000]]

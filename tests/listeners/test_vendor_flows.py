@@ -76,16 +76,16 @@ def test_each_template_has_its_own_rate(cluster):
 
 
 @pytest.mark.parametrize("port", [pytest.param(0, id="control"), pytest.param(1, id="another_port")])
-def test_version_9_keeps_its_rate_when_the_source_port_changes(cluster, port):
-    listener = Listener(cluster, "netflow")
+def test_a_rate_stays_with_its_source_port(cluster, port):
+    listener = Listener(cluster, "netflow", default_sampling={})
     with listener.senders(["127.0.0.1"] * 2) as send:
         send[0](options(9, {SYSTEM_SCOPE: 0, INTERVAL: 100}))
         send[port](flows(9, FLOW))
-    assert listener.answer(SUMS) == [[100_000, 200]]
+    assert listener.answer(SUMS) == [[None, None] if port else [100_000, 200]]
 
 
 def test_a_rate_with_its_bytes_swapped_is_read_or_dropped(cluster):
-    listener = Listener(cluster, "netflow")
+    listener = Listener(cluster, "netflow", default_sampling={})
     listener.send(flows(9, FLOW | {INTERVAL: (100).to_bytes(4, "little")}))
     assert (dropped(listener.settled()), listener.rows(SUMS)) in [(0, [[100_000, 200]]), (1, [[None, None]])]
 
@@ -156,6 +156,6 @@ def test_a_pseudowires_frame_is_not_taken_for_an_ip_packet(cluster):
 
 
 def test_a_sampled_frame_without_a_rate_is_not_counted_as_one_packet(cluster):
-    listener = Listener(cluster, "netflow")
+    listener = Listener(cluster, "netflow", default_sampling={})
     listener.send(flows(10, {IN: 5, OUT: 6, FRAME_SIZE: 1014, FRAME: ethernet(udp())}))
     assert (listener.settled(), listener.rows(SUMS)) == ({"received": 1, "stored": 1, "no_rate": 1}, [[None, None]])

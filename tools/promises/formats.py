@@ -208,7 +208,7 @@ def senders(n):
             Administrator(n.run, "definer", []).define(sql)
     ports = {"syslog_udp": 5514, "syslog_tcp": 5514, "netflow": 4739, "sflow": 6343}
     n.kill([peer])
-    n.cluster.configure(peer, listeners=[{"protocol": protocol, "listen": f"{address(peer)}:{port}", "allow": ["127.0.9.0/31"]}
+    n.cluster.configure(peer, listeners=[{"protocol": protocol, "listen": f"{address(peer)}:{port}", "allow": ["127.0.9.0/31"], "default_sampling": {allowed: 1}}
                                          for protocol, port in ports.items()])
     n.mend()
     numbers = []

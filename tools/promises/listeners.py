@@ -46,22 +46,29 @@ def stopped_listeners(n: Nemesis) -> None:
 
 @scenario(20)
 def restarted_listeners(n: Nemesis) -> None:
-    """An exporter sends its template and rate once, and then a flow's running totals. The listener's peer is restarted between them, while others fail."""
+    """An exporter sends its template and rate once, and then reports of flows that each end two rounds after they begin.
+
+    The listener's peer is restarted between the rounds, while others fail.
+    """
     rate, (peer,) = 100, n.some(1)
     for sql in re.sub(r"--.*", "", n.cluster.command("schema", "flows")).split(";")[:-1]:
         n.settle("/v1/sql", {"sql": sql})
     n.kill([peer])
     n.cluster.configure(peer, listeners=[{"protocol": "netflow", "listen": f"{address(peer)}:4739", "allow": ["127.0.0.0/8"]}])
     n.mend()
-    # IPFIX: a flow's addresses, start and totals of bytes and packets; and an option with the rate of the whole domain.
-    first = (flow_set(2, struct.pack("!12H", 256, 5, 8, 4, 12, 4, 150, 4, 85, 8, 86, 8))
+    # IPFIX: a flow's addresses, start, totals of bytes and packets, and the reason for the report; and an option with the rate of the whole domain.
+    first = (flow_set(2, struct.pack("!14H", 256, 6, 8, 4, 12, 4, 150, 4, 85, 8, 86, 8, 136, 1))
              + flow_set(3, struct.pack("!7H", 257, 2, 1, 149, 4, 34, 4)) + flow_set(257, struct.pack("!II", 1, rate)))
-    start = int(time.time()) + 1
+    start, sent = int(time.time()) + 1, 0
     with socket.socket(type=socket.SOCK_DGRAM) as udp:
         for count, end in enumerate(n.rounds(signal.SIGTERM, signal.SIGKILL, at_least=5), 1):
-            sets = first * (count == 1) + flow_set(256, bytes([10, 0, 0, 1, 10, 0, 0, 2]) + struct.pack("!IQQ", start, 1000 * count ** 2, count))
-            udp.sendto(struct.pack("!HH3I", 10, 16 + len(sets), int(time.time()), count * (count > 1), 1) + sets, (address(peer), 4739))
-            feeds.count(n, REMEMBERED, "SELECT sum(bytes), count(*), sum(packets) FROM flows", [rate * 1000 * count ** 2, count, rate * count])
+            ages = range(1, min(count, 3) + 1)
+            reports = (bytes([10, 0, 0, count - age, 10, 0, 1, 2]) + struct.pack("!IQQB", start, 1000 * age ** 2, age, 3 if age == 3 else 2) for age in ages)
+            sets = first * (count == 1) + flow_set(256, b"".join(reports))
+            udp.sendto(struct.pack("!HH3I", 10, 16 + len(sets), int(time.time()), sent + (count > 1), 1) + sets, (address(peer), 4739))
+            sent, ended = sent + len(ages), max(count - 2, 0)
+            feeds.count(n, REMEMBERED, "SELECT min(sampling), count(*), coalesce(sum(bytes), 0), coalesce(sum(packets), 0) FROM flows",
+                        [rate, sent, rate * 9000 * ended, rate * 3 * ended])
             n.rest(3, 4)
             n.rng.choice((n.kill, n.pause))([voter for voter in n.voters() if voter != peer][:2])
             n.impair("stop", [peer])

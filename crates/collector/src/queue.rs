@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::record::Record;
 
 /// About 20,000 records, or 25 minutes of one switch's.
-const QUEUE_BYTES: usize = 4 << 20;
+const QUEUE_BYTES: usize = 5 << 20;
 /// The rest of the queue takes what arrives while a batch is on its way.
 const BATCH_BYTES: usize = QUEUE_BYTES / 4;
 /// How long a record waits for others to share its append.

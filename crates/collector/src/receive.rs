@@ -102,7 +102,7 @@ impl Receiver {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
                 let (view, elapsed) = (self.peer.catalog().view(), self.counters.started.elapsed());
                 if view.snapshot().0 > 0 {
-                    exporters.follow_version(view.gate().active, elapsed);
+                    exporters.follow_version(view.gate(), elapsed);
                 }
                 file.save_if_due(exporters, elapsed);
             }

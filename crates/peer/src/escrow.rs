@@ -1,5 +1,7 @@
 //! Keys for files that a peer must read again after a restart, and that the thief of its switch must not read.
 //!
+//! No file uses it at present. Peers of version 3 still ask for masks, and the listeners' spool will.
+//!
 //! The key is never stored. The file has an [`Escrow`]: the key under a mask for each of a few other peers, its keepers. A
 //! keeper derives that mask from its own private key, the id of whoever asks, and a salt. So a keeper stores nothing and
 //! never learns the key, no other peer can get the mask, and a revoked peer is not answered. Any one keeper is enough.
@@ -100,5 +102,31 @@ mod tests {
             .map(|(secret, asker, salt)| mask(secret, PeerId(asker), [salt; 32]));
         assert!(!masks[1..].contains(&masks[0]));
         assert_eq!(masks[0][..4], [56, 105, 93, 97], "stored escrows depend on the derivation");
+    }
+
+    #[test]
+    fn an_escrow_keeps_its_shape() {
+        format::shape::check(format::Kind::<Escrow>::first("escrow", 1));
+    }
+
+    #[tokio::test]
+    async fn any_keeper_gives_the_key_back_and_only_to_its_owner() {
+        let (dir, authority) = (tempfile::tempdir().unwrap(), net::identity::Authority::generate().unwrap());
+        let mut peers = Vec::new();
+        for mut config in crate::append::tests::configs(14, Default::default()) {
+            config.credentials = Some(authority.issue(config.id).unwrap());
+            let host = host::Host::real(dir.path().join(config.id.to_string()));
+            peers.push(Peer::start(config, host).await.unwrap());
+        }
+        futures::future::join_all(peers.iter().map(|peer| peer.0.catalog.placed())).await;
+        let (owner, other) = (&peers[13], &peers[12]);
+        let (key, escrow) = owner.key_in_escrow().await.unwrap();
+        assert_eq!(escrow.masked.len(), KEEPERS);
+        assert!(escrow.masked.iter().all(|&(keeper, masked)| keeper != owner.id() && masked != key));
+        for &keeper in &escrow.masked {
+            let alone = Escrow { salt: escrow.salt, masked: vec![keeper] };
+            assert_eq!(owner.key_from(&alone, |_| true).await, Some(key));
+        }
+        assert_eq!(other.key_from(&escrow, |it| *it == key).await, None);
     }
 }

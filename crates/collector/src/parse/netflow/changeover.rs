@@ -4,6 +4,7 @@
 //! active, which it does once no peer runs an older binary. A flow's age is by its exporter's own clock, so the two clocks
 //! need not agree.
 
+use format::{Gate, V4};
 use serde::{Deserialize, Serialize};
 
 use super::Moment;
@@ -13,7 +14,7 @@ const ROUNDING_MICROS: i128 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Changeover {
-    /// This listener has never met an older version.
+    /// Version 4 was final when this listener was first set up.
     #[default]
     Needless,
     Awaited,
@@ -21,10 +22,11 @@ pub enum Changeover {
 }
 
 impl Changeover {
-    pub fn next(self, is_active: bool, now: Moment) -> Self {
+    pub fn next(self, gate: Gate, now: Moment) -> Self {
         match self {
-            _ if !is_active => Self::Awaited,
+            _ if gate.active < V4 => Self::Awaited,
             Self::Awaited => Self::At(now),
+            Self::Needless if gate.floor < V4 => Self::At(now),
             settled => settled,
         }
     }

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use format::V4;
+use format::Gate;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -98,10 +98,9 @@ impl Exporters {
         self.now = (self.started + elapsed.as_micros() as Moment).max(self.now + 1);
     }
 
-    /// Takes note of the cluster's active version.
-    pub fn follow_version(&mut self, active: format::Version, elapsed: Duration) {
+    pub fn follow_version(&mut self, gate: Gate, elapsed: Duration) {
         self.advance_to(elapsed);
-        let next = self.changeover.next(active >= V4, self.now);
+        let next = self.changeover.next(gate, self.now);
         self.has_news |= std::mem::replace(&mut self.changeover, next) != next;
     }
 

@@ -218,9 +218,8 @@ impl Template {
 
     /// Adds a set's records, and a loss if it has none, or more than padding after them.
     fn read<'a>(&mut self, mut body: &'a [u8], is_trusted: bool, now: Moment, sets: &mut Sets<'a>) {
-        // Zeros after a flow are padding, also if they are as long as a record.
-        let padding =
-            if self.is_options { 0 } else { body.iter().rev().take_while(|&&byte| byte == 0).count() };
+        // Zeros after a record are padding, also if they are as long as one.
+        let padding = body.iter().rev().take_while(|&&byte| byte == 0).count();
         let mut records = Vec::new();
         while (records.is_empty() || body.len() > padding)
             && let Some(record) = take_record(&self.fields, &mut body)

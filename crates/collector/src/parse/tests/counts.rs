@@ -1,6 +1,6 @@
 //! Which of a record's counts go into `bytes`.
 
-use format::{V3, V4};
+use format::{Gate, V3, V4};
 
 use super::exporters::{Session, described};
 use super::*;
@@ -136,14 +136,16 @@ fn an_operator_declares_what_the_counts_mean() {
 #[test]
 fn a_final_total_counts_only_if_its_flow_began_after_the_last_older_listener_had_gone() {
     fn follow(session: &mut Session, active: format::Version) {
-        session.0.follow_version(active, session.1.elapsed);
+        session.0.follow_version(Gate { active, floor: V3 }, session.1.elapsed);
     }
     let ended =
         |session: &mut Session, age: u32| rows(session, &[(TOTAL, 7), (REASON, 3), (START, EXPORTED - age)]);
     let (counted, left_out) = ("7 of final 7", "none of final 7 BeforeUpgrade");
     let session = &mut Session::unsampled();
-    follow(session, V4);
+    session.0.follow_version(Gate::at(V4), Duration::ZERO);
     assert_eq!(ended(session.restart(1), 9000), counted, "a cluster that began at version 4");
+    follow(session, V4);
+    assert_eq!(ended(session, 60), left_out, "a listener that is set up before version 4 is final");
     follow(session, V3);
     assert_eq!(ended(session.after(10), 0), left_out);
     assert_eq!(rows(session, &[(DELTA, 7), (START, EXPORTED - 9000)]), "7 of delta 7");

@@ -395,3 +395,10 @@ fn after_a_restart_there_is_no_rate_until_one_is_announced() {
         assert_eq!(session.send(numbered(11, flow(&[]))), [Ok(70)]);
     }
 }
+
+#[test]
+fn zeros_that_pad_a_rate_do_not_end_it() {
+    let mut session = Session::new();
+    session.send(ipfix(&[set(3, shorts(&[300, 2, 1, 144, 4, 34, 4])), set(300, words(&[0, 100, 0, 0]))]));
+    assert_eq!(session.send(flow(&[])), [Ok(700)]);
+}
