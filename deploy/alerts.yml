@@ -106,11 +106,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
       - alert: ShardcountRecordsDropped
-        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused|no_rate"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_column"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
       - alert: ShardcountRecordsRejected
-        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|no_baseline"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|undeclared|before_upgrade"}[10m]) > 0
         for: 30m
         labels: {severity: info}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} cannot use what it is sent: {{ $labels.reason }}"}
