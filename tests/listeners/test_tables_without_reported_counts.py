@@ -19,7 +19,7 @@ def listener_of(cluster, columns):
 
 
 def test_the_loss_is_counted_until_the_columns_are_added(cluster):
-    listener = listener_of(cluster, "bytes BIGINT, packets BIGINT")
+    listener = listener_of(cluster, "dst_ip VARCHAR, bytes BIGINT, packets BIGINT, FAMILY (ts, src_ip), FAMILY (dst_ip), FAMILY (bytes, packets)")
     assert listener.settled() == COUNTED | {"no_column": 3}
     cluster.command("sql", input=documented("ADD COLUMN").replace("flows", listener.table))
     listener.send(*(flows(10, record) for record in RECORDS))

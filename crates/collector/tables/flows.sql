@@ -29,9 +29,9 @@ CREATE TABLE IF NOT EXISTS flows (
     reported_out_bytes   BIGINT,      -- what the record says went out, unless that is declared to be the replies
     reported_out_packets BIGINT,
     FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos,
-                   reported_bytes, reported_packets, reported_as, reported_out_bytes, reported_out_packets),
+                   reported_bytes, reported_packets, reported_as),
     FAMILY near_end (ts, src_ip, src_port, src_asn, vlan, duration_ms, started),
-    FAMILY far_end (dst_ip, dst_asn, tcp_flags, next_hop)
+    FAMILY far_end (dst_ip, dst_asn, tcp_flags, next_hop, reported_out_bytes, reported_out_packets)
 );
 
 CREATE ROLLUP IF NOT EXISTS flows_by_protocol AS
