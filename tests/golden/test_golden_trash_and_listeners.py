@@ -6,7 +6,8 @@ import pytest
 from golden_cluster import FIRST_RELEASE, RELEASES, Golden, running_total, tended
 
 from cluster import eventually
-from listeners.datagrams import data
+from listeners.datagrams import data, template
+from listening import documented
 from trash.trash_helpers import FAKETIME
 
 pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
@@ -58,9 +59,17 @@ def test_the_append_that_was_in_flight_is_stored_once(golden):
 
 def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_counts_once(golden):
     peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
-    golden.export(peer, data(300, running_total(start, 3000)), sequence=2, sent=int(time.time()) + golden.clock_offset)
-    eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flow to be stored")
-    assert golden.answer("SELECT bytes, sampling, count(*) FROM flows GROUP BY 1, 2 ORDER BY 1")["rows"] == [[10_000, 10, 1], [20_000, 10, 1]]
+    for statement in documented("ADD COLUMN").splitlines():
+        golden.answer(statement)
+    time.sleep(5)  # so that a flow which begins now is plainly younger than the upgrade
+    now, ends = int(time.time()) + golden.clock_offset, {(136, 1): 3}
+    old, new = running_total(start, 4000) | ends, running_total(now, 70) | ends
+    golden.export(peer, data(300, running_total(start, 3000)), template(10, 301, old), data(301, old, new), sequence=2, sent=now)
+    eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flows to be stored")
+    is_active = golden.request("/v1/upgrade")["active"] >= 4
+    rows = golden.answer("SELECT reported_bytes, bytes, sampling, count(*) FROM flows GROUP BY 1, 2, 3 ORDER BY 1")["rows"]
+    assert rows == [[70, 700 if is_active else None, 10, 1], [3000, None, 10, 1], [4000, None, 10, 1], [None, 10_000, 10, 1]]
+    assert not list(golden.peers[peer]["dir"].glob("listeners/*.totals"))
 
 
 @pytest.mark.parametrize("era", ERAS)
