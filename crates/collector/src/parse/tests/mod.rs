@@ -318,6 +318,7 @@ proptest! {
         ]
     ) {
         let parsed = Parser::new(Protocol::Sflow).parse(&bytes, arrival(1));
-        prop_assert!(matches!(parsed[..], [] | [_] | [_, Err(Loss::Malformed)]));
+        // A damaged header can turn one sample's bytes into several, none of which can be read.
+        prop_assert!(parsed.iter().filter(|it| **it != Err(Loss::Malformed)).count() <= 1);
     }
 }
