@@ -187,7 +187,7 @@ class Capture:
         self.settle()
         rate, flow = {DOMAIN: 1, INTERVAL: 10}, running_total(now, 1000)
         cluster.export(peer, template(10, 256, rate, 1), data(256, rate), template(10, 300, flow), data(300, flow), sequence=0, sent=now)
-        eventually(lambda: cluster.rows("SELECT sum(bytes) FROM flows") == [[10_000]], "the flow to be stored")
+        eventually(lambda: cluster.rows("SELECT count(*), max(sampling) FROM flows") == [[1, 10]], "the flow to be stored")
         self.facts["listener"] = {"peer": peer, "start": now}
 
     def live_through(self, era: str) -> None:
