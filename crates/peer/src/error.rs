@@ -52,6 +52,10 @@ pub enum Error {
     )]
     StaleSequence { latest: u64 },
     #[error(
+        "this producer had reached sequence {latest} in a dropped table of this name, so nothing was stored; for the new table, send a later sequence, another producer, or the table_id of GET /v1/tables/TABLE"
+    )]
+    SequenceOfDroppedTable { latest: u64 },
+    #[error(
         "the producer has a later generation and nothing was stored; stop, since another run has taken over"
     )]
     StaleGeneration,
@@ -140,7 +144,7 @@ impl Error {
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::LeaptOver(_) | Self::Recovered => {
                 "unknown_snapshot"
             }
-            Self::StaleSequence { .. } => "stale_sequence",
+            Self::StaleSequence { .. } | Self::SequenceOfDroppedTable { .. } => "stale_sequence",
             Self::StaleGeneration => "stale_generation",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",

@@ -46,7 +46,7 @@ impl IntoResponse for Refusal {
             body["ranges"] = json!([describe(range)]);
             body["ranges"][0]["expired"] = true.into();
         }
-        if let Error::StaleSequence { latest } = error {
+        if let Error::StaleSequence { latest } | Error::SequenceOfDroppedTable { latest } = error {
             body["latest"] = latest.into();
         }
         if let Error::NeedsDate { latest, .. } = error {
@@ -94,9 +94,11 @@ fn status(error: &Error) -> StatusCode {
         | Error::LostSnapshot(_)
         | Error::LeaptOver(_)
         | Error::Recovered => StatusCode::NOT_FOUND,
-        Error::StaleSequence { .. } | Error::StaleGeneration | Error::TooManyProducers | Error::Killed => {
-            StatusCode::CONFLICT
-        }
+        Error::StaleSequence { .. }
+        | Error::SequenceOfDroppedTable { .. }
+        | Error::StaleGeneration
+        | Error::TooManyProducers
+        | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded | Error::Overtaken | Error::MayBeLate | Error::MayBeForDroppedTable => {
             StatusCode::TOO_MANY_REQUESTS

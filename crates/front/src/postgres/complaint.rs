@@ -174,6 +174,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::LeaptOver(_)
         | Error::Recovered
         | Error::StaleGeneration
+        | Error::SequenceOfDroppedTable { .. }
         | Error::StaleSequence { .. } => "22023",
         Error::BadSql(_) => "42601",
         Error::Mistaken(mistake, _) => match mistake {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use layout::Snapshot;
 use peer::{Brake, Permit};
 use pgwire::api::ConnectionHandle;
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -38,8 +37,6 @@ pub struct Session<'a> {
     pub kept: Kept,
     /// The snapshot of the last answer, and its bounds in JSON.
     pub last_answer: Option<(u64, String)>,
-    /// What the peer had heard of at its last reply. The client's next statement is sent after that.
-    pub replied_at: Snapshot,
     /// What stands for its process in the key that cancels its statements.
     pub pid: i32,
     canceller: Arc<ConnectionHandle>,
@@ -54,18 +51,8 @@ impl<'a> Session<'a> {
         let (pid, secret) = ((key >> 33) as i32, SecretKey::I32(key as i32));
         let (canceller, _registered) = port.sessions.register(pid, secret.clone());
         let (state, kept, reported) = (State::new(settings), Kept::default(), BTreeMap::new());
-        let mut session = Self {
-            port,
-            wire,
-            permit,
-            state,
-            kept,
-            last_answer: None,
-            replied_at: Snapshot(0),
-            pid,
-            canceller,
-            reported,
-        };
+        let mut session =
+            Self { port, wire, permit, state, kept, last_answer: None, pid, canceller, reported };
         session.wire.put(Backend::Authentication(Authentication::Ok));
         session.wire.put(Backend::BackendKeyData(BackendKeyData::new(pid, secret)));
         match session.requests().await {
@@ -160,7 +147,6 @@ impl<'a> Session<'a> {
                 self.reported.insert(name, value);
             }
         }
-        self.replied_at = self.port.peer.heard_of();
         self.wire.put(Backend::ReadyForQuery(ReadyForQuery::new(self.state.status())));
         self.wire.flush().await
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use peer::{Answer, Options, Sent};
+use peer::{Answer, Options};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
@@ -44,8 +44,6 @@ impl Session<'_> {
                     self.state.allow_what_is_final("INSERTs", is_last)?;
                 }
                 let (answer, number) = self.ask(text, parameters, None).await?;
-                // The statements of one message do not stand in each other's way.
-                self.replied_at = answer.snapshot;
                 self.state.note_definition();
                 self.note_answer(&answer, number);
                 return Ok(Outcome::Done(answer.command));
@@ -250,7 +248,6 @@ impl Session<'_> {
             timeout: self.state.settings.timeout(),
             session,
             began: self.state.began(),
-            sent: Some(Sent::After(self.replied_at)),
             is_pinned: self.state.snapshot().is_some(),
             ..Options::default()
         }
