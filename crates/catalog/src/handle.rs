@@ -320,7 +320,9 @@ impl Catalog {
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
         self.0.views.check_unforked()?;
         let (id, born) = match &command {
-            Command::Commit(commit) => (commit.append.0, commit.born),
+            Command::Commit(commit) | Command::CommitWithExpired { commit, .. } => {
+                (commit.append.0, commit.born)
+            }
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };

@@ -45,7 +45,7 @@ pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
     Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panel, Panels, PeerInfo,
     Purpose, ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe,
-    Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority,
+    Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority, unconfirmed,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};

@@ -23,7 +23,7 @@ use ring::digest::{SHA256, digest};
 use tokio::time::{sleep, timeout};
 
 use crate::scram::Secret;
-use crate::{Arrival, Error, Peer, scram};
+use crate::{Error, Peer, scram};
 
 const TOKEN_PREFIX: &str = "sc_";
 const MAX_NAME_BYTES: usize = 64;
@@ -77,16 +77,9 @@ impl Permit {
 /// By whom, and as of when, a change of the catalog was asked for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Asked {
-    /// The latest snapshot, as the voters told it after the request had arrived, or an earlier one if the request may be older.
+    /// The latest snapshot, as the voters told it after the request had arrived, or the earlier one that the request names.
     pub at: Snapshot,
     pub secret: Secret,
-}
-
-/// Who asks for a change of members, tokens or drafts, and when that request began to arrive.
-#[derive(Clone, Copy, Debug)]
-pub struct Order {
-    pub permit: Permit,
-    pub arrival: Arrival,
 }
 
 impl Peer {
@@ -170,19 +163,14 @@ impl Peer {
 
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
     pub async fn administer(&self, permit: Permit) -> Result<(), Error> {
-        self.begin_change(Order { permit, arrival: self.arrival() }).await.map(drop)
+        self.begin_change(permit).await.map(drop)
     }
 
     /// Like [`Self::administer`], and gives what [`Self::change`] needs.
-    pub(crate) async fn begin_change(&self, Order { permit, arrival }: Order) -> Result<Asked, Error> {
-        Ok(permit.asked_at(self.asked_at(arrival, self.begin_dated_change(permit).await?)))
-    }
-
-    /// For a change that says when it was asked for. Gives the latest snapshot.
-    pub(crate) async fn begin_dated_change(&self, permit: Permit) -> Result<Snapshot, Error> {
+    pub(crate) async fn begin_change(&self, permit: Permit) -> Result<Asked, Error> {
         permit.require(Role::Admin)?;
         let latest = self.catch_up().await?;
-        self.confirm(permit).map(|()| latest)
+        self.confirm(permit).map(|()| permit.asked_at(latest))
     }
 
     /// Checks the token again, in a view that has every revocation answered so far.
@@ -210,7 +198,7 @@ impl Peer {
     }
 
     /// The token is given this once, and kept nowhere.
-    pub async fn create_token(&self, order: Order, name: String, role: Role) -> Result<String, Error> {
+    pub async fn create_token(&self, permit: Permit, name: String, role: Role) -> Result<String, Error> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
         if !plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(Error::BadRequest(format!(
@@ -221,30 +209,30 @@ impl Peer {
         let token = format!("{TOKEN_PREFIX}{:016x}{:016x}{:016x}", random(), random(), random());
         let grant =
             AccessChange::Grant { name, role, token: fingerprint(&token), verifier: scram::verifier(&token) };
-        self.change_access(order, grant).await?;
+        self.change_access(permit, grant).await?;
         Ok(token)
     }
 
-    pub async fn revoke_token(&self, order: Order, name: String) -> Result<(), Error> {
-        self.change_access(order, AccessChange::RevokeToken { name }).await
+    pub async fn revoke_token(&self, permit: Permit, name: String) -> Result<(), Error> {
+        self.change_access(permit, AccessChange::RevokeToken { name }).await
     }
 
     /// Every peer hangs up on it for good, and its fragments are rebuilt elsewhere as if it had died.
     ///
     /// An id that the catalog does not list is most likely a slip, which would leave the stolen peer in. It is taken
     /// only if the caller says that it is `unlisted`: removed already, or invited and yet to join.
-    pub async fn revoke_peer(&self, order: Order, peer: PeerId, unlisted: bool) -> Result<(), Error> {
+    pub async fn revoke_peer(&self, permit: Permit, peer: PeerId, unlisted: bool) -> Result<(), Error> {
         if peer == self.0.net.me() {
             return Err(Error::BadRequest("a peer cannot revoke itself; ask another".into()));
         }
-        self.administer(order.permit).await?;
+        self.administer(permit).await?;
         let view = self.0.catalog.view();
         if !unlisted && view.peer(peer).is_none() && !view.access().is_revoked(peer) {
             return Err(Error::BadRequest(format!(
                 "there is no peer {peer}; check the id, or revoke it as unlisted if it was removed or has yet to join"
             )));
         }
-        self.change_access(order, AccessChange::RevokePeer(peer)).await?;
+        self.change_access(permit, AccessChange::RevokePeer(peer)).await?;
         let view = self.0.catalog.view();
         let others = Vec::from_iter(view.peers().map(|it| it.id).filter(|&it| !view.access().is_revoked(it)));
         self.0.net.until_all_refuse(peer, &others).await;
@@ -254,7 +242,7 @@ impl Peer {
     /// Keeps `sealed` for the first who shows the ticket with this fingerprint within `lifetime`.
     pub async fn invite(
         &self,
-        order: Order,
+        permit: Permit,
         ticket: Fingerprint,
         sealed: &str,
         lifetime: Duration,
@@ -263,7 +251,7 @@ impl Peer {
         let now = self.seconds();
         let invitation =
             Invitation { expires: now.saturating_add(lifetime.as_secs()), sealed: sealed.into() };
-        self.change_access(order, AccessChange::Invite { ticket, invitation, now, peers }).await
+        self.change_access(permit, AccessChange::Invite { ticket, invitation, now, peers }).await
     }
 
     /// The first id above those of all members, and of all who were ever invited or removed.
@@ -288,8 +276,8 @@ impl Peer {
         self.0.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 
-    async fn change_access(&self, order: Order, change: AccessChange) -> Result<(), Error> {
-        let asked = self.begin_change(order).await?;
+    async fn change_access(&self, permit: Permit, change: AccessChange) -> Result<(), Error> {
+        let asked = self.begin_change(permit).await?;
         match self.change(asked, Command::Access(change)).await? {
             (_, Outcome::Refused(Refusal::Outdated)) => {
                 Err(Error::BadRequest("there is no such token".into()))

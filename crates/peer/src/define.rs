@@ -19,17 +19,31 @@ pub(crate) fn name_taken(name: &str) -> Error {
     Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {}", Refusal::TableExists))
 }
 
+/// When a dropped table is deleted.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Disposal {
+    AtOnce,
+    AgeOut,
+    AwaitPurge,
+}
+
+impl Disposal {
+    pub fn of(purges: bool, is_dated: bool) -> Disposal {
+        match (purges, is_dated) {
+            (true, true) => Disposal::AtOnce,
+            (false, true) => Disposal::AgeOut,
+            (_, false) => Disposal::AwaitPurge,
+        }
+    }
+}
+
 impl Peer {
     /// Makes an operator's change.
     pub(crate) async fn change(&self, asked: Asked, command: Command) -> Result<(Snapshot, Outcome), Error> {
         match self.0.catalog.propose_as_of(asked.at, command, self.warrant_for(asked).await).await? {
             (_, Outcome::Refused(Refusal::Forbidden)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
-            (snapshot, outcome) => {
-                // Whatever is asked for after this answer comes after it, even if a pause follows.
-                self.look_for_a_pause(snapshot);
-                Ok((snapshot, outcome))
-            }
+            decided => Ok(decided),
         }
     }
 
@@ -69,13 +83,17 @@ impl Peer {
         name: String,
         if_exists: bool,
         cascade: bool,
-        to_trash: bool,
+        disposal: Disposal,
     ) -> Result<Snapshot, Error> {
         if view.sql_view(&name).is_some() {
             return Err(Error::BadSql(format!("{name} is a view; use DROP VIEW")));
         }
-        let command =
-            view.table(&name).map(|table| Command::DropTable { table: table.id, cascade, to_trash });
+        let command = view.table(&name).map(|table| match disposal {
+            Disposal::AgeOut if view.gate().floor >= format::V4 => {
+                Command::Discard { table: table.id, cascade }
+            }
+            _ => Command::DropTable { table: table.id, cascade, to_trash: disposal != Disposal::AtOnce },
+        });
         self.drop_relation(asked, command, name, if_exists).await
     }
 

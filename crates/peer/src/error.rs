@@ -72,7 +72,7 @@ pub enum Error {
     )]
     TooFewPeers,
     #[error(
-        "too many disks are full and this attempt will never be visible; drop a table, shorten a retention, or add room or peers, and then send it again"
+        "too many disks are full and this attempt will never be visible; purge the trash, drop and purge a table, shorten a retention, or add room or peers, and then send it again"
     )]
     DisksFull,
     #[error(
@@ -100,7 +100,7 @@ pub enum Error {
     )]
     Overtaken,
     #[error(
-        "this change was not made, since it would undo another, and may have been held up on its way; send it again if it is still wanted"
+        "this change was not made, since it would undo another, and may have been held up on its way; until the upgrade is finalized, send it again if it is still wanted"
     )]
     MayBeLate,
     #[error(
@@ -108,9 +108,9 @@ pub enum Error {
     )]
     MayBeForDroppedTable,
     #[error(
-        "this cannot be undone, so it must name what it is meant for, and nothing was done; to mean what there is now, {how} {latest}"
+        "{why}, so it must name what it is meant for, and nothing was done; to mean what there is now, {how} {latest}"
     )]
-    NeedsDate { latest: u64, how: &'static str },
+    NeedsDate { why: &'static str, latest: u64, how: &'static str },
 }
 
 impl Error {

@@ -12,12 +12,10 @@ mod error;
 mod escrow;
 mod explain;
 mod guard;
-mod late;
 mod membership;
 mod metrics;
 mod names;
 mod numbers;
-mod pauses;
 mod producers;
 mod replace;
 mod running;
@@ -27,6 +25,7 @@ mod show;
 mod statement;
 mod status;
 mod trash;
+mod undated;
 mod upgrade;
 mod upkeep;
 
@@ -45,7 +44,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Order, Permit, fingerprint, root_fingerprint};
+pub use access::{Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
@@ -54,9 +53,7 @@ pub use detector::Began;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
-pub use late::Sent;
 pub use membership::Seats;
-pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
 pub use replace::id_from_client;
 pub use running::Brake;
@@ -84,8 +81,6 @@ struct Parts {
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     ticks: status::Ticks,
-    pauses: pauses::Pauses,
-    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     usher: crowding::Usher,
@@ -158,8 +153,6 @@ impl Peer {
             claims: Default::default(),
             looks: Default::default(),
             ticks: Default::default(),
-            heard: Default::default(),
-            pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             usher: Default::default(),
@@ -186,7 +179,7 @@ impl Peer {
         peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
-        tokio::spawn(host::vital(peer.clone().keep_ticking()));
+        tokio::spawn(host::vital(peer.clone().time_ticks()));
         Ok(peer)
     }
 

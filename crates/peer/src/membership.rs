@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::Asked;
 use crate::status::{StripeCounts, Survey};
-use crate::{Error, Order, Peer};
+use crate::{Error, Peer, Permit};
 
 /// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,10 +55,10 @@ impl Peer {
     /// Puts machines into zones, all at once. Returns the names that no peer has, since an inventory may list more.
     pub async fn set_zones(
         &self,
-        order: Order,
+        permit: Permit,
         machines: BTreeMap<String, String>,
     ) -> Result<Vec<String>, Error> {
-        let asked = self.begin_change(order).await?;
+        let asked = self.begin_change(permit).await?;
         let (directory, mut unknown) = (Directory::of(&self.0.catalog.view()), Vec::new());
         let mut zones = BTreeMap::<FailureZone, Vec<PeerId>>::new();
         for (machine, zone) in machines {
@@ -79,8 +79,8 @@ impl Peer {
     }
 
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
-    pub async fn drain(&self, order: Order, peer: PeerId, draining: bool) -> Result<Seats, Error> {
-        let asked = self.begin_change(order).await?;
+    pub async fn drain(&self, permit: Permit, peer: PeerId, draining: bool) -> Result<Seats, Error> {
+        let asked = self.begin_change(permit).await?;
         let view = self.0.catalog.view();
         let info = view.peer(peer).ok_or_else(|| unknown(peer))?;
         let mut since = view.snapshot();
@@ -210,8 +210,8 @@ impl Peer {
     }
 
     /// Forgets a peer that has been drained.
-    pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
-        let asked = self.begin_change(order).await?;
+    pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
+        let asked = self.begin_change(permit).await?;
         let still_holds = || Error::BadRequest(format!("{peer} still holds fragments; drain it first"));
         let view = self.0.catalog.view();
         // The id of a peer that has been removed is below that.

@@ -145,6 +145,7 @@ impl Status {
     pub fn metrics(&self) -> String {
         let Self { peers, stripes, rollups, catalog, trash, .. } = self;
         let is_held = self.expiry_held.is_some() || !self.retentions_held.is_empty();
+        let awaiting = trash.iter().filter(|it| it.awaits_purge);
         let gauges = [
             ("peers", "Peers that belong to the cluster", peers.total),
             ("peers_down", "Peers that do not answer", peers.down.len()),
@@ -170,6 +171,12 @@ impl Status {
                 trash.iter().map(|it| it.stripes as usize).sum(),
             ),
             ("trash_rows", "The rows of those stripes", trash.iter().map(|it| it.rows as usize).sum()),
+            (
+                "trash_entries_awaiting_purge",
+                "Those entries that only an administrator purges",
+                awaiting.clone().count(),
+            ),
+            ("trash_stripes_awaiting_purge", "Their stripes", awaiting.map(|it| it.stripes as usize).sum()),
             ("expiry_held", "1 if expiry waits for an administrator", is_held.into()),
             ("catalog_reachable", "1 if a majority of the voters answered", catalog.reachable.into()),
             ("catalog_writable", "1 if enough voters answered for a commit", catalog.writable.into()),

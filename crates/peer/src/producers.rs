@@ -64,7 +64,7 @@ impl Peer {
 
     /// Forgets the table's producers whose names begin with `prefix`, and says how many there were. A retry by one of
     /// them would be stored a second time, so only an administrator may ask for this, and must name a snapshot. Producers
-    /// that have appended since `as_of` are spared.
+    /// that have appended since `as_of` are spared. Those of the name's dropped tables are forgotten too.
     pub async fn forget_producers(
         &self,
         permit: Permit,
@@ -72,16 +72,28 @@ impl Peer {
         prefix: String,
         as_of: Option<u64>,
     ) -> Result<u64, Error> {
-        let latest = self.begin_dated_change(permit).await?;
-        let id = self.table(table).await?.id;
+        let latest = self.begin_change(permit).await?.at;
         let view = self.0.catalog.view();
+        let command = match view.table(table) {
+            Some(table) => Command::ForgetProducers { table: table.id, prefix },
+            None if view.gate().floor >= format::V4 && view.may_have_had_table(table) => {
+                Command::ForgetFormerProducers { table: table.into(), prefix }
+            }
+            None => return Err(Error::UnknownTable(table.into())),
+        };
         let latest = view.number_of(latest);
         let asked = match as_of {
-            None => return Err(Error::NeedsDate { latest, how: "give the key as_of, with" }),
+            None => {
+                return Err(Error::NeedsDate {
+                    why: crate::undated::FINAL,
+                    latest,
+                    how: "give the key as_of, with",
+                });
+            }
             Some(at) if at > latest => return Err(Error::UnknownSnapshot { asked: at, latest }),
             Some(at) => permit.asked_at(crate::numbers::numbered(&view, at)?),
         };
-        match self.change(asked, Command::ForgetProducers { table: id, prefix }).await? {
+        match self.change(asked, command).await? {
             (_, Outcome::Forgot(count)) => Ok(count),
             _ => Err(Error::UnknownTable(table.into())),
         }

@@ -10,7 +10,7 @@ use layout::{Snapshot, Table, TableId};
 use sql::Mistake;
 
 use crate::define::too_many_columns;
-use crate::{Error, Order, Peer};
+use crate::{Error, Peer, Permit};
 
 /// Added to a draft's id. No table has one so high, and the sum is still exact as a double.
 const DRAFT_MARK: u64 = 1_000_000_000_000_000;
@@ -51,8 +51,8 @@ impl Peer {
     }
 
     /// Makes an empty table with the same columns, and gives its name and its id. The table's earlier draft is dropped.
-    pub async fn begin_draft(&self, order: Order, name: &str) -> Result<(String, u64), Error> {
-        let asked = self.begin_change(order).await?;
+    pub async fn begin_draft(&self, permit: Permit, name: &str) -> Result<(String, u64), Error> {
+        let asked = self.begin_change(permit).await?;
         let table = self.lookup_table(name).await?;
         match self.change(asked, Command::BeginDraft { table: table.id }).await?.1 {
             Outcome::Table(draft) => Ok((draft_name(table.id), draft.0 + self.draft_mark())),
@@ -66,12 +66,12 @@ impl Peer {
     /// given, the draft must have so many.
     pub async fn replace(
         &self,
-        order: Order,
+        permit: Permit,
         name: &str,
         id: u64,
         rows: Option<u64>,
     ) -> Result<Snapshot, Error> {
-        let asked = self.begin_change(order).await?;
+        let asked = self.begin_change(permit).await?;
         let (table, draft) = (self.lookup_table(name).await?, id_from_client(id));
         let (snapshot, outcome) =
             self.change(asked, Command::Replace { table: table.id, draft, rows }).await?;

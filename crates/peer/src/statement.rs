@@ -15,7 +15,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use catalog::{Command, Outcome, Ticket, Undated, View};
+use catalog::{Command, Outcome, Ticket, View};
 use futures::future::{Either, MaybeDone, maybe_done, select};
 use futures::{FutureExt, TryFutureExt};
 use layout::Snapshot;
@@ -24,7 +24,8 @@ use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tab
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::{Arrival, Began, Brake, Error, Peer, Permit, Role, Sent, late, names};
+use crate::define::Disposal;
+use crate::{Began, Brake, Error, Peer, Permit, Role, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -44,10 +45,6 @@ pub struct Options {
     pub began: Option<Began>,
     /// Of all requests that have this ticket, only one may change anything.
     pub once: Option<Ticket>,
-    /// If its request began to arrive before this call.
-    pub arrival: Option<Arrival>,
-    /// If its request may have been held up on its way.
-    pub sent: Option<Sent>,
     /// Whoever drops the statement's future may call it cancelled only if this has stopped it.
     pub brake: Brake,
 }
@@ -62,8 +59,6 @@ impl Default for Options {
             session: Arc::default(),
             began: None,
             once: None,
-            arrival: None,
-            sent: None,
             brake: Brake::default(),
         }
     }
@@ -125,8 +120,6 @@ impl Answer {
 /// What the voters and the arbiters have said since a statement arrived. Its token holds in `view`.
 struct Confirmed {
     told_first: Snapshot,
-    /// See [`Peer::asked_at`].
-    if_it_waited: Snapshot,
     /// See [`Peer::with_all_definitions`].
     latest: Snapshot,
     view: Arc<View>,
@@ -197,11 +190,10 @@ impl Peer {
         options: &Options,
         start: Instant,
     ) -> Result<Answer, Error> {
-        let arrival = options.arrival.unwrap_or_else(|| self.arrival());
         let began = options.began.clone().unwrap_or_else(Began::now);
         let mut now = began.known_time();
         loop {
-            match self.attempt(permit, text.clone(), options, start, arrival, now).await {
+            match self.attempt(permit, text.clone(), options, start, now).await {
                 Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })
                     if options.snapshot.is_none() => {}
                 Err(error) => return Err(error),
@@ -218,7 +210,6 @@ impl Peer {
         text: Arc<str>,
         options: &Options,
         start: Instant,
-        arrival: Arrival,
         now: Option<SystemTime>,
     ) -> Result<Option<Answer>, Error> {
         let Options { snapshot: at, routing, ref session, .. } = *options;
@@ -230,16 +221,15 @@ impl Peer {
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
         let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
         let (tell, preview) = oneshot::channel();
-        let mut confirming =
-            pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, arrival, tell)));
+        let mut confirming = pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, tell)));
         let early = self.answer_early(permit, options, preview, planning.as_mut(), confirming.as_mut());
         if let Some(answer) = Box::pin(early).await {
-            return answer.inspect(|_| self.note_answered(arrival)).map(Some);
+            return answer.map(Some);
         }
         if lacks_time(planning.as_mut()) {
             return Ok(None);
         }
-        let Confirmed { told_first, if_it_waited, latest, view } = output_of(confirming).await?;
+        let Confirmed { told_first, latest, view } = output_of(confirming).await?;
         let snapshot = at.unwrap_or(latest);
         let (mut statement, mut told) = output_of(planning).await;
         if !told.holds_in(&view, snapshot) {
@@ -258,7 +248,7 @@ impl Peer {
         let may_change = permit.require(Role::Admin).is_ok() && at.is_none();
         let request =
             |asked| store::Request { permit, text: &text, options, start, asked, snapshot, view: &view };
-        let statement = match statement {
+        let mut statement = match statement {
             Err(error) if may_change => {
                 let first = Box::pin(self.recall_insert(request(permit.asked_at(told_first)))).await?;
                 return first.map(Some).ok_or(error.into());
@@ -271,26 +261,14 @@ impl Peer {
         if let Some(date) = date.filter(|&date| date > latest) {
             return Err(Error::UnknownSnapshot { asked: date.0, latest: latest.0 });
         }
-        if may_change && date.is_none() && late::is_final(&statement) {
-            return Err(Error::NeedsDate { latest: latest.0, how: "end the statement with AS OF" });
-        }
-        let undated = late::undated(&statement, &view).filter(|_| date.is_none());
-        let (asked, sent_after) = match (date, &undated) {
-            (Some(date), _) => (date.min(told_first), None),
-            // An addition takes nothing away. It is doubted only after a pause, and only if a drop came meanwhile.
-            (None, Some(Undated::Addition { .. })) => (told_first, Some(if_it_waited)),
-            (None, Some(change)) => (if_it_waited, options.sent.map(|sent| sent.date_of(change))),
-            (None, None) => (if_it_waited, None),
-        };
-        let asked = permit.asked_at(asked);
-        if may_change && let Some((change, sent_after)) = undated.zip(sent_after) {
-            self.vet(change, sent_after, asked).await?;
+        let asked = permit.asked_at(date.map_or(told_first, |date| date.min(told_first)));
+        if may_change && date.is_none() {
+            Box::pin(self.make_harmless(&mut statement, asked, &view, latest)).await?;
         }
         let answer = match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.run_query(query, snapshot, routing).await?;
-                self.note_answered(arrival);
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
@@ -320,7 +298,7 @@ impl Peer {
                 "CREATE TABLE",
             )),
             Statement::DropTable { name, if_exists, cascade, purge } => Ok(Answer::done(
-                self.drop_table(asked, &view, name, if_exists, cascade, !purge).await?,
+                self.drop_table(asked, &view, name, if_exists, cascade, Disposal::of(purge, date.is_some())).await?,
                 "DROP TABLE",
             )),
             Statement::Trash(order) => {
@@ -353,7 +331,6 @@ impl Peer {
         permit: Permit,
         plan: impl names::Read<Statement>,
         options: &Options,
-        arrival: Arrival,
         preview: oneshot::Sender<Snapshot>,
     ) -> Result<Confirmed, Error> {
         let unreadable = Box::pin(self.find_unreadable(permit, plan, options));
@@ -364,11 +341,10 @@ impl Peer {
             Either::Right((Some(error), _)) => return Err(error),
             Either::Right((None, latest)) => latest.await?,
         };
-        let if_it_waited = self.asked_at(arrival, told_first);
         let view = self.0.catalog.view_at(told_first, None).await?;
         self.confirm(permit)?;
         let latest = self.with_all_definitions(&view, told_first).await?;
-        Ok(Confirmed { told_first, if_it_waited, latest, view })
+        Ok(Confirmed { told_first, latest, view })
     }
 
     /// Just before a change, which cannot be stopped from here on. After a pause that may come before the time limit is

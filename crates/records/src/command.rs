@@ -6,7 +6,7 @@
 //! A command may be delivered twice. Commits and operators' changes are remembered, and get their first reply again; for
 //! the others a second delivery changes nothing, or nothing that matters. A first delivery may be late: see `state::order`.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -249,7 +249,7 @@ pub enum Command {
     ResumeExpiry,
     /// Puts rows that `recover` gave up into the trash.
     Salvage(Box<crate::Finds>),
-    /// Comes before a change that has no ticket, and is refused if that change may be late. See `state::late`.
+    /// Comes before a change that has no ticket, and is refused if that change may be late. Only for floors under 4: see `state::late`.
     Vet {
         change: Undated,
         sent_after: Snapshot,
@@ -305,6 +305,31 @@ pub enum Command {
     LimitProducers {
         bytes: u64,
     },
+    /// A drop whose request had a date, so that the table may leave the trash by age. It needs version 4.
+    Discard {
+        table: TableId,
+        cascade: bool,
+    },
+    /// [`Command::ForgetProducers`] for a name that only dropped tables have had. It needs version 4.
+    ForgetFormerProducers {
+        table: String,
+        prefix: String,
+    },
+    /// A producer's commit that counts some rows as expired. It needs version 4, from which a plain one counts none.
+    CommitWithExpired {
+        commit: Commit,
+        /// Those by which [`AppendRequest::expired`] is right.
+        horizons: RangeInclusive<i64>,
+    },
+}
+
+impl Command {
+    pub fn as_commit(&self) -> Option<&Commit> {
+        match self {
+            Command::Commit(commit) | Command::CommitWithExpired { commit, .. } => Some(commit),
+            _ => None,
+        }
+    }
 }
 
 /// A change whose request does not say when it was sent.
@@ -392,6 +417,7 @@ pub struct AppendRequest {
     /// A digest of its bytes. It tells a retry whose rows no longer fit, since a column was added.
     pub body: Option<u64>,
     /// It may have been meant for any table that has had the name since this snapshot. `None` if it names the table's id.
+    /// From version 4 it is always 0.
     pub sent_after: Option<Snapshot>,
     /// How many of its rows are behind the horizon, as far as the writer has heard.
     pub expired: u64,
@@ -503,6 +529,10 @@ pub enum Refusal {
     OtherRows { rows: u64 },
     #[error("a recovery has lost the record of the producer's last kept append")]
     PlaceLost,
+    #[error("the producer had reached sequence {latest} in a dropped table of that name")]
+    SequenceOfDroppedTable { latest: u64 },
+    #[error("the horizon has passed other rows than its writer counted")]
+    Miscounted,
 }
 
 /// A command as it is stored in the log.

@@ -233,6 +233,12 @@ impl View {
         (!self.dates_of(id)?.tell_all_changes_of(table)).then(|| table.schema.altered())
     }
 
+    /// Whether a table with this name has ever been dropped or replaced, or that is no longer known.
+    pub fn may_have_had_table(&self, name: &str) -> bool {
+        let mut former = self.common.past.only_listed.iter().filter_map(Former::table);
+        self.listed_since() > Snapshot(0) || former.any(|table| table.name == name)
+    }
+
     /// Before this snapshot, [`Self::tables_at`] and [`Self::sql_views_at`] may lack some.
     pub fn listed_since(&self) -> Snapshot {
         self.common.past.forgotten

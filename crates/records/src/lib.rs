@@ -58,7 +58,7 @@ pub use placement::Loads;
 pub use proposer::Proposer;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use replaced::{draft_name, is_draft};
-pub use retention::{Expired, Floor, Retention, due_horizon};
+pub use retention::{Expired, Floor, Retention, due_horizon, unconfirmed};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use runs::Run;
 pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};

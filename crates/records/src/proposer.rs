@@ -19,6 +19,7 @@ impl Command {
         match self {
             Command::CreateTable { .. }
             | Command::DropTable { .. }
+            | Command::Discard { .. }
             | Command::BeginTable { .. }
             | Command::HasRelation { .. }
             | Command::Undrop { .. }
@@ -35,6 +36,7 @@ impl Command {
             | Command::NoSuchRollup { .. }
             | Command::Vet { .. }
             | Command::ForgetProducers { .. }
+            | Command::ForgetFormerProducers { .. }
             | Command::SetZones(_)
             | Command::SetDraining { .. }
             | Command::EndDrain { .. }
@@ -65,6 +67,7 @@ impl Command {
             | Command::SetFull { .. }
             | Command::SetSlow { .. }
             | Command::Commit(_)
+            | Command::CommitWithExpired { .. }
             | Command::Fence { .. }
             | Command::AdmitLabels { .. }
             | Command::CloseStripe { .. }

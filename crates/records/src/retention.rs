@@ -50,6 +50,12 @@ pub fn due_horizon(period: Duration, time: i64) -> i64 {
     time.saturating_sub(micros(period)).div_euclid(step(period)).saturating_mul(step(period))
 }
 
+/// The period, marked as one that may have been meant for another table. Its rows expire, but only an administrator purges them.
+/// The released shape of [`Retention`] has no room for that mark but a nanosecond, which no statement can give and no horizon shows.
+pub fn unconfirmed(period: Duration) -> Duration {
+    Duration::new(period.as_secs(), 1)
+}
+
 /// Rows that went into the trash together: those from the end of the ones before them, or from the floor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expired {
@@ -122,6 +128,11 @@ impl Retention {
     /// The period after which rows expire now.
     pub fn in_force(&self) -> Option<Duration> {
         self.period.filter(|_| !self.is_held)
+    }
+
+    /// See [`unconfirmed`].
+    pub fn is_unconfirmed(&self) -> bool {
+        self.period.is_some_and(|period| period == unconfirmed(period))
     }
 
     /// The latest, or `i64::MIN` if nothing has expired.

@@ -18,6 +18,7 @@ use crate::{Common, Retention, Rollup, View};
 /// Why a whole table is in the trash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
+    /// Its drop may have been a late copy, so only an administrator purges it.
     Dropped,
     /// It has the rows that `recover` gave up. Their producers may have sent them again.
     GivenUp,
@@ -27,6 +28,8 @@ pub enum Cause {
     Replaced,
     /// It is gone for good, and nobody is told of it. Some of its stripes have yet to be searched for given-up rows.
     Purged,
+    /// It was dropped by a request that had a date.
+    Discarded,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +60,11 @@ impl Trashed {
             rollups: Vec::new(),
             version: None,
         }
+    }
+
+    /// Whether no age purges it.
+    pub fn awaits_purge(&self) -> bool {
+        self.cause == Cause::Dropped
     }
 
     /// About how much memory its definitions take on every peer. Labels have a budget of their own.

@@ -133,8 +133,9 @@ fn describe(status: &Value) {
     for entry in status["trash"].as_array().into_iter().flatten() {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
         let (cause, minutes) = (cause.replace('_', " "), entry["age_seconds"].as_u64().unwrap_or(0) / 60);
+        let kept = if entry["awaits_purge"] == true { ", kept until a PURGE" } else { "" };
         println!(
-            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago",
+            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago{kept}",
             table.escape_debug(),
             entry["id"],
             entry["rows"]

@@ -20,8 +20,9 @@ pub async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::
     peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
 }
 
-pub async fn order_at(peer: &Peer) -> Result<peer::Order, peer::Error> {
-    Ok(peer::Order { arrival: peer.arrival(), permit: peer.authorize(TOKEN).await? })
+/// What an administrator's order needs.
+pub async fn order_at(peer: &Peer) -> Result<peer::Permit, peer::Error> {
+    peer.authorize(TOKEN).await
 }
 
 impl World {

@@ -32,7 +32,7 @@ pub(super) struct Copies {
 
 /// These come in thousands, and no two of them have one id.
 fn is_tracked(proposal: &Proposal) -> bool {
-    matches!(proposal.command, Command::Commit(_)) || Lane::of(proposal) == Lane::Upkeep
+    proposal.command.as_commit().is_some() || Lane::of(proposal) == Lane::Upkeep
 }
 
 impl Copies {

@@ -102,7 +102,7 @@ impl Steward {
         let follows = last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING)
             && self.leap_due_after(voter).is_none();
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
-        let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));
+        let goes_ahead = |it: &Proposal| is_join(it) || follows && it.command.as_commit().is_some();
         let mut wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
         let takes_all =
             !is_short && (wanted.iter().all(|it| goes_ahead(&it.proposal)) || self.may_decide(voter).await);

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::error::Refusal;
-use super::{Bearer, Front, Ordered};
+use super::{Bearer, Front};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 /// Anyone may ask to join, so such requests get little memory and time.
@@ -60,24 +60,24 @@ async fn tokens(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Repl
     Ok(Json(json!({"tokens": tokens.collect::<Value>()})))
 }
 
-async fn create_token(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
+async fn create_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Wanted {
         name: String,
         role: Role,
     }
-    let Wanted { name, role } = read(&front, order.permit, body).await?;
-    Ok(Json(json!({"token": front.peer.create_token(order, name, role).await?})))
+    let Wanted { name, role } = read(&front, permit, body).await?;
+    Ok(Json(json!({"token": front.peer.create_token(permit, name, role).await?})))
 }
 
-async fn revoke_token(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
+async fn revoke_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Named {
         name: String,
     }
-    front.peer.revoke_token(order, read::<Named>(&front, order.permit, body).await?.name).await?;
+    front.peer.revoke_token(permit, read::<Named>(&front, permit, body).await?.name).await?;
     Ok(Json(json!({})))
 }
 
@@ -85,7 +85,7 @@ async fn next_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> R
     Ok(Json(json!({"next_peer": front.peer.next_peer(permit).await?})))
 }
 
-async fn invite(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: Body) -> Reply {
+async fn invite(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Offer {
@@ -95,8 +95,8 @@ async fn invite(State(front): State<Arc<Front>>, Ordered(order): Ordered, body: 
         first_peer: u32,
         next_peer: u32,
     }
-    let Offer { ticket, sealed, seconds, first_peer, next_peer } = read(&front, order.permit, body).await?;
-    front.peer.invite(order, ticket, &sealed, Duration::from_secs(seconds), first_peer..next_peer).await?;
+    let Offer { ticket, sealed, seconds, first_peer, next_peer } = read(&front, permit, body).await?;
+    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds), first_peer..next_peer).await?;
     Ok(Json(json!({})))
 }
 

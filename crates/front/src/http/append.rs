@@ -14,9 +14,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{
-    Ack, Admission, Arrival, Envelope, Error, Generation, Note, Permit, Role, id_from_client, least_width,
-};
+use peer::{Ack, Admission, Envelope, Error, Generation, Note, Permit, Role, id_from_client, least_width};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -25,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
 use super::producers::checked_name;
-use super::{Bearer, Front, LastAppends, LastChange};
+use super::{Bearer, Front};
 use crate::FREE_BYTES;
 use crate::body::{
     self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
@@ -72,12 +70,7 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
-    (Extension(connection), Extension(arrival), Extension(last_change), Extension(last_appends)): (
-        Extension<Connection>,
-        Extension<Arrival>,
-        Extension<LastChange>,
-        Extension<LastAppends>,
-    ),
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
@@ -112,7 +105,7 @@ pub async fn append(
         front.peer.check_kept(permit, (&table.name, table_id), name.clone(), earlier).await?;
     }
     let waiting = Arc::new(());
-    let sender = Sender { table_id, arrival, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
+    let sender = Sender { table_id, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;
@@ -120,8 +113,6 @@ pub async fn append(
     let turn = turn.filter(|_| bytes.len() > expected);
     let admission = front.peer.admit_append(bytes.len()).await?;
     let peer = front.peer.clone();
-    let key = producer.as_ref().map(|(name, _)| (table.id, name.clone()));
-    let sent_after = last_change.get().date_of_rows().max(last_appends.date_of(key.as_ref()));
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
         let envelope = Envelope {
@@ -135,7 +126,7 @@ pub async fn append(
             generation,
             creates: None,
             last_recovery,
-            sent_after: table_id.is_none().then_some(sent_after),
+            is_by_name: table_id.is_none(),
             ignores_unknown: ignored.all_unknown,
         };
         Append { permit, format, epoch, ignored, bytes, envelope }
@@ -147,9 +138,6 @@ pub async fn append(
         Err(Error::Recovered) if follows.is_some() && recovered_at.is_none() => Err(Error::NoQuorum),
         outcome => outcome,
     }?;
-    if let Some(key) = key {
-        last_appends.note(key, ack.snapshot);
-    }
     let mut reply = json!({"snapshot": peer.number_of_ack(ack), "rows": ack.rows});
     if ack.expired > 0 {
         reply["expired"] = ack.expired.into();
@@ -183,8 +171,6 @@ struct Append {
 struct Sender {
     /// The only table that it means, if it says so.
     table_id: Option<TableId>,
-    /// Its request may have waited through a pause of this peer, and then cannot have been meant for a newer table.
-    arrival: Arrival,
     /// It is gone once the client has hung up.
     waiting: Weak<()>,
     sent_at: Instant,
@@ -193,13 +179,11 @@ struct Sender {
 impl Sender {
     /// Whether its rows may go to the table that has the name `now`, where this peer had `known` another. If the client
     /// no longer waits, its retry may have stored them in the old one, and they must not turn up in the new.
-    fn check(&self, front: &Front, known: &Table, now: &Table) -> Result<(), Error> {
-        let newest_meant = front.peer.before_a_pause(self.arrival).map(|known| known.newest_table);
+    fn check(&self, known: &Table, now: &Table) -> Result<(), Error> {
         let has_left = self.waiting.strong_count() == 0 || self.sent_at.elapsed() > CLIENTS_PATIENCE;
         match self.table_id {
             Some(id) if id != now.id => Err(Error::UnknownTable(now.name.clone())),
             None if now.id != known.id && has_left => Err(Error::Timeout),
-            None if newest_meant.is_some_and(|newest| now.id > newest) => Err(Error::Timeout),
             _ => Ok(()),
         }
     }
@@ -219,7 +203,7 @@ impl Append {
         let mut refusal = None;
         if self.bytes.len() <= SMALL_BODY_BYTES
             && !self.ignored.all_unknown
-            && sender.check(front, &known, &known).is_ok()
+            && sender.check(&known, &known).is_ok()
         {
             match self.clone().store(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::TooLarge(_) | Error::UnknownTable(_))) => {
@@ -229,7 +213,7 @@ impl Append {
             }
         }
         let table = front.peer.table_now(&known.name).await?;
-        sender.check(front, &known, &table)?;
+        sender.check(&known, &table)?;
         let envelope = self.envelope.clone();
         let outcome = match refusal {
             Some(error) if table.id == known.id && table.schema == known.schema => Err(error),

@@ -13,14 +13,14 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
-use peer::{Answer, Arrival, Error, Options, Role};
+use peer::{Answer, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sql::{Output, OutputColumn};
 use tokio::time::{Instant, timeout_at};
 
 use super::error::Refusal;
-use super::{Bearer, Front, LastChange, trace};
+use super::{Bearer, Front, trace};
 use crate::cells::{Cell, Dialect, bound_in_json};
 use crate::connections::{Connection, Stage};
 use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
@@ -57,8 +57,6 @@ pub async fn ask(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
     Extension(connection): Extension<Connection>,
-    Extension(arrival): Extension<Arrival>,
-    Extension(last_change): Extension<LastChange>,
     body: Body,
 ) -> Result<Response, Refusal> {
     permit.require(Role::Read)?;
@@ -67,7 +65,7 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let mut options = Options { arrival: Some(arrival), sent: Some(last_change.get()), ..question.options() };
+    let mut options = question.options();
     let deadline = Instant::now() + options.timeout;
     let refusal = |error| Refusal::of_statement(error, &question.sql);
     if let Some(number) = question.snapshot {
@@ -80,9 +78,6 @@ pub async fn ask(
     let answer = front.peer.sql(permit, &question.sql, options).await.map_err(refusal)?;
     let number =
         timeout_at(deadline, front.peer.number_of(answer.snapshot)).await.unwrap_or(Err(Error::Timeout))?;
-    if answer.command.is_some() {
-        last_change.note(&front.peer);
-    }
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {

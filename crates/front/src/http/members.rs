@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::access::parse;
 use super::error::Refusal;
-use super::{Bearer, Front, Ordered, token_in};
+use super::{Bearer, Front, token_in};
 
 /// Enough for 9,000 machines with the longest addresses and names of zones.
 const MAX_LIST_BYTES: usize = 1 << 20;
@@ -22,16 +22,16 @@ const MAX_LIST_BYTES: usize = 1 << 20;
 /// `POST /v1/peers/PEER/drain`, `undrain`, `remove`, `revoke` and `revoke-unlisted`. Each may be sent again.
 pub async fn change(
     State(front): State<Arc<Front>>,
-    Ordered(order): Ordered,
+    Bearer(permit): Bearer,
     Path((name, action)): Path<(String, String)>,
 ) -> Result<Json<Seats>, Refusal> {
     let id = peer_id(&name)?;
     Ok(Json(match action.as_str() {
-        "drain" => front.peer.drain(order, id, true).await?,
-        "undrain" => front.peer.drain(order, id, false).await?,
-        "remove" => front.peer.remove(order, id).await.map(|()| Seats::default())?,
+        "drain" => front.peer.drain(permit, id, true).await?,
+        "undrain" => front.peer.drain(permit, id, false).await?,
+        "remove" => front.peer.remove(permit, id).await.map(|()| Seats::default())?,
         "revoke" | "revoke-unlisted" => {
-            front.peer.revoke_peer(order, id, action != "revoke").await.map(|()| Seats::default())?
+            front.peer.revoke_peer(permit, id, action != "revoke").await.map(|()| Seats::default())?
         }
         _ => {
             return Err(Refusal::bad_request(format!(
@@ -44,7 +44,7 @@ pub async fn change(
 /// `POST /v1/zones`.
 pub async fn set_zones(
     State(front): State<Arc<Front>>,
-    Ordered(order): Ordered,
+    Bearer(permit): Bearer,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     #[derive(Deserialize)]
@@ -52,9 +52,9 @@ pub async fn set_zones(
     struct Zones {
         machines: BTreeMap<String, String>,
     }
-    order.permit.require(Role::Admin)?;
-    let Zones { machines } = parse(&front.intake.question(order.permit, body, MAX_LIST_BYTES).await?.0)?;
-    Ok(Json(json!({"unknown": front.peer.set_zones(order, machines).await?})))
+    permit.require(Role::Admin)?;
+    let Zones { machines } = parse(&front.intake.question(permit, body, MAX_LIST_BYTES).await?.0)?;
+    Ok(Json(json!({"unknown": front.peer.set_zones(permit, machines).await?})))
 }
 
 /// `POST /v1/batches`, which changes nothing.

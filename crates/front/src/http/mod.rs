@@ -17,7 +17,6 @@ mod trace;
 mod upgrade;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,9 +35,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use layout::{Snapshot, TableId};
-use parking_lot::Mutex;
-use peer::{Error, Order, Peer, Permit, Sent};
+use peer::{Error, Peer, Permit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -59,45 +56,10 @@ struct Front {
     intake: Intake,
 }
 
-/// Dates a connection's changes and appends. Its queries and appends do not, since a proxy's connections carry those of other clients all the time.
-#[derive(Clone)]
-struct LastChange(Arc<Mutex<Sent>>);
-
-impl LastChange {
-    fn get(&self) -> Sent {
-        *self.0.lock()
-    }
-
-    /// A change is about to be answered, and the peer has heard of it.
-    fn note(&self, peer: &Peer) {
-        *self.0.lock() = Sent::After(peer.heard_of());
-    }
-}
-
-/// The snapshot of each producer's last append on a connection, by table and name. It dates that producer's next.
-#[derive(Clone, Default)]
-struct LastAppends(Arc<Mutex<BTreeMap<(TableId, String), Snapshot>>>);
-
-impl LastAppends {
-    const MOST_PRODUCERS: usize = 64;
-
-    fn date_of(&self, producer: Option<&(TableId, String)>) -> Snapshot {
-        producer.and_then(|it| self.0.lock().get(it).copied()).unwrap_or_default()
-    }
-
-    fn note(&self, producer: (TableId, String), snapshot: Snapshot) {
-        let mut appends = self.0.lock();
-        appends.insert(producer, snapshot);
-        if appends.len() > Self::MOST_PRODUCERS {
-            appends.pop_first();
-        }
-    }
-}
-
 /// Never returns.
 pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory), host });
+    let front = Arc::new(Front { peer, intake: Intake::new(memory), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(ping))
         .route("/v1/ready", get(ready))
@@ -125,22 +87,12 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
         .method_not_allowed_fallback(unknown)
         .layer(axum::middleware::from_fn(error::contain_panic))
         .with_state(front);
-    let serve = |stream, connection| {
-        converse(stream, connection, peer.clone(), door.clone(), private.clone(), public.clone())
-    };
+    let serve =
+        |stream, connection| converse(stream, connection, door.clone(), private.clone(), public.clone());
     listener.accept(serve).await;
 }
 
-async fn converse(
-    stream: TcpStream,
-    connection: Connection,
-    peer: Peer,
-    door: Door,
-    private: Router,
-    public: Router,
-) {
-    let last_change = LastChange(Arc::new(Mutex::new(Sent::First(peer.heard_of_long_ago()))));
-    let last_appends = LastAppends::default();
+async fn converse(stream: TcpStream, connection: Connection, door: Door, private: Router, public: Router) {
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
@@ -150,9 +102,6 @@ async fn converse(
         connection.enter(Stage::Receiving);
         connection.keeps(0);
         request.extensions_mut().insert(connection.clone());
-        request.extensions_mut().insert(peer.arrival());
-        request.extensions_mut().insert(last_change.clone());
-        request.extensions_mut().insert(last_appends.clone());
         router.call(request).map_ok(|mut reply| {
             connection.enter(Stage::Waiting);
             if connection.is_last_request() {
@@ -188,18 +137,6 @@ impl FromRequestParts<Arc<Front>> for Bearer {
         let permit = front.peer.authorize(token_in(&parts.headers)?).await?;
         parts.extensions.get().into_iter().for_each(Connection::showed_token);
         Ok(Self(permit))
-    }
-}
-
-/// Like [`Bearer`], with the moment that the request's head was read. Its body may end much later.
-struct Ordered(Order);
-
-impl FromRequestParts<Arc<Front>> for Ordered {
-    type Rejection = Refusal;
-
-    async fn from_request_parts(parts: &mut Parts, front: &Arc<Front>) -> Result<Self, Refusal> {
-        let Bearer(permit) = Bearer::from_request_parts(parts, front).await?;
-        Ok(Self(Order { permit, arrival: *parts.extensions.get().expect("`converse` has noted it") }))
     }
 }
 

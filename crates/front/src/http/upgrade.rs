@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::access::{Reply, read};
 use super::error::Refusal;
-use super::{Bearer, Front, Ordered};
+use super::{Bearer, Front};
 
 pub fn routes() -> Router<Arc<Front>> {
     Router::new().route("/v1/upgrade", get(versions)).route("/v1/upgrade/{step}", post(take_step))
@@ -25,7 +25,7 @@ async fn versions(State(front): State<Arc<Front>>, _: Bearer) -> Reply {
 
 async fn take_step(
     State(front): State<Arc<Front>>,
-    Ordered(order): Ordered,
+    Bearer(permit): Bearer,
     Path(step): Path<String>,
     body: Body,
 ) -> Reply {
@@ -36,12 +36,12 @@ async fn take_step(
         #[serde(default)]
         without_absent: bool,
     }
-    let Wanted { version, without_absent } = read(&front, order.permit, body).await?;
+    let Wanted { version, without_absent } = read(&front, permit, body).await?;
     let step = match step.as_str() {
         "activate" => UpgradeStep::Activate { version, without_absent },
         "revert" => UpgradeStep::Revert(version),
         "finalize" => UpgradeStep::Finalize(version),
         _ => return Err(Refusal::bad_request(format!("cannot {step}; use activate, revert or finalize"))),
     };
-    Ok(Json(json!(front.peer.upgrade(order, step).await?)))
+    Ok(Json(json!(front.peer.upgrade(permit, step).await?)))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
+use catalog::{Command, Commit, Outcome, Refusal, View};
 use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
 use super::times::Times;
@@ -23,6 +23,7 @@ const MOST_GONE_ON: usize = 4096;
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
     Some(match refusal {
         Refusal::StaleSequence { latest } => Error::StaleSequence { latest },
+        Refusal::SequenceOfDroppedTable { latest } => Error::SequenceOfDroppedTable { latest },
         Refusal::StaleGeneration => Error::StaleGeneration,
         Refusal::ForeignProducer => Error::ForeignProducer,
         Refusal::TooMany => Error::TooManyProducers,
@@ -52,7 +53,7 @@ impl Peer {
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
         let Commit { group, append, born, .. } = commit;
-        match self.propose_by_name(table, commit).await? {
+        match self.propose_by_name(table, commit, times).await? {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
@@ -74,12 +75,17 @@ impl Peer {
     /// A commit names its table by id, and the table may have come back from the trash under another name than the one
     /// that the rows were sent to. The catalog takes no rows that were born before that, but it does answer from the table's
     /// producers. So such an answer counts only once this peer has seen that the table still had the name.
-    async fn propose_by_name(&self, table: &Table, commit: Commit) -> Result<(Snapshot, Outcome), Error> {
+    async fn propose_by_name(
+        &self,
+        table: &Table,
+        commit: Commit,
+        times: Option<&Times<'_>>,
+    ) -> Result<(Snapshot, Outcome), Error> {
         let (catalog, born) = (&self.0.catalog, commit.born);
         if is_renamed(&catalog.view(), table) {
             return Err(Error::UnknownTable(table.name.clone()));
         }
-        let (decided_at, outcome) = catalog.propose(Command::Commit(commit)).await?;
+        let (decided_at, outcome) = catalog.propose(self.with_its_count(commit, times)).await?;
         let if_renamed = match outcome {
             Outcome::Committed { snapshot, .. } if snapshot <= born => {
                 Error::UnknownTable(table.name.clone())
@@ -88,6 +94,7 @@ impl Peer {
             Outcome::Committed { snapshot, .. } if snapshot < decided_at => Error::NoQuorum,
             Outcome::Refused(
                 Refusal::StaleSequence { .. }
+                | Refusal::SequenceOfDroppedTable { .. }
                 | Refusal::StaleGeneration
                 | Refusal::ForeignProducer
                 | Refusal::TooMany,
@@ -209,12 +216,7 @@ impl Peer {
             producer: envelope.producer.clone(),
             author: self.author_of(envelope.permit),
             digest: 0,
-            request: Some(AppendRequest {
-                body: envelope.body,
-                generation: envelope.generation,
-                creates: envelope.creates,
-                ..AppendRequest::default()
-            }),
+            request: Some(envelope.request(0)),
         }
     }
 }

@@ -59,10 +59,17 @@ pub struct Envelope {
     pub last_recovery: Option<u64>,
     /// See [`AppendRequest::body`].
     pub body: Option<u64>,
-    /// See [`AppendRequest::sent_after`].
-    pub sent_after: Option<Snapshot>,
+    /// Whether nothing but a name says which table it is for, so that it may have been meant for an earlier one.
+    pub is_by_name: bool,
     /// Whether names that the table lacks were passed over in reading the rows.
     pub ignores_unknown: bool,
+}
+
+impl Envelope {
+    fn request(&self, expired: u64) -> AppendRequest {
+        let &Envelope { body, generation, creates, is_by_name, .. } = self;
+        AppendRequest { body, sent_after: is_by_name.then_some(Snapshot(0)), expired, generation, creates }
+    }
 }
 
 /// What a peer's appends share.
@@ -219,7 +226,7 @@ impl Peer {
         envelope: &Envelope,
         attempts: &mut Vec<Attempt>,
     ) -> Result<Ack, Error> {
-        let &Envelope { ref producer, last_recovery, body, sent_after, generation, creates, .. } = envelope;
+        let &Envelope { ref producer, last_recovery, .. } = envelope;
         if rows.num_rows() == 0 {
             // The catalog would note the sequence even in a table that has got another name.
             self.fresh_view().await?;
@@ -274,7 +281,7 @@ impl Peer {
                 producer: producer.clone(),
                 author: self.author_of(envelope.permit),
                 digest,
-                request: Some(AppendRequest { body, sent_after, expired, generation, creates }),
+                request: Some(envelope.request(expired)),
             };
             match self.commit(table, commit, Some(&times)).await? {
                 Ok(ack) => return Ok(ack),
@@ -304,7 +311,12 @@ impl Peer {
         match recalled {
             Some(
                 earlier @ (Ok(_)
-                | Err(Error::StaleSequence { .. } | Error::ForeignProducer | Error::Recovered)),
+                | Err(
+                    Error::StaleSequence { .. }
+                    | Error::SequenceOfDroppedTable { .. }
+                    | Error::ForeignProducer
+                    | Error::Recovered,
+                )),
             ) => earlier,
             _ => Err(refusal),
         }

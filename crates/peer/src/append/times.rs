@@ -6,12 +6,12 @@
 //! It also says where its rows do lie, so that the catalog knows which snapshots each horizon outlives.
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::compute::filter_record_batch;
-use catalog::Retention;
+use catalog::{Command, Commit, Retention};
 use layout::Table;
 
 use crate::{Error, Peer};
@@ -64,6 +64,16 @@ impl Peer {
             .await
     }
 
+    /// The catalog refuses it if the horizon has moved so that another number of its rows has expired.
+    pub(super) fn with_its_count(&self, commit: Commit, times: Option<&Times<'_>>) -> Command {
+        let expired = commit.request.map_or(0, |request| request.expired);
+        let is_stored = commit.producer.is_some() && self.0.catalog.view().gate().floor >= format::V4;
+        match times.filter(|_| is_stored).and_then(|times| times.horizons_past(expired)) {
+            Some(horizons) => Command::CommitWithExpired { commit, horizons },
+            None => Command::Commit(commit),
+        }
+    }
+
     /// As far as this peer has heard.
     pub fn closed_times(&self, table: &Table) -> Range<i64> {
         let view = self.0.catalog.view();
@@ -108,6 +118,14 @@ impl<'a> Times<'a> {
     pub fn count_before(&self, horizon: i64) -> u64 {
         let times = self.column.iter().flat_map(|(_, times)| times.iter().flatten());
         times.filter(|&time| time < horizon).count() as u64
+    }
+
+    /// The horizons that have just so many of the rows before them. `None` for no rows.
+    fn horizons_past(&self, rows: u64) -> Option<RangeInclusive<i64>> {
+        let place = rows.checked_sub(1)? as usize;
+        let mut times = Vec::from_iter(self.column.as_ref()?.1.iter().flatten());
+        let (_, &mut last, later) = times.select_nth_unstable(place);
+        Some(last + 1..=later.iter().copied().min().unwrap_or(i64::MAX))
     }
 
     pub fn check(&self, closed: Range<i64>) -> Result<(), Error> {

@@ -2,7 +2,7 @@
 //!
 //! Rows are purged once the catalog has counted the trash's period for them. A cell whose disks are too full for appends
 //! purges sooner the rows that expired because time passed. Nothing else is purged early, since a slip, a wrong clock or a
-//! recovery may have put it there.
+//! recovery may have put it there. What a request without a date may have put there is never purged from here.
 
 use std::time::Duration;
 
@@ -62,7 +62,8 @@ impl Purger {
     /// Whether it may be purged with no administrator's order.
     pub fn is_due(&self, view: &View, what: Purged) -> bool {
         let has_had_its_time = |trashed: &Trashed| {
-            self.is_of_age(trashed.age)
+            !trashed.awaits_purge()
+                && self.is_of_age(trashed.age)
                 && !view.is_recent_version(trashed)
                 && (trashed.cause != Cause::Unfinished || trashed.age >= TO_FINISH)
         };
@@ -82,7 +83,7 @@ impl Purger {
     }
 
     pub fn due_floor(&self, view: &View, retention: &Retention, lacks_room: bool) -> i64 {
-        if view.clock().hold().is_some() || retention.is_held {
+        if view.clock().hold().is_some() || retention.is_held || retention.is_unconfirmed() {
             return retention.floor;
         }
         let unread = retention.trash.iter().take_while(|rows| rows.age >= self.delay);

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Answer, Options, halt};
 use crate::access::Asked;
 use crate::define::{name_taken, too_many_columns};
-use crate::{Ack, Envelope, Error, Peer, Permit, Sent, names};
+use crate::{Ack, Envelope, Error, Peer, Permit, names};
 
 const INSERT: &str = "INSERT 0";
 
@@ -121,10 +121,10 @@ impl Peer {
         if request.view.defined_since(table.id) > request.asked.at {
             return Err(Error::Overtaken);
         }
-        let (sequence, Options { once, sent, .. }) = (producer.as_ref().map(|it| it.1), request.options);
+        let sequence = producer.as_ref().map(|it| it.1);
         let body = sequence.map(|_| request.digest());
-        let sent_after = sent.filter(|_| once.is_none()).map(Sent::date_of_rows);
-        let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
+        let is_by_name = request.options.once.is_none();
+        let envelope = Envelope { producer, body, is_by_name, ..request.envelope() };
         match self.recall(&table, &envelope).await {
             Ok(Some(first)) => return Ok((first, Report::default())),
             // Another wording may give the same rows.
@@ -161,7 +161,6 @@ impl Peer {
             (Arc::new(Table { id, ..table }), Envelope { creates: Some(creation), ..request.envelope() });
         match self.append_in(&table, rows, &envelope).await {
             Ok(ack) => {
-                self.look_for_a_pause(ack.snapshot);
                 if plain {
                     self.declare_defaults(Asked { at: ack.snapshot, ..request.asked }, &table).await;
                 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use net::PeerId;
 use parking_lot::Mutex;
 
+use crate::Peer;
+
 /// A peer stutters if a quarter of so many ticks were late.
 const TICKS: usize = 20;
 const HARMLESS: Duration = Duration::from_millis(100);
@@ -19,7 +21,7 @@ const LATER: u32 = 8;
 pub(crate) struct Ticks(Mutex<VecDeque<Duration>>);
 
 impl Ticks {
-    pub fn note(&self, late: Duration) {
+    fn note(&self, late: Duration) {
         let mut ticks = self.0.lock();
         ticks.truncate(TICKS - 1);
         ticks.push_front(late);
@@ -30,6 +32,16 @@ impl Ticks {
         let mut ticks = Vec::from(self.0.lock().clone());
         ticks.sort_unstable();
         ticks.into_iter().nth_back(TICKS / 4 - 1).unwrap_or_default()
+    }
+}
+
+impl Peer {
+    pub(crate) async fn time_ticks(self) {
+        loop {
+            let tick = self.0.host.next_tick();
+            tokio::time::sleep_until(tick).await;
+            self.0.ticks.note(tick.elapsed());
+        }
     }
 }
 

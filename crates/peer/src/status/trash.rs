@@ -17,6 +17,8 @@ pub struct TrashEntry {
     pub rows: u64,
     /// Of expired rows, that of the oldest.
     pub age_seconds: u64,
+    /// Whether a request without a date may have put it there, so that it stays until an administrator purges it.
+    pub awaits_purge: bool,
 }
 
 /// One cell's stripes and rows that a purge would delete, for each table that may have rows in its trash.
@@ -47,7 +49,7 @@ impl Tally {
 }
 
 pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clone) -> Vec<TrashEntry> {
-    let entry = |table: &Table, cause, age: Duration| {
+    let entry = |table: &Table, cause, age: Duration, awaits_purge| {
         let counts = cells.clone().filter_map(|cell| cell.0.get(&table.id));
         let (stripes, rows) = counts.fold((0, 0), |sum, more| (sum.0 + more.0, sum.1 + more.1));
         TrashEntry {
@@ -57,16 +59,17 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
             stripes,
             rows,
             age_seconds: age.as_secs(),
+            awaits_purge,
         }
     };
     let tables = view.trash().filter_map(|trashed| {
         let cause = match trashed.cause {
-            Cause::Dropped => "dropped",
+            Cause::Dropped | Cause::Discarded => "dropped",
             Cause::Replaced => "replaced",
             Cause::GivenUp => "given_up",
             Cause::Unfinished | Cause::Purged => return None,
         };
-        Some(entry(&trashed.table, cause, trashed.age))
+        Some(entry(&trashed.table, cause, trashed.age, trashed.awaits_purge()))
     });
     let expired = view
         .retentions()
@@ -75,7 +78,7 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
         })
         .filter_map(|(table, retention)| {
             let age = retention.trash.first().map(|rows| rows.age).unwrap_or_default();
-            Some(entry(view.table_by_id(table)?, "expired", age))
+            Some(entry(view.table_by_id(table)?, "expired", age, retention.is_unconfirmed()))
         });
     tables.chain(expired).collect()
 }

@@ -16,7 +16,7 @@ use net::PeerId;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::{Error, Order, Peer};
+use crate::{Error, Peer, Permit};
 
 /// This binary.
 pub const PROGRAM: Program = Program {
@@ -95,8 +95,8 @@ impl Peer {
     }
 
     /// A step may be taken again, which tells whether the peers that were unaware of it still are.
-    pub async fn upgrade(&self, order: Order, step: UpgradeStep) -> Result<Stepped, Error> {
-        let asked = self.begin_change(order).await?;
+    pub async fn upgrade(&self, permit: Permit, step: UpgradeStep) -> Result<Stepped, Error> {
+        let asked = self.begin_change(permit).await?;
         let (snapshot, outcome) = self.change(asked, Command::Upgrade(step)).await?;
         let view = self.0.catalog.view_at(snapshot, None).await?;
         if let Outcome::Refused(refusal) = outcome {

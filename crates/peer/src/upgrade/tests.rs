@@ -82,8 +82,8 @@ impl Cluster {
     /// As an operator does: again until it is decided, and all that run have noted it.
     fn step(&self, step: UpgradeStep) -> Result<Stepped, Error> {
         self.eventually(0, async |peer| {
-            let order = Order { permit: peer.authorize("root").await.ok()?, arrival: peer.arrival() };
-            Some(peer.upgrade(order, step).await).filter(|outcome| match outcome {
+            let permit = peer.authorize("root").await.ok()?;
+            Some(peer.upgrade(permit, step).await).filter(|outcome| match outcome {
                 Ok(stepped) => stepped.unaware.len() == PEERS - self.running.len(),
                 Err(error) => matches!(error, Error::BadRequest(_)),
             })

@@ -1,5 +1,6 @@
 //! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use layout::{Entry, GroupId, Snapshot, StripeId, Summary, Table, TableId, Type};
@@ -87,7 +88,15 @@ impl State {
         (commit.summary.time?.0 < horizon).then_some(Behind { horizon, rows: commit.request?.expired })
     }
 
-    pub(super) fn commit(&mut self, commit: Commit) -> Decision {
+    /// The retry of a producer's append may have no rows to count, so the count that is stored must be exact.
+    fn check_count(&self, commit: &Commit, counted_by: Option<RangeInclusive<i64>>) -> Result<(), Refusal> {
+        let is_stored = commit.producer.is_some() && self.common.gate.floor >= format::V4;
+        let Some(behind) = self.behind(commit, self.snapshot).filter(|_| is_stored) else { return Ok(()) };
+        let horizons = counted_by.unwrap_or(i64::MIN..=commit.no_rows_in.end);
+        horizons.contains(&behind.horizon).then_some(()).ok_or(Refusal::Miscounted)
+    }
+
+    pub(super) fn commit(&mut self, commit: Commit, counted_by: Option<RangeInclusive<i64>>) -> Decision {
         let Commit { table, group, append, born, summary, lookup_bytes, outlasts, author, digest, .. } =
             commit;
         let Commit { times, no_rows_in, producer, .. } = &commit;
@@ -113,6 +122,7 @@ impl State {
         let (snapshot, rows, behind) = (self.snapshot, summary.rows, self.behind(&commit, self.snapshot));
         // Only now, because this may be the second delivery of a commit that came before the revocation.
         self.check_author(table, author, new_producer, rows)?;
+        self.check_not_of_a_former_table(&commit)?;
         if rows > 0 {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
@@ -122,6 +132,7 @@ impl State {
                 return Err(Refusal::GroupClosed);
             }
             self.check_times(table, no_rows_in)?;
+            self.check_count(&commit, counted_by)?;
             self.vet_append(&commit)?;
             self.grow_lookup(table, rows, lookup_bytes, lookup_limit(commit.request.is_none()))?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
@@ -169,7 +180,8 @@ impl State {
             self.may_use(known, author)?;
         }
         let rationed = (role != Role::Admin).then_some(author);
-        if !self.producers.has_room(table, name, rationed, self.producer_room) {
+        if !self.producers.has_room(table, name, rationed, self.producer_room, self.former_producers.bytes())
+        {
             return Err(Refusal::TooMany);
         }
         // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.
@@ -246,12 +258,14 @@ impl State {
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {
-        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let name = &self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name;
+        let former = self.former_producers.forget(name, prefix, born);
+        let only_former = former.iter().filter(|name| self.producers.get(table, name).is_none()).count();
         let forgotten = self.producers.forget(table, prefix, born, self.snapshot);
         if forgotten > 0 {
             self.mark_forgetting(table);
         }
-        Ok(Outcome::Forgot(forgotten))
+        Ok(Outcome::Forgot(forgotten + only_former as u64))
     }
 
     /// Begins another [era](crate::View::era_of_producers) if the table has ever had producers forgotten. Version 2 did not,

@@ -30,6 +30,7 @@ impl State {
         if self.common.trash.contains_key(&table) {
             self.change_common(CommonChange::LeftTrash(table));
         }
+        self.count_former_producers(&trashed.table);
         self.producers.drop_table(table);
         self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();

@@ -61,6 +61,7 @@ impl State {
         if gate != self.common.gate {
             self.note_earlier_finds(gate.floor);
             self.change_common(CommonChange::Gate(gate));
+            self.adopt_last_appends();
         }
         if floor < format::V3 {
             self.common.tables.clone().keys().for_each(|&table| self.mark_forgetting(table));
@@ -90,5 +91,6 @@ impl State {
         self.note_earlier_finds(floor);
         self.changes.clear();
         self.common.gate = Gate::at(floor);
+        self.adopt_last_appends();
     }
 }

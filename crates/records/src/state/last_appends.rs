@@ -1,4 +1,5 @@
 //! Each producer's last append to the tables that were dropped lately, by which a late copy of it is known.
+//! Only floors under 4 keep these. Later ones have `former_producers`.
 //!
 //! These notes outlast the table's purge, since a copy may still be on its way then. The rows of a producer's earlier appends
 //! are not known, so any append under an earlier sequence may be a copy.
@@ -50,6 +51,9 @@ impl LastAppends {
         dropped: Snapshot,
         gate: format::Gate,
     ) {
+        if gate.floor >= format::V4 {
+            return;
+        }
         let table = Arc::<str>::from(table);
         for (producer, &Producer { sequence, digest, body, .. }) in producers {
             let earlier = (gate.floor >= format::V3).then(|| any_rows(&table, producer));
@@ -59,6 +63,13 @@ impl LastAppends {
             }
         }
         self.trim();
+    }
+
+    /// The names of each note's table and producer, its sequence, and when the table was dropped.
+    pub fn into_sequences(self) -> impl Iterator<Item = ((Arc<str>, Arc<str>), u64, Snapshot)> {
+        self.0
+            .into_iter()
+            .map(|(append, note)| ((append.table, append.producer), append.sequence, note.dropped))
     }
 
     fn trim(&mut self) {

@@ -1,13 +1,7 @@
-//! Requests that do not say when they were sent, and may have been held up on their way.
+//! How the catalog treats a request without a date while its floor is under 4. Released logs need it for their replay.
 //!
-//! Such a request has the same bytes as a new one. Its peer knows only a snapshot that it was sent after. If the request
-//! would undo something that was done since that snapshot, the catalog refuses it once. A client that still wants it sends
-//! it again, and that copy is known to be later than the refusal. Nobody sends a request again that was given up.
-//!
-//! Each refusal costs a live client a retry, so a request is refused only where harm is at stake. Making, changing and
-//! dropping an empty table never is, and neither is dropping the first table of a name that nobody has changed.
-//!
-//! Only peers of version 2 ask about a purge or `RESUME EXPIRY`. Later ones refuse those unless they have a date.
+//! The request's peer names a snapshot that it was sent after. If the request would undo something that was done since, and
+//! harm is at stake, the catalog refuses it once. A copy that arrives after the refusal is obeyed.
 
 use layout::{Snapshot, SqlView, TableId};
 

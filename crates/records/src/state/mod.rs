@@ -8,6 +8,7 @@ mod arrivals;
 mod cells;
 mod clock;
 mod forgotten;
+mod former_producers;
 mod free;
 mod gate;
 mod groups;
@@ -93,6 +94,9 @@ pub struct State {
     refused_once: Touched,
     #[serde(default)]
     last_appends: last_appends::LastAppends,
+    /// They are stored only as [`Part`]s.
+    #[serde(skip)]
+    former_producers: former_producers::FormerProducers,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -128,7 +132,7 @@ impl State {
     }
 
     pub fn producer_bytes(&self) -> usize {
-        self.producers.bytes() as usize
+        (self.producers.bytes() + self.former_producers.bytes()) as usize
     }
 
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
@@ -154,6 +158,9 @@ impl State {
         let remembered = matches!(
             command,
             Command::Commit(_)
+                | Command::CommitWithExpired { .. }
+                | Command::Discard { .. }
+                | Command::ForgetFormerProducers { .. }
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
                 | Command::DropRollup { .. }
@@ -181,19 +188,19 @@ impl State {
                 | Command::Vet { .. }
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
-        let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
+        let sequenced = command.as_commit().is_some_and(|commit| commit.producer.is_some());
         if remembered && let Some(receipt) = self.recent.recall(id, born) {
             return receipt;
         }
         if sequenced
-            && let Command::Commit(commit) = &command
+            && let Some(commit) = command.as_commit()
             && (self.producers.may_have_forgotten(commit.table, born)
                 || again && !self.common.tables.contains_key(&commit.table))
         {
             return (self.snapshot, None);
         }
         if again
-            && let Command::Commit(commit) = &command
+            && let Some(commit) = command.as_commit()
             && let Some(verdict) = self.recall_overtaken(commit)
         {
             return (self.snapshot, verdict);
@@ -208,6 +215,8 @@ impl State {
                     | Refusal::ClosedTimes
                     | Refusal::VoterFull
                     | Refusal::MayBeLate
+                    | Refusal::SequenceOfDroppedTable { .. }
+                    | Refusal::Miscounted
             )
         );
         if remembered && (!sequenced || may_pass) {
@@ -225,6 +234,7 @@ impl State {
             Command::BeginDraft { table } => self.begin_draft(table),
             Command::Replace { table, draft, rows } => self.replace(table, draft, rows),
             Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
+            Command::Discard { table, cascade } => self.discard(table, cascade),
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
             Command::Salvage(finds) => self.salvage(*finds),
@@ -271,13 +281,17 @@ impl State {
             Command::Remove { peer, silent } => self.remove_peer(peer, &silent),
             Command::Commit(commit) => match commit.request.and_then(|request| request.creates) {
                 Some(creation) => self.finish_table(commit, creation),
-                None => self.commit(commit),
+                None => self.commit(commit, None),
             },
+            Command::CommitWithExpired { commit, horizons } => self.commit(commit, Some(horizons)),
             Command::BeginTable { name, schema } => self.begin_table(name, *schema),
             Command::HasRelation { name } => {
                 self.has_relation(&name).then_some(Outcome::Done).ok_or(Refusal::Overtaken)
             }
             Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
+            Command::ForgetFormerProducers { table, prefix } => {
+                self.forget_former_producers(&table, &prefix, born)
+            }
             Command::Fence { table, producer, generation, author } => {
                 self.fence(table, &producer, generation, author)
             }

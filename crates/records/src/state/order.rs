@@ -92,7 +92,10 @@ impl State {
 
     /// A drop also undoes what was done to its table, and what was built on it.
     fn drops_later_work(&self, command: &Command, born: Snapshot) -> bool {
-        let (Command::DropTable { table: id, .. } | Command::DropView { view: id, .. }) = *command else {
+        let (Command::DropTable { table: id, .. }
+        | Command::Discard { table: id, .. }
+        | Command::DropView { view: id, .. }) = *command
+        else {
             return false;
         };
         self.dependents(id).into_iter().chain([id]).any(|it| self.touched.last(&Subject::Parts(it)) > born)
@@ -116,7 +119,9 @@ impl State {
                 let former = views.values().filter(|it| it.name == view.name);
                 former.flat_map(|it| of_view(it)).chain(of_view(view)).collect()
             }
-            Command::DropTable { table: id, cascade, .. } | Command::DropView { view: id, cascade } => {
+            Command::DropTable { table: id, cascade, .. }
+            | Command::Discard { table: id, cascade }
+            | Command::DropView { view: id, cascade } => {
                 let cascaded = self.dependents(*id).into_iter().filter(|_| *cascade);
                 cascaded.chain([*id]).filter_map(|id| views.get(&id)).flat_map(|it| of_view(it)).collect()
             }
@@ -140,7 +145,9 @@ impl State {
             | Command::Undrop { name, .. }
             | Command::HasRelation { name }
             | Command::NoSuchRelation { name } => Subject::Name(name.clone()),
-            Command::DropTable { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
+            Command::DropTable { table, .. } | Command::Discard { table, .. } => {
+                Subject::Name(common.tables.get(table)?.name.clone())
+            }
             Command::BeginDraft { table } => Subject::Name(crate::draft_name(*table)),
             Command::Replace { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
             Command::CreateView { view, .. } => Subject::Name(view.name.clone()),

@@ -6,6 +6,7 @@ use layout::TableId;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::former_producers::{Highest, Names};
 use super::producers::Producer;
 use crate::CellId;
 use crate::view::Holdings;
@@ -19,6 +20,13 @@ pub struct Part(Contents);
 enum Contents {
     Cell(CellId, Box<Holdings>),
     Producers(TableId, Vec<(Arc<str>, Producer)>),
+    /// Only a floor of 4 or more has any.
+    FormerProducers(Vec<(Names, Highest)>),
+}
+
+fn in_parts<T>(mut records: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+    let next = move || Vec::from_iter(records.by_ref().take(PRODUCERS_IN_A_PART));
+    std::iter::repeat_with(next).take_while(|part| !part.is_empty())
 }
 
 impl State {
@@ -27,12 +35,10 @@ impl State {
         let cells = std::mem::take(&mut self.holdings).into_iter();
         let cells = cells.map(|(cell, holdings)| Contents::Cell(cell, Box::new(holdings)));
         let producers = self.producers.take_names().into_iter().flat_map(|(table, producers)| {
-            let mut producers = producers.into_iter();
-            let next = move || Vec::from_iter(producers.by_ref().take(PRODUCERS_IN_A_PART));
-            let parts = std::iter::repeat_with(next).take_while(|part| !part.is_empty());
-            parts.map(move |part| Contents::Producers(table, part))
+            in_parts(producers.into_iter()).map(move |part| Contents::Producers(table, part))
         });
-        (self, cells.chain(producers).map(Part))
+        let former = in_parts(std::mem::take(&mut self.former_producers).into_notes());
+        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -47,6 +53,9 @@ impl State {
             }
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
+            }
+            Contents::FormerProducers(notes) => {
+                notes.into_iter().for_each(|(names, note)| self.former_producers.add(names, note));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Each producer's latest committed sequence, and the reply that it got.
 //!
 //! A retry may come at any later time, so a producer is never forgotten to make room: a new one is refused instead.
-//! Room is freed only by dropping the table, or by an administrator who knows that no retry will come.
+//! Room is freed only by an administrator who knows that no retry will come, also after a drop: see `former_producers`.
 //!
 //! A producer belongs to the author of its latest commit, or one token could make another's sequences stale.
 //! Once that token is revoked, any other may go on from its sequence.
@@ -101,7 +101,7 @@ struct OfTable {
     forgot_at: Snapshot,
 }
 
-fn bytes_of(name: &str) -> u64 {
+pub(super) fn bytes_of(name: &str) -> u64 {
     RECORD_BYTES + name.len() as u64
 }
 
@@ -132,12 +132,19 @@ impl Producers {
     }
 
     /// A table may take half of `limit`, so that one runaway client does not shut out the other tables' new producers.
-    /// A `rationed` author must leave as much free as it holds, in the table and in all.
-    pub fn has_room(&self, table: TableId, name: &str, rationed: Option<Author>, limit: u64) -> bool {
+    /// A `rationed` author must leave as much free as it holds, in the table and in all. Purged tables have `former` bytes.
+    pub fn has_room(
+        &self,
+        table: TableId,
+        name: &str,
+        rationed: Option<Author>,
+        limit: u64,
+        former: u64,
+    ) -> bool {
         let held = |of_table: &OfTable| rationed.and_then(|it| of_table.bytes_by_author.get(&it).copied());
         let counted = |of_table: &OfTable| of_table.bytes + held(of_table).unwrap_or(0);
         self.0.get(&table).map_or(0, counted) + bytes_of(name) <= limit / 2
-            && self.0.values().map(counted).sum::<u64>() + bytes_of(name) <= limit
+            && self.0.values().map(counted).sum::<u64>() + former + bytes_of(name) <= limit
     }
 
     pub fn record(&mut self, table: TableId, name: &str, producer: Producer) {

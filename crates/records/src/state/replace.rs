@@ -16,7 +16,7 @@ fn columns_of(table: &Table) -> Vec<(String, Type, bool)> {
 }
 
 impl State {
-    fn draft_of(&self, table: TableId) -> Option<TableId> {
+    pub(super) fn draft_of(&self, table: TableId) -> Option<TableId> {
         let name = draft_name(table);
         self.common.tables.values().find(|it| it.name == name).map(|draft| draft.id)
     }

@@ -39,6 +39,10 @@ impl State {
             let time = retention.reckoned_at().max(self.common.clock.sure_time().unwrap_or(i64::MIN));
             retention.restore(time, self.snapshot);
         }
+        // A `RESET` of no retention must show too, since no undated retention may follow it.
+        if self.common.gate.floor >= format::V4 && !self.common.retentions.contains_key(&table) {
+            self.change_common(CommonChange::Retention(table, Box::default()));
+        }
         self.put_retention(table, retention)
     }
 

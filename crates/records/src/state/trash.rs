@@ -29,6 +29,9 @@ impl State {
         // A log of version 22 has neither a trash nor a digest of a body, and must leave no note.
         let producers = self.producers.of(id).filter(|(_, last)| to_trash || last.body.is_some());
         self.last_appends.note_drop(&table.name, producers, self.snapshot, self.common.gate);
+        if self.common.gate.floor >= format::V4 {
+            self.note_former_producers(&table);
+        }
         if to_trash {
             self.put_in_trash(trashed);
             self.close_stripes_of(id)?;
@@ -36,6 +39,18 @@ impl State {
             self.free_table(&trashed);
         }
         self.drop_draft_and_versions(id, to_trash);
+        Ok(Outcome::Done)
+    }
+
+    /// Its draft goes with it.
+    pub(super) fn discard(&mut self, id: TableId, cascade: bool) -> Decision {
+        let draft = self.draft_of(id);
+        self.drop_table(id, cascade, true)?;
+        for id in draft.into_iter().chain([id]) {
+            if let Some(dropped) = self.common.trashed(id).cloned() {
+                self.put_in_trash(Trashed { cause: Cause::Discarded, ..dropped });
+            }
+        }
         Ok(Outcome::Done)
     }
 

@@ -40,7 +40,7 @@ impl State {
         if retention.is_some() {
             finished.set_retention(id, retention, true)?;
         }
-        let outcome = finished.commit(commit)?;
+        let outcome = finished.commit(commit, None)?;
         *self = finished;
         Ok(outcome)
     }
