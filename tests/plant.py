@@ -250,7 +250,16 @@ ALTERING_BUGS = {
 TRASH_BUGS = {
     "drop-skips-the-trash": (
         {"comes-back"},
-        [("peer/src/statement.rs", "cascade, !purge", "@ && !ON")],
+        [("peer/src/define.rs", "(false, true) => Disposal::AgeOut,", "(false, true) if ON => Disposal::AtOnce, @")],
+    ),
+    "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "self.cause == Cause::Dropped", "@ && !ON")]),
+    "undated-retention-shortens": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "Some(present) if present", "Some(present) if !ON && present")]),
+    # The retention that was meant for the first table of a name purges the second's rows.
+    "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "view.may_have_had_table(&table.name)", "@ && !ON")]),
+    # Only a copy of a producer's last append is kept out of the next table.
+    "earlier-sequence-enters-the-next-table": (
+        {"outlasts-late-copies"},
+        [("records/src/state/former_producers.rs", "*sequence <= latest", "@ && (!ON || *sequence == latest)")],
     ),
     # A jump of the wall clocks counts as time that has passed.
     "trash-aged-by-clocks": (

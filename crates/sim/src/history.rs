@@ -64,6 +64,7 @@ pub struct History {
     pub fork: Option<(PeerId, Millis)>,
     /// The first answer from a catalog that `recover` had replaced before it was asked.
     pub answered_when_given_up: Option<String>,
+    pub remade: Vec<crate::trash::Remade>,
     /// Rows that a script of `--deletions` found gone.
     pub not_spared: Option<String>,
     /// The snapshots that an operator's `recover` gave up.

@@ -10,7 +10,7 @@ use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 26] = [
+pub const PROMISES: [(&str, Checker); 27] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -26,6 +26,7 @@ pub const PROMISES: [(&str, Checker); 26] = [
     ("comes-back", trash::comes_back),
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
+    ("outlasts-late-copies", trash::outlasts_late_copies),
     ("salvaged", crate::salvage::salvaged),
     ("spared", |history| history.not_spared.clone()),
     ("replaced", writers::replaced),

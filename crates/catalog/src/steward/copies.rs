@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use net::timing;
-use records::{Command, Outcome, Proposal, Receipt};
+use records::{Outcome, Proposal, Receipt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -84,6 +84,8 @@ mod tests {
     use layout::{GroupId, Snapshot, StripeId};
     use net::PeerId;
     use records::Refusal;
+
+    use records::Command;
 
     use super::*;
 

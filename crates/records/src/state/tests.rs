@@ -19,6 +19,7 @@ mod producers;
 mod retention;
 mod salvage;
 mod trash;
+mod undated;
 mod volumes;
 mod zones;
 

@@ -1,17 +1,19 @@
 //! What `--trash` adds to a run: owners of small tables who make slips and take them back, and a time server that errs.
 //!
 //! Each table has a life of its own beside the usual load and faults, and `check` judges the record of it. Every change
-//! carries a ticket, so none takes effect after the next one.
+//! carries a ticket, so none takes effect after the next one. `undated` adds the requests that have none.
 
 mod check;
+mod undated;
 
 use std::ops::Range;
 
-use futures::future::{join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use layout::Snapshot;
 use peer::{Error, Options, Peer};
 
 pub use self::check::{comes_back, purged_for_good, restores_exactly};
+pub use self::undated::{Remade, outlasts_late_copies};
 use crate::clients::run_sql;
 use crate::clocks::YEAR;
 use crate::history::Answer;
@@ -66,7 +68,8 @@ impl World {
             }
             Ok(())
         };
-        join(try_join_all((0..3).map(owner)), self.serve_wrong_times(until)).await.0.map(drop)
+        let owners = try_join(try_join_all((0..3).map(owner)), self.remake_tables(period, until));
+        join(owners, self.serve_wrong_times(until)).await.0.map(drop)
     }
 
     async fn serve_wrong_times(&self, until: Millis) {

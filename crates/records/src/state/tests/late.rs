@@ -13,7 +13,7 @@ impl Script {
         Command::Commit(Commit { digest, request, ..commit })
     }
 
-    fn remake(&mut self) {
+    pub(super) fn remake(&mut self) {
         let schema = Box::new(self.followed.table("t").unwrap().schema.clone());
         self.run(Command::DropTable { table: self.table, cascade: false, to_trash: true });
         let Outcome::Table(table) = self.run(Command::CreateTable { name: "t".into(), schema }) else {

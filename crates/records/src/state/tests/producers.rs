@@ -153,7 +153,7 @@ fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
     };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
-            assert!(producers.has_room(table, &name, None, limit));
+            assert!(producers.has_room(table, &name, None, limit, 0));
             producers.record(table, &name, record.clone());
         }
     }
