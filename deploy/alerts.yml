@@ -32,7 +32,12 @@ groups:
         expr: min(shardcount_cluster_trash_stripes) > 2 * (min(shardcount_cluster_trash_stripes offset 1d) or vector(0)) and min(shardcount_cluster_trash_stripes / shardcount_cluster_stripes) > 0.1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and will be purged within a day"}
+        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and may be purged within a day"}
+      - alert: ShardcountTrashAwaitsPurge
+        expr: min(shardcount_cluster_trash_stripes_awaiting_purge / shardcount_cluster_stripes) > 0.1 or min(shardcount_cluster_trash_entries_awaiting_purge) > 1000
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "Much of the trash stays until an administrator purges it"}
       - alert: ShardcountNoStatus
         expr: absent(up{job="shardcount-cluster"} == 1)
         for: 3m

@@ -1,5 +1,7 @@
 # Requests that may be late
 
+Version 4 [deletes the guess](undated-requests.md) that this describes.
+
 A client gives up on a request and goes on. The request arrives later, and puts old rows into the next table of a name ([265](bugs/265-append-outlives-its-table.md)), or replaces 90 days of retention by one ([285](bugs/285-late-change-undoes-a-later-one.md)).
 Tickets and `table_id` end that, but curl and PostgreSQL's drivers send neither. The scenario `late-and-unmarked` broke promises 1 and 19 in run after run.
 

@@ -7,4 +7,4 @@ A late request has the bytes of a new one, so no guess of its age is safe. Purge
 - **Why at the root.** The catalog already refuses a change that would undo something later than its birth, so the snapshot becomes that birth. No format changes, and each upgraded peer guards its own clients at once.
 - **A snapshot that is still to come is refused.** A script could otherwise write one huge number for ever.
 
-The guess stays for plain drops, views, retentions and appends, which the interface offers without a date. The state machine keeps its cases for purges, since peers of version 2 still ask about them.
+The guess stayed [until version 4](undated-requests.md) for plain drops, views, retentions and appends, which the interface offers without a date. The state machine keeps its cases for purges, since peers of version 2 still ask about them.

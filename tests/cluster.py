@@ -17,9 +17,8 @@ CSV, NDJSON = "text/csv", "application/x-ndjson"
 ARROW, PARQUET = "application/vnd.apache.arrow.stream", "application/vnd.apache.parquet"
 PATIENCE = 90  # seconds for anything that must happen in the end; no test measures speed
 TRANSIENT = {"overloaded", "no_quorum", "timeout", "too_few_peers"}
-# By docs/http.md, only the first kind must name a snapshot, and only the others may be taken for late.
-FINAL = r"(?is)\b(PURGE|RESUME\s+EXPIRY)\b"
-ADDS = r"(?i)\b(CREATE|ALTER)\b"  # only at a peer that was paused, by a test or by the machine's load, during a drop
+# By docs/http.md, only the first kind must name a snapshot, and only the second may be taken for late, below version 4.
+FINAL = r"(?is)\b(PURGE|RESUME\s+EXPIRY|SET\s*\(\s*retention)\b"
 UNDOES = r"(?is)\b(DROP\s+(TABLE|VIEW)|OR\s+REPLACE\s+VIEW|SET\s*\(\s*retention)\b(?!.*\bAS\s+OF\b)"
 
 
@@ -82,7 +81,6 @@ class Cluster:
     """Peers are named by their index. A request goes to the next healthy peer, unless `peer=` names one."""
 
     def __init__(self, binary, directory, peers=14, flags=()):
-        self.may_doubt_additions = False
         self.binary, self.directory = str(binary), Path(directory)
         self.argv = [self.binary, "dev", "--peers", str(peers), "--dir", str(directory), *map(str, flags)]
         self.dev, self.token, self.peers = None, None, []
@@ -131,7 +129,6 @@ class Cluster:
         eventually(lambda: all(state(peer) in "TZ" for peer in peers), "the peers to stop", every=0.001)
 
     def thaw(self, *peers):
-        self.may_doubt_additions = True
         for peer in peers:
             self.signal(peer, signal.SIGCONT)
         self.frozen -= set(peers)
@@ -233,22 +230,27 @@ class Cluster:
 
     def ask_with(self, keys, **options):
         """A change that is taken for a late one, or must name a snapshot, is sent once more, as its error says."""
-        may_seem_late = re.search(UNDOES, keys["sql"]) or self.may_doubt_additions and re.search(ADDS, keys["sql"])
-        self.may_doubt_additions |= "DROP" in keys["sql"].upper()
         try:
             return self.request("/v1/sql", json.dumps(keys), **options)
         except Refused as error:
             if "as_of" in error.error and re.search(FINAL, keys["sql"]):
                 keys = keys | {"sql": f"{keys['sql']} AS OF {error.error['as_of']}"}
-            elif "may have been held up on its way" not in error.message or "once" in keys or not may_seem_late:
+            elif "may have been held up on its way" not in error.message or "once" in keys or not re.search(UNDOES, keys["sql"]):
                 raise
         return self.request("/v1/sql", json.dumps(keys), **options)
+
+    def dated(self, sql):
+        """The statement, for what there is now."""
+        return f"{sql} AS OF {eventually(lambda: self.ask('SELECT 1'), 'a snapshot')['snapshot']}"
+
+    def id_of(self, table):
+        return self.request(f"/v1/tables/{table}")["id"]
 
     def rows(self, sql, **options):
         return self.ask(sql, **options)["rows"]
 
-    def append(self, table, body, content_type=CSV, producer=None, sequence=None, **options):
-        query = "" if producer is None else f"?producer={producer}&sequence={sequence}"
+    def append(self, table, body, content_type=CSV, producer=None, sequence=None, table_id=None, **options):
+        query = "" if producer is None else f"?producer={producer}&sequence={sequence}" + (f"&table_id={table_id}" if table_id else "")
         return self.request(f"/v1/tables/{table}/rows{query}", body, content_type, **options)
 
     def deliver(self, table, body, content_type=CSV, **options):

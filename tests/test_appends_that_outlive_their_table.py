@@ -55,7 +55,7 @@ def test_an_append_for_a_dropped_table_does_not_take_the_place_of_a_new_one(star
         cluster.ask(create)
         cluster.thaw(paused)
         time.sleep(2)
-        assert eventually(lambda: cluster.append(table, new, producer="p", sequence=1), "the new append")["rows"] == 1
+        assert eventually(lambda: cluster.append(table, new, producer="p", sequence=1, table_id=cluster.id_of(table)), "the new append")["rows"] == 1
         assert cluster.rows(f"SELECT sum(v) FROM {table}") == [[1000]], f"at try {attempt}"
 
 
@@ -80,7 +80,7 @@ def outlive(cluster, peer, hold_up):
             cluster.ask("DROP TABLE t")
             cluster.ask(create)
         link.getresponse()
-    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1), "the new append")
+    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1, table_id=cluster.id_of("t")), "the new append")
     return cluster.rows("SELECT sum(v) FROM t")
 
 
@@ -115,7 +115,7 @@ def test_so_does_one_whose_peer_was_paused_between_its_head_and_its_body(start_c
             cluster.ask("DROP TABLE t")
             cluster.ask(create)
         link.getresponse()
-    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1), "the new append")
+    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1, table_id=cluster.id_of("t")), "the new append")
     assert cluster.rows("SELECT sum(v) FROM t") == [[1000]]
 
 

@@ -1,10 +1,10 @@
 # 1009. A late purge or shorter retention destroyed later rows
 
-**Partly fixed.** No late purge destroys later rows. A late shorter retention without a date can still pass. Reviews of the project's documents and of its journal sent `DROP TABLE ... PURGE` on a proxy's used connection, twice, or after a minute. The next table of the name was gone. An independent tester of the clients did the same to a table that `load --replace` had filled.
+**Limit.** No late request destroys rows. A late plain drop is still obeyed, and can be taken back at any time. Reviews of the project's documents and of its journal sent `DROP TABLE ... PURGE` on a proxy's used connection, twice, or after a minute. The next table of the name was gone. An independent tester of the clients did the same to a table that `load --replace` had filled.
 
 **Cause.** The age of a request was guessed from its connection. A late request has the bytes of a new one.
 
-**Fix.** Purges and `RESUME EXPIRY` [must name a snapshot](../naming-a-snapshot.md). Over HTTP a query's reply no longer dates a later change, and a connection's first shorter retention counts as of any age. From version 3, a replacement guards its table against a late plain drop.
+**The first fixes.** Purges and `RESUME EXPIRY` [must name a snapshot](../naming-a-snapshot.md). Over HTTP a query's reply no longer dates a later change, and a connection's first shorter retention counts as of any age. From version 3, a replacement guards its table against a late plain drop.
 No fix can be complete: the interface offers `DROP TABLE` and a retention without a date, so some such request must be obeyed, and a late copy has the same bytes. If a peer obeys the nth attempt of a sender that means it, then n late copies, at the same times and on like connections, are obeyed too. Refusing them all would end the plain `DROP TABLE`, which unlike a purge can be undone.
 A second author looked for anything else that tells the two apart:
 
@@ -19,8 +19,11 @@ Counting a connection's first drop as of any age was built, so that a first copy
 The same rule would meet any table that took rows after a rollup, view or column, and the interface says that `DROP TABLE` works. So it was taken out.
 Not built: a trash that keeps what an undated request put there until the disks are short of room. The late drop would still be obeyed.
 
-**What is left.** A late `DROP TABLE` or shorter retention without a ticket or `AS OF` can be obeyed, for instance as a second copy, or as a drop that is over a minute late. The trash keeps the rows for a day. **Meanwhile.** Use `shardcount sql` or the console, or end such statements in `AS OF`.
+**Fix.** [The guess is gone.](../undated-requests.md) A table that is dropped without a date stays in the trash until a dated purge. A shorter retention needs a date. A first retention under a name that has had a table hides rows, and deletes none until it is confirmed.
 
-**Cost.** A purge by curl or psql takes two requests. So does shortening a retention by curl, however old the longer one is.
+**What no design ends.** A late `DROP TABLE`, or a late first retention, has the bytes of a live one, and the interface says to obey the live one. The safest default is to obey, and to destroy nothing.
+The first retention under a name that never had a table does delete rows, as it must for a live sender. It undoes no decision: any other retention or `RESET` before it has it refused.
 
-**Tests.** `late/test_late_purges.py`, `late/test_late_requests_that_pass.py`, `test_late_drop_of_a_replaced_table.py`, `trash/test_late_confirmation.py`.
+**Cost.** Somebody must purge what psql or curl drops. A purge or a shorter retention by those takes two requests.
+
+**Tests.** `late/test_what_waits_for_a_purge.py`, `late/test_late_purges.py`, `late/test_late_requests_that_pass.py`, `late/test_late_drop_of_a_replaced_table.py`, `trash/test_late_confirmation.py`, and the simulation's `outlasts-late-copies`.

@@ -1,6 +1,6 @@
 # 1021. Status hid a jump of the clocks after a recovery
 
-**Partly fixed.** An independent tester of the tools for operators followed the advice of `shardcount status`, and so confirmed a jump of a year.
+**Limit.** An independent tester of the tools for operators followed the advice of `shardcount status`, and so confirmed a jump of a year.
 A review of the journal noted that the first reading of a cluster, and a slow drift, are believed with no hold.
 
 **Cause.** Status gave one reason for a hold. And each tick forgave the clocks two seconds, for delays on the way, so small gains never added up.
@@ -20,6 +20,17 @@ Left to try: the console could do the same.
 
 **Cost.** Clocks that are slewed forward for good reason now delay expiry, as a step does. A cluster that is founded over a day after `init`, or over a shorter trash's period, needs one `RESUME EXPIRY`. `shardcount sql` asks for the status before a retention, and sets none from a machine whose clock is far behind.
 
-**What is left.** If most clocks are ahead when they are first read, rows expire early with no hold, unless they are ahead of the machine where this version's `init` ran by over a day, or over the trash's period and 30 minutes. **Meanwhile.** Set retentions with `shardcount sql` on a machine whose clock is right, which compares them. Putting the clocks right within the trash's period brings the rows back.
+**What no design ends.** Every clock that the cluster has seen, that of `init` too, is ahead by the same time, and today's rows come. Or those clocks are right, and rows come that are older by that time. Every byte and every reading of a clock is the same, and in the second case the retention must delete the rows.
+A second author tried to refute that:
 
-**Tests.** `recovery/test_clock_jump_hidden_by_a_recovery.py` and `clocks/test_slow_drift.py`. `clocks/test_first_reading.py` has the first reading, the command, and what is left.
+| idea | why it fails |
+| --- | --- |
+| Hide such rows, but purge none until a row has come that was not expired | Clocks that are 60 days ahead pass that test under a retention of 90, and delete rows after 30. A listener's own times pass it always |
+| Never purge a row that arrived expired | A table has one floor, so one sender with a wrong clock would stop it for good. It does not help in the case above either |
+| Compare with the binary's date, or with certificates' | Those give a time that has passed, and the harm needs one that has not come. Certificates are made by `init`'s clock |
+| Ask a time server | The cluster may reach none, and its machines' own may be the cause |
+| Compare with clients' clocks | Neither HTTP requests nor PostgreSQL's carry one. `shardcount sql` does compare |
+
+The safest default is the present one: hold at jumps, keep the rows in the trash for its period, count them as `expired` in each reply, and bring them back when the clocks are put right.
+
+**Tests.** `recovery/test_clock_jump_hidden_by_a_recovery.py` and `clocks/test_slow_drift.py`. `clocks/test_first_reading.py` has the first reading, the command, and that default.

@@ -8,9 +8,8 @@ import pytest
 
 from cluster import PATIENCE, eventually
 from installation import Installation
-from known_issues import open_bug
 from recovery.lost_end import status
-from trash.trash_helpers import FAKETIME, TimeServer, count, create, keep
+from trash.trash_helpers import FAKETIME, TimeServer, aged, count, create, in_trash, keep
 
 
 @pytest.fixture
@@ -40,13 +39,24 @@ def found(binary, tmp_path, request):
     return found
 
 
-@pytest.mark.parametrize("is_init_ahead", [False, pytest.param(True, marks=open_bug(1021, every_time=False))])
-def test_a_cluster_that_is_founded_a_year_ahead_keeps_todays_rows(found, is_init_ahead):
-    cluster = found("+365d", is_init_ahead)
+def test_a_cluster_that_is_founded_a_year_ahead_keeps_todays_rows(found):
+    cluster = found("+365d")
     assert count(cluster, "t") == 1
     assert cluster.status()["expiry_held"] == "clocks"
     cluster.ask("RESUME EXPIRY")
     eventually(lambda: count(cluster, "t") == 0, "the confirmed time to count")
+
+
+def test_if_init_was_as_far_ahead_the_rows_wait_in_the_trash_and_come_back_with_the_clocks(found, tmp_path):
+    """Nothing tells this cluster from one that is founded next year and gets an archive."""
+    cluster = found("+365d", is_init_ahead=True)
+    eventually(lambda: count(cluster, "t") == 0, "the row to expire")
+    assert cluster.deliver("t", aged(0))["expired"] == 1
+    assert [entry["cause"] for entry in in_trash(cluster, "t")] == ["expired"]
+    cluster.kill(*range(14))
+    (tmp_path / "ahead").write_text((tmp_path / "ahead").read_text().replace("+365d", "+0h"))
+    cluster.restart(*range(14))
+    eventually(lambda: count(cluster, "t") == 2, "the rows to be back")
 
 
 @pytest.mark.parametrize("since_init", ["+0h", "+3h"])

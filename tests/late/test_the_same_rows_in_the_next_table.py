@@ -1,103 +1,96 @@
-"""A table is dropped, made again, and given the same rows. Only what may be a late copy must be sent twice."""
-import contextlib
-import http.client
+"""A table is dropped, made again, and given rows. An append that may be a late copy is refused, and told what to send."""
 import json
 
 import pytest
 
-from cluster import CSV, PATIENCE, refused
+from cluster import CSV, eventually, refused
 from core_tools import attempt
 
 CREATE = "CREATE TABLE {} (ts TIMESTAMP, v INT)"
 
 
+def remake(cluster, table, how=""):
+    cluster.ask(f"DROP TABLE IF EXISTS {table} {how}")
+    cluster.ask(CREATE.format(table))
+
+
 def twice(cluster, table, load):
     for _ in range(2):
-        cluster.ask(f"DROP TABLE IF EXISTS {table}")
-        cluster.ask(CREATE.format(table))
+        remake(cluster, table)
         load()
     return cluster.rows(f"SELECT sum(v) FROM {table}")
 
 
-def test_a_producer_sends_all_its_appends_again_and_only_the_first_twice(cluster):
-    doubted = []
-
-    def load():
-        for n in 1, 2, 3:
-            if attempt(cluster.append, "several", f"v\n{n}\n", producer="p", sequence=n, peer=0) == "overloaded":
-                doubted.append(n)
-                cluster.append("several", f"v\n{n}\n", producer="p", sequence=n, peer=0)
-
-    assert (twice(cluster, "several", load), doubted) == ([[6]], [1])
-
-
-def test_late_copies_of_all_appends_are_refused(cluster):
-    def load():
-        for n in 3, 1, 5, 2:
-            attempt(cluster.append, "each", f"v\n{n}\n", producer="p", sequence=n, peer=0)
-
-    assert twice(cluster, "each", load) == [[None]]
+@pytest.mark.parametrize(("table", "how"), [("trashed", ""), ("purged", "PURGE")])
+def test_no_copy_of_any_append_gets_in_however_often_it_comes(cluster, table, how):
+    remake(cluster, table)
+    for sequence in 1, 2, 300:
+        cluster.append(table, "v\n1\n", producer="p", sequence=sequence)
+    for _ in range(2):
+        remake(cluster, table, how)
+        for sequence, body in [(300, "v\n1\n"), (300, "v\r\n1\r\n"), (1, "v\n1\n"), (2, "v\n1\n"), (7, "v\n")] * 2:
+            error = refused(cluster.append, table, body, producer="p", sequence=sequence)
+            assert (error.code, error.error["latest"], "table_id" in error.message) == ("stale_sequence", 300, True)
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
+    assert cluster.append(table, "v\n1\n", producer="p", sequence=301) == cluster.append(table, "v\n1\n", producer="p", sequence=301)
+    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[1]]
 
 
 def test_an_append_without_a_producer_is_stored_at_once(cluster):
     assert twice(cluster, "nameless", lambda: cluster.append("nameless", "v\n1\n")) == [[1]]
 
 
-def test_so_is_one_that_names_the_new_table(cluster):
+def test_so_is_one_of_a_new_producer(cluster):
+    assert twice(cluster, "newcomer", lambda: cluster.deliver("newcomer", "v\n1\n")) == [[1]]
+
+
+def test_so_are_those_that_name_the_new_table(cluster):
     def load():
-        cluster.request(f"/v1/tables/named/rows?producer=p&sequence=1&table_id={cluster.request('/v1/tables/named')['id']}", "v\n1\n", CSV)
+        for sequence in 1, 2, 300:
+            cluster.request(f"/v1/tables/named/rows?producer=p&sequence={sequence}&table_id={cluster.id_of('named')}", "v\n1\n", CSV)
 
-    assert twice(cluster, "named", load) == [[1]]
-
-
-def test_so_is_one_whose_connection_has_made_a_change_since_the_drop(cluster):
-    def load():
-        create = '{"sql": "CREATE TABLE IF NOT EXISTS dated (ts TIMESTAMP, v INT)"}'
-        for path, body in ("/v1/sql", create), ("/v1/tables/dated/rows?producer=p&sequence=1", "v\n1\n"):
-            link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
-            assert "error" not in json.load(link.getresponse())
-
-    with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
-        assert twice(cluster, "dated", load) == [[1]]
+    assert twice(cluster, "named", load) == [[3]]
 
 
-@pytest.mark.parametrize("table, how", [("trashed", ""), ("purged", "PURGE")])
-def test_a_copy_of_the_last_append_to_the_dropped_table_must_be_sent_again(cluster, table, how):
-    def append():
-        return cluster.append(table, "v\n1\n", producer="p", sequence=1, peer=0)
-
-    cluster.ask(CREATE.format(table))
-    append()
-    cluster.ask(f"DROP TABLE {table} {how}")
-    cluster.ask(CREATE.format(table))
-    error = refused(append)
-    assert error.code == "overloaded" and "table_id" in error.message
-    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
-    assert append() == append()
-    assert cluster.rows(f"SELECT count(*) FROM {table}") == [[1]]
+def test_so_is_the_same_file_by_load(cluster, tmp_path):
+    (file := tmp_path / "rows.csv").write_text("v\n1\n2\n")
+    assert twice(cluster, "loaded", lambda: cluster.command("load", "loaded", file)) == [[3]]
 
 
-def test_so_must_the_same_rows_in_other_bytes(cluster):
-    cluster.ask(CREATE.format("respelt"))
-    cluster.append("respelt", "v\n1\n", producer="p", sequence=1)
-    cluster.ask("DROP TABLE respelt")
-    cluster.ask(CREATE.format("respelt"))
-    assert refused(cluster.append, "respelt", "v\r\n1\r\n", producer="p", sequence=1).code == "overloaded"
+def test_an_insert_with_a_producer_needs_a_ticket_or_a_later_sequence(cluster):
+    insert = "INSERT INTO inserted PRODUCER 'job' SEQUENCE 1 VALUES (NULL, 1)"
+    assert twice(cluster, "inserted", lambda: attempt(cluster.ask, insert)) == [[None]]
+    assert refused(cluster.ask, insert).code == "stale_sequence"
+    cluster.command("sql", insert)
+    cluster.ask(insert.replace("SEQUENCE 1", "SEQUENCE 2"))
+    assert cluster.rows("SELECT sum(v) FROM inserted") == [[2]]
 
 
-def test_a_producer_with_gaps_in_its_sequences_sends_only_its_first_append_twice(cluster):
-    statuses = []
+@pytest.mark.parametrize("table", ["with_a_table", "with_none"])
+def test_an_administrator_frees_a_dropped_tables_producers(cluster, table):
+    def forget(as_of):
+        return cluster.request(f"/v1/tables/{table}/producers/forget", json.dumps({"prefix": "job", "as_of": as_of}))["forgotten"]
 
-    def load():
-        with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
-            def send(sequence):
-                link.request("POST", f"/v1/tables/gaps/rows?producer=p&sequence={sequence}", "v\n1\n",
-                             {"Authorization": f"Bearer {cluster.token}", "Content-Type": CSV})
-                with link.getresponse() as reply:
-                    reply.read()
-                statuses.append(reply.status)
-                return reply.status == 200
+    remake(cluster, table)
+    for producer in "job", "other":
+        before_the_drop = cluster.append(table, "v\n1\n", producer=producer, sequence=1)["snapshot"]
+    cluster.ask(f"DROP TABLE {table} PURGE")
+    if table == "with_a_table":
+        cluster.ask(CREATE.format(table))
+    assert forget(before_the_drop) == 0
+    assert "1" in cluster.command("forget-producers", table, "--prefix", "job")
+    remake(cluster, table)
+    assert cluster.append(table, "v\n1\n", producer="job", sequence=1)["rows"] == 1
+    assert refused(cluster.append, table, "v\n1\n", producer="other", sequence=1).code == "stale_sequence"
 
-            assert all(send(sequence) or send(sequence) for sequence in (100, 200, 300))
 
-    assert (twice(cluster, "gaps", load), statuses) == ([[3]], [200, 200, 200, 429, 200, 200, 200])
+def test_the_sequences_outlast_a_blackout_and_new_voters_disks(start_cluster):
+    cluster = start_cluster()
+    remake(cluster, "t")
+    cluster.append("t", "v\n1\n", producer="p", sequence=4)
+    remake(cluster, "t", "PURGE")
+    for peers, empty in (range(14), False), (range(4), True), (range(4, 8), True), (range(8, 12), True), (range(12, 14), True):
+        cluster.kill(*peers)
+        cluster.restart(*peers, empty=empty)
+        cluster.await_whole()
+    assert refused(eventually, lambda: cluster.append("t", "v\n1\n", producer="p", sequence=4), "a verdict").error["latest"] == 4

@@ -1,4 +1,4 @@
-"""A new table knows none of a dropped table's producers (6), at every peer, once its DDL is answered (19).
+"""An append that names a new table is not judged by a dropped one (6), at any peer, once its DDL is answered (19).
 
 The old table is kept under another name, with UNDROP ... AS. No fault is needed. The controls leave it in the trash, or wait.
 """
@@ -16,8 +16,8 @@ FIRST = "a,b\n1,1\n"
 def remake_and_append(cluster, table, case, body):
     admin, *writers = cluster.most_dispensable(9)
 
-    def send(peer, body=body):
-        return attempt(eventually, lambda: cluster.append(table, body, producer=f"w{peer}", sequence=1, peer=peer), "a verdict")
+    def send(peer, body=body, table_id=None):
+        return attempt(eventually, lambda: cluster.append(table, body, producer=f"w{peer}", sequence=1, table_id=table_id, peer=peer), "a verdict")
 
     cluster.ask(f"CREATE TABLE {table} (a INT, b INT)", peer=admin)
     assert all(send(peer, FIRST)["rows"] == 1 for peer in writers)
@@ -30,8 +30,9 @@ def remake_and_append(cluster, table, case, body):
     if case == "control_later":
         time.sleep(3)
 
+    table_id = cluster.request(f"/v1/tables/{table}", peer=admin)["id"]
     with ThreadPoolExecutor(len(writers)) as pool:
-        replies = list(pool.map(send, writers))
+        replies = list(pool.map(lambda peer: send(peer, table_id=table_id), writers))
     assert cluster.rows(f"SELECT count(*) FROM {table}") == [[len(writers)]], f"{table} was made at {made}, and its appends got {replies}"
 
 

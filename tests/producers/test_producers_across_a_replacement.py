@@ -135,7 +135,7 @@ def test_a_connection_is_not_late_for_its_own_draft_or_replacement(cluster, then
 
     def fill_a_draft():
         draft = post(f"/v1/tables/own_{then}/draft", "{}")
-        post(f"/v1/tables/{draft['table']}/rows?producer=p&sequence=1", "n\n1\n", CSV)
+        post(f"/v1/tables/{draft['table']}/rows?producer=p&sequence=1&table_id={draft['id']}", "n\n1\n", CSV)
         return draft["id"]
 
     with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:

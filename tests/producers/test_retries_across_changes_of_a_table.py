@@ -47,7 +47,7 @@ def test_a_retry_with_a_new_column_gets_the_first_reply_at_any_peer(cluster, pau
 
 
 @pytest.mark.parametrize("paused", [True, False], ids=["short_pause", "control"])
-def test_a_new_table_knows_no_producer_of_the_one_that_was_renamed(cluster, paused):
+def test_a_new_table_does_not_count_by_the_one_that_was_renamed(cluster, paused):
     stale = 0
     for n in range(20):
         table = f"renamed_{paused:d}_{n}"
@@ -55,8 +55,13 @@ def test_a_new_table_knows_no_producer_of_the_one_that_was_renamed(cluster, paus
         cluster.ask(f"ALTER TABLE {table} ADD x INT", peer=PEER)
         cluster.append(table, "k,v\n1,1\n", CSV, "p", 5, peer=PEER)
         statements = [f"DROP TABLE {table}", f"UNDROP TABLE {table} AS {table}_old", f"CREATE TABLE {table} (k INT, w INT)"]
-        change = lambda statements=statements: [cluster.ask(sql, peer=0) for sql in statements]
-        _, reply = send_after(cluster, change, paused, f"/v1/tables/{table}/rows?producer=p&sequence=1", "k,w\n2,2\n", CSV)
+
+        def change(table=table, statements=statements):
+            for sql in statements:
+                cluster.ask(sql, peer=0)
+            cluster.append(f"{table}_old", "k,v\n1,1\n", CSV, "p", 9, peer=0)
+
+        _, reply = send_after(cluster, change, paused, f"/v1/tables/{table}/rows?producer=p&sequence=6", "k,w\n2,2\n", CSV)
         stale += reply.get("error", {}).get("code") == "stale_sequence"
     assert stale == 0
 

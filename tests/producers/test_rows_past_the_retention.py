@@ -8,7 +8,6 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from cluster import PATIENCE, eventually
-from known_issues import open_bug
 
 
 def aged(*days):
@@ -87,6 +86,5 @@ def test_an_insert_counts_by_the_retention_at_its_commit(inserts_just_after_a_re
     assert {stored["expired"] for stored in inserts_just_after_a_retention.values()} == {1}
 
 
-@open_bug(1590, every_time=False)
 def test_so_does_its_retry(cluster, inserts_just_after_a_retention):
     assert {cluster.ask(sql)["stored"]["expired"] for sql in inserts_just_after_a_retention} == {1}

@@ -15,7 +15,7 @@ def test_a_time_server_that_is_wrong_for_ten_seconds_loses_nothing(start_cluster
     cluster = start_cluster()
     server = TimeServer(cluster, tmp_path)
     create(cluster, "dropped", 1)
-    cluster.ask("DROP TABLE dropped")
+    cluster.ask(cluster.dated("DROP TABLE dropped"))
     create(cluster, "t", 30, 1, 0)
     keep(cluster, "t", "90 days")
     server.set("+365d")
@@ -76,7 +76,7 @@ def test_the_trash_is_kept_for_its_period_and_then_ends_whatever_clocks_and_peer
     for table in ("dropped", "expired"):
         create(cluster, table, 9)
     began, ended = time.monotonic(), {}
-    cluster.ask("DROP TABLE dropped")
+    cluster.ask(cluster.dated("DROP TABLE dropped"))
     keep(cluster, "expired", "1 day")
     eventually(lambda: in_trash(cluster, "expired"), "the row to expire")
     cluster.kill(*range(14))

@@ -16,7 +16,7 @@ def test_an_outage_does_not_use_up_the_trash(start_cluster, case):
     tally.add()
     voters = [int(name[1:]) for name in cluster.status()["catalog"]["voters"]]
     off = cluster.healthy() if case == "control" else cluster.most_dispensable(5, voters)
-    cluster.ask("DROP TABLE numbers")
+    cluster.ask(cluster.dated("DROP TABLE numbers"))
     time.sleep(5)  # it ages only from the next tick on
     stop, resume = (cluster.kill, cluster.restart) if case == "control" else (cluster.freeze, cluster.thaw)
     stop(*off)

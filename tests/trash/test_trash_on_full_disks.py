@@ -15,7 +15,7 @@ def test_full_disks_spare_a_dropped_table_and_what_a_shorter_retention_has_expir
     keep(cluster, "passed", "2 seconds")
     cluster.deliver("passed", aged(0))
     create(cluster, "dropped", 1)
-    cluster.ask("DROP TABLE dropped")
+    cluster.ask(cluster.dated("DROP TABLE dropped"))
     eventually(lambda: len(cluster.status()["trash"]) == 3, "all three to be in the trash")
 
     cluster.ask("CREATE TABLE filler (a VARCHAR, b VARCHAR)")

@@ -9,8 +9,9 @@ import tables
 from audit.cluster import connect
 from audit.history import field, outcome, snapshot
 from scenarios import DAY, UNREPEATED, lose_catalogs, scenario
-from workload import PATIENCE, Client
+from workload import PATIENCE
 
+UNDATED = "88 an undated request destroys nothing"
 COLUMNS = "(ts TIMESTAMP, n BIGINT, m BIGINT)"
 CREATE, DROP = "CREATE TABLE IF NOT EXISTS {t} " + COLUMNS, "DROP TABLE IF EXISTS {t} CASCADE"
 SHORT, LONG = (f"ALTER TABLE {{t}} SET (retention = '{days} days')" for days in (1, 90))
@@ -34,7 +35,7 @@ RACES = {
     "a view's drop, and its text again": ([CREATE, VIEW], "DROP VIEW {t}_v", [VIEW]),
     "a view, and its drop": ([CREATE, VIEW], OTHER_VIEW, ["DROP VIEW IF EXISTS {t}_v"]),
 }
-# A peer that wakes from a pause takes these unless they have a ticket.
+# These add something, and so destroy nothing if they are obeyed late.
 ADDITIONS = {
     "a CREATE, and a drop that finds nothing": ([], CREATE, [DROP]),
     "a column, and the next table": ([CREATE], COLUMN, [DROP, CREATE]),
@@ -118,19 +119,19 @@ def after_sending(n, way, peers):
         n.rest(0.3, 0.5)
         n.pause(peers)
     if way.startswith("paused"):
-        n.rest(3, 4)  # a peer notices a pause of 2 s
+        n.rest(3, 4)
 
 
 def race_appends(n, way, with_id):
-    """Each is retried elsewhere. Its table is then made again, and the same sequence brings another row, before or after it arrives."""
+    """Each is retried elsewhere. Its table is then made again, and the same sequence brings another row with the new id, before or after it arrives."""
     names = [next(NAMES) for _ in range(6)]
 
-    def path(table):
+    def path(table, with_id=True):
         return f"/v1/tables/{table}/rows?producer=sender&sequence=1" + (f"&table_id={describe(n, table)['id']}" if with_id else "")
 
     for table, kind in zip(names, itertools.cycle(("TABLE", "TABLE", "LOOKUP TABLE"))):
         sql(n, CREATE.format(t=table).replace("TABLE", kind))
-    paths, old, new = {table: path(table) for table in names}, row(1), row(20)
+    paths, old, new = {table: path(table, with_id) for table in names}, row(1), row(20)
     n.rest(1.2, 1.5)
     peers, sent = hinder(n, way)
     held = {table: Held(n, n.rng.choice(peers), paths[table], old, sent) for table in names}
@@ -162,8 +163,21 @@ def view_after(at_first, _, later):
     return {VIEW: [[101]], OTHER_VIEW: [[201]]}.get(last)
 
 
+def take_back(n, table, before, what):
+    """No late retention has replaced one that was set, and whatever else happened can be undone."""
+    if before["rows"]:
+        sql(n, f"UNDROP TABLE {table} ID {before['id']}")
+        if before["retention"]:
+            n.expect(UNDATED, f"the retention of {what}", describe(n, table).get("retention_seconds"), before["retention"])
+        sql(n, f"ALTER TABLE {table} RESET (retention)")
+        n.expect(UNDATED, what, [describe(n, table).get("id"), totals(n, table)], [before["id"], before["rows"]])
+
+
 def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
-    """What is seen once the later changes are answered, and a row of ten days ago is sent, must still be seen when the first has come."""
+    """What is seen once the later changes are answered, and a row of ten days ago is sent, must still be seen when the first has come.
+
+    One that has no ticket, and that its peer has not given up, may be obeyed. Then the row must come back after the trash's period.
+    """
     names = {next(NAMES): race for race in races}
     for table, race in names.items():
         for text in races[race][0]:
@@ -190,10 +204,14 @@ def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
     n.mend()
     replies = {table: outcome(request.reply()) for table, request in held.items()}
     n.expect(judge.UNTESTED, f"later changes that were refused ({way})", [] if runs_out else [names[it] for it in names if it not in seen], [])
+    undated_errors = [] if with_ticket else ["bad_request"]
     n.log("note", way=way, ticket=with_ticket, replies=sorted(replies.values()), judged=len(seen))
-    n.expect(judge.ERRORS, "the late changes' replies", sorted(set(replies.values()) - {"ok", "unknown_table", *judge.TRANSIENT}), [])
+    n.expect(judge.ERRORS, "the late changes' replies", sorted(set(replies.values()) - {"ok", "unknown_table", *undated_errors, *judge.TRANSIENT}), [])
     n.rest(4, 5)
     for table, before in seen.items():
+        if not with_ticket and not runs_out:
+            take_back(n, table, before, f"{table}: {names[table]} ({way}), where the late one got {replies[table]}")
+            continue
         now = look_at(n, table)
         n.expect(judge.DURABLE if before["rows"] and now["rows"] != before["rows"] else judge.SCHEMA,
                  f"{table}: {names[table]} ({way}, ticket {with_ticket}), where the late one got {replies[table]}", now, before)
@@ -203,7 +221,7 @@ def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_appends(n):
-    """Appends wait on their way or at peers in trouble while their tables are made again. They have `table_id`, or their peers were paused."""
+    """Appends wait on their way or at peers in trouble while their tables are made again. Those at paused peers come without `table_id` too."""
     ways = [(way, True) for way in ("on its way", "half sent", "paused", "cut off", "slow")]
     for way, with_id in n.rounds(*ways, ("paused", False), ("paused in the body", False), at_least=7):
         race_appends(n, way, with_id)
@@ -211,10 +229,10 @@ def late_appends(n):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_changes(n):
-    """Changes of the schema arrive after later ones. They have tickets, or their peers were paused, or their senders were told `timeout`."""
+    """Changes of the schema arrive after later ones. They have tickets, or their senders were told `timeout`, or they waited at paused peers."""
     ways = [(way, True) for way in ("on its way", "paused", "slow")] + [(way, False) for way in ("paused", "paused in the body", "slow", "cut off")]
     for way, with_ticket in n.rounds(*ways, at_least=7):
-        race_changes(n, way, RACES | (ADDITIONS if with_ticket or not way.startswith("paused") else {}), with_ticket)
+        race_changes(n, way, RACES | ADDITIONS, with_ticket)
 
 
 @scenario(22, "--grace-seconds", 3600)
@@ -265,23 +283,16 @@ def late_across_recover(n):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_orders(n):
-    """A revocation, a drain and a `forget-producers` wait at a paused peer. None may undo what came later."""
+    """A `forget-producers` waits at paused peers. It may not forget a producer that has appended since."""
     for way in n.rounds("paused", "paused in the body", at_least=4):
-        table, (name, _) = next(NAMES), n.token("read")
+        table = next(NAMES)
         sql(n, CREATE.format(t=table))
         path = f"/v1/tables/{table}/rows?producer=sender&sequence="
         forget = {"prefix": "sender", "as_of": n.settle(path + "1", row(1))["body"]["snapshot"]}
         n.rest(1.2, 1.5)
         peers, sent = hinder(n, way)
-        kept, = n.some(1, but=peers)
-        orders = {"/v1/tokens/revoke": {"name": name}, f"/v1/peers/{kept}/drain": {}, f"/v1/tables/{table}/producers/forget": forget}
-        if sent != "all":  # a drain has no body to wait for
-            del orders[f"/v1/peers/{kept}/drain"]
-        held = [Held(n, peer, *order, sent) for peer, order in zip(peers, orders.items())]
+        held = [Held(n, peer, f"/v1/tables/{table}/producers/forget", forget, sent) for peer in peers]
         after_sending(n, way, peers)
-        n.settle("/v1/tokens/revoke", {"name": name})
-        token = field(n.settle("/v1/tokens", {"name": name, "role": "read"}), "body", "token")
-        n.settle(f"/v1/peers/{kept}/undrain", {})
         n.settle(f"/v1/tables/{table}/producers/forget", {"prefix": "sender"})
         first = n.settle(path + "2", second := row(2))["body"]
         n.mend()
@@ -289,7 +300,3 @@ def late_orders(n):
         n.rest(1, 2)
         told = f"after late orders ({way}) that got {replies}"
         n.expect(judge.RETRIES, f"a retry {told}", [n.settle(path + "2", second)["body"], totals(n, table)], [first, [[2, 3]]])
-        if token:
-            reader = Client(n.run, name, token=token)
-            n.expect(judge.REVOKED, f"the next token of that name {told}", outcome(n.settle("/v1/sql", {"sql": "SELECT 1"}, client=reader)), "ok")
-        n.expect(judge.DRAIN, f"the draining peers {told}", n.settle("/v1/status", None)["body"]["peers"]["draining"], [])

@@ -77,9 +77,11 @@ class Ledger:
         self.stored: dict[int, Rows] = {}
         answer(n, judge.AVAILABLE, f"CREATE TABLE IF NOT EXISTS ledger ({tables.LOG}, {tables.FAMILIES})")
         answer(n, judge.AVAILABLE, "CREATE ROLLUP IF NOT EXISTS ledger_ports AS " + tables.ROLLUPS[1].format(t="ledger"))
+        self.table_id = n.settle("/v1/tables/ledger", None)["body"]["id"]
 
     def send(self, rows: Rows) -> Event:
-        event: Event = self.n.settle(f"/v1/tables/ledger/rows?producer=clerk&sequence={self.sequence}", tables.csv(self.columns, rows))
+        path = f"/v1/tables/ledger/rows?producer=clerk&sequence={self.sequence}&table_id={self.table_id}"
+        event: Event = self.n.settle(path, tables.csv(self.columns, rows))
         return event
 
     def append(self, old_rows_expire: bool = False) -> None:
@@ -251,5 +253,5 @@ def given_up_rows_in_cells(n: Nemesis) -> None:
 
 @scenario(22, "--grace-seconds", 3600, "--trash-seconds", DAY)
 def late_with_a_trash(n: Nemesis) -> None:
-    """As `late-and-unmarked`, with the default trash of a day, in which a dropped table still knows its producers' last appends."""
+    """As `late-and-unmarked`, with the default trash of a day, in which the first table of each name still has its producers."""
     late_and_unmarked(n)

@@ -206,7 +206,7 @@ def filled_to_the_cap(n):
             n.expect(judge.CAPS, f"whether {stored} rows fit the replies {codes}", 0 <= stored // 1000 - codes.count("ok") <= doubtful, True)
             n.read_everything()
             n.mend()
-            sql(n, "DROP TABLE IF EXISTS filler")
+            sql(n, "DROP TABLE IF EXISTS filler PURGE")
             n.append()
         finally:
             done.set()

@@ -183,7 +183,8 @@ def writes_across_recover(n: Nemesis) -> None:
     """`recover` gives up a replacement, an INSERT and a CREATE TABLE AS. What was kept must be as it was, and each can be done again, once."""
     def fill(version: int) -> Event:
         draft = n.settle("/v1/tables/sites/draft", {})["body"]
-        n.settle(f"/v1/tables/{draft['table']}/rows?producer=filler&sequence=1", tables.csv(["k", "version"], [[k, version] for k in range(50)]))
+        n.settle(f"/v1/tables/{draft['table']}/rows?table_id={draft['id']}&producer=filler&sequence=1",
+                 tables.csv(["k", "version"], [[k, version] for k in range(50)]))
         return {"draft": draft["id"], "rows": 50}
 
     def write(version: int, draft: Event) -> None:

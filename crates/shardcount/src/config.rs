@@ -281,7 +281,7 @@ pub struct Tuning {
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
-    /// How long rows that were dropped or have expired stay in the trash [default: 86400, or --expiry-seconds if given]
+    /// How long rows that were dropped or have expired stay in the trash, unless they wait for a PURGE [default: 86400, or --expiry-seconds if given]
     #[arg(long, value_name = "SECONDS")]
     trash_seconds: Option<u32>,
     /// How long rows that have expired are kept at least, for the queries that are reading them [default: 30]
