@@ -35,7 +35,7 @@ def test_every_row_comes_back_after_any_number_of_plain_drops(cluster):
     entries = in_trash(cluster, "t")
     assert [(entry["cause"], entry["awaits_purge"]) for entry in entries] == [("dropped", True)] * 4
     assert cluster.command("status").count("kept until a PURGE") == 4
-    assert "\nshardcount_cluster_trash_entries_awaiting_purge 4\n" in cluster.request("/metrics/cluster")
+    assert "\nshardcount_cluster_trash_entries_awaiting_purge 4.0\n" in cluster.request("/metrics/cluster")
     for rows, entry in enumerate(entries[:3], 1):
         cluster.ask(f"UNDROP TABLE t ID {entry['id']} AS back_{rows}")
         assert count(cluster, f"back_{rows}") == rows
