@@ -26,6 +26,7 @@ pub const PROMISES: [(&str, Checker); 27] = [
     ("comes-back", trash::comes_back),
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
+    ("outlasts-late-copies", trash::outlasts_late_copies),
     ("salvaged", crate::salvage::salvaged),
     ("spared", |history| history.not_spared.clone()),
     ("replaced", writers::replaced),
