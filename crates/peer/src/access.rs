@@ -334,7 +334,7 @@ impl Peer {
         loop {
             let forgotten = |view: &View| {
                 let forgotten = known.iter().filter(|&&peer| !view.access().is_revoked(peer));
-                Vec::from_iter(forgotten.filter(|_| view.is_recovering()).copied())
+                Vec::from_iter(forgotten.filter(|_| view.phase().follows_recover()).copied())
             };
             let is_news = |view: &View| view.access().revoked().any(|peer| !known.contains(&peer));
             let differs = views.wait_for(|view| is_news(view) || !forgotten(view).is_empty());

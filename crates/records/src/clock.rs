@@ -61,11 +61,6 @@ impl Clock {
         self.is_recovered.then_some(Hold::Recover).or(self.has_jumped.then_some(Hold::Clocks))
     }
 
-    /// Whether entries were lost, and no administrator has resumed expiry since.
-    pub fn awaits_confirmation(&self) -> bool {
-        self.is_recovered
-    }
-
     /// A time that had come at the last tick, whether the clocks were right before their jumps or after.
     pub fn sure_time(&self) -> Option<i64> {
         Some(self.time?.saturating_sub(self.lead.max(0)))

@@ -14,6 +14,7 @@ use imbl::OrdMap;
 use layout::log::EntryId;
 use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary, Table, TableId};
 use net::PeerId;
+use recovery::{Loss, Phase};
 use serde::{Deserialize, Serialize};
 
 use crate::{CellId, Common, Floor, Members, Stripe, View};
@@ -121,10 +122,6 @@ impl Cuts {
 }
 
 impl Salvage {
-    pub(crate) fn follows_a_recovery(&self) -> bool {
-        !self.serials.is_empty()
-    }
-
     /// A search by an older view may miss what has been found since.
     pub fn last_report(&self, cell: CellId) -> Snapshot {
         self.cells.get(&cell).map_or(self.since, |&(at, _)| at)
@@ -157,13 +154,18 @@ impl Remainder {
 }
 
 impl Common {
-    /// Whether the open salvage also looks for commits that the voters forgot. Those have no snapshots of their own.
-    pub fn salvages_forgotten(&self) -> bool {
-        self.salvage.as_ref().map(|salvage| salvage.since) > self.lost.last().map(|lost| lost.end)
-    }
-
-    pub fn has_unconfirmed_loss(&self) -> bool {
-        self.salvages_forgotten() && self.clock.is_recovered
+    pub fn phase(&self) -> Phase {
+        let is_confirmed = !self.clock.is_recovered;
+        let Some(salvage) = &self.salvage else {
+            return if is_confirmed { Phase::Normal } else { Phase::Held };
+        };
+        // `recover` opens its salvage at the snapshot where it resumes, and the alarm opens one later.
+        let cause = match self.lost.last() {
+            Some(lost) if salvage.since <= lost.end => Loss::GivenUp,
+            _ if salvage.serials.is_empty() => Loss::Forgotten,
+            _ => Loss::Both,
+        };
+        Phase::Searching { cause, is_confirmed }
     }
 
     /// What the open salvage has left, in each cell that has peers.
@@ -176,6 +178,10 @@ impl Common {
 }
 
 impl View {
+    pub fn phase(&self) -> Phase {
+        self.common.phase()
+    }
+
     pub fn salvage(&self) -> Option<&Salvage> {
         self.common.salvage.as_ref()
     }
@@ -185,7 +191,7 @@ impl View {
         let salvage = self.salvage().filter(|_| CellId::of_stripe(id) == self.cell)?;
         let kept = match self.stripe(id) {
             Some(stripe) => {
-                let is_sought = salvage.follows_a_recovery() && self.was_cut(&stripe);
+                let is_sought = self.phase().follows_recover() && self.was_cut(&stripe);
                 (is_sought || self.may_have_a_forgotten_tail(&stripe)).then_some(stripe.appends)
             }
             None => {
@@ -231,7 +237,7 @@ impl View {
         let was_undecided = self.holdings.floors_at_cut.get(&group).is_some_and(|&floor| floor <= born);
         self.salvage().is_some_and(|salvage| born < salvage.since)
             && CellId::of_group(group) == self.cell
-            && (was_undecided || self.has_lost(born) || self.common.salvages_forgotten())
+            && (was_undecided || self.has_lost(born) || self.phase().seeks_forgotten())
     }
 
     /// Whether the open salvage has taken what was given up of this stripe, or one since the last recovery has taken its tail.

@@ -131,12 +131,6 @@ impl View {
         self.common.lost.last().map(|lost| lost.end)
     }
 
-    /// From a `recover` until an administrator has confirmed it, and what it gave up has been purged.
-    pub fn is_recovering(&self) -> bool {
-        self.salvage().is_some_and(crate::Salvage::follows_a_recovery)
-            || self.common.clock.is_recovered && !self.common.salvages_forgotten()
-    }
-
     pub fn gate(&self) -> format::Gate {
         self.common.gate
     }

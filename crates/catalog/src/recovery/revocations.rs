@@ -42,8 +42,9 @@ impl Recovery {
             let changes = names.map(|name| AccessChange::RevokeToken { name: name.into() });
             Vec::from_iter(changes.filter(|change| access.check(change).is_ok()))
         };
-        let is_due =
-            |view: &Arc<View>| view.is_recovering() && view.gate().floor >= V3 && !undone(view).is_empty();
+        let is_due = |view: &Arc<View>| {
+            view.phase().follows_recover() && view.gate().floor >= V3 && !undone(view).is_empty()
+        };
         while let Ok((born, changes)) =
             views.wait_for(is_due).await.map(|view| (view.snapshot(), undone(&view)))
         {

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use layout::Snapshot;
 use layout::log::{EntryId, TermEnds};
 use net::{Request, timing};
+use recovery::Evidence;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -46,10 +47,11 @@ impl Alarm {
         Arc::strong_count(&self.checks) > 1
     }
 
-    pub fn raise(&self, snapshot: Snapshot) {
+    pub fn raise(&self, snapshot: Snapshot, evidence: Evidence) {
         if self.lost.send_if_modified(|lost| std::mem::replace(lost, Some(snapshot).max(*lost)) != *lost) {
             tracing::error!(
                 %snapshot,
+                %evidence,
                 "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
                  see docs/recovery.md"
             );
@@ -142,16 +144,17 @@ impl<S: StateMachine> Seat<S> {
     /// Raises the alarm if the log has lost `last`, which a follower has applied.
     pub fn check_view(&self, voter: &Voter<S>, last: EntryId) {
         if voter.replica.has_lost(last) {
-            self.raise_alarm_at(last.index);
+            self.alarm.raise(Snapshot(last.index), Evidence::View);
         }
     }
 
     pub(super) fn raise_alarm(&self, lost: LogId) {
-        self.raise_alarm_at(lost.index);
+        self.alarm.raise(Snapshot(lost.index), Evidence::Log);
     }
 
+    /// For a lost list of voters.
     pub(super) fn raise_alarm_at(&self, index: u64) {
-        self.alarm.raise(Snapshot(index));
+        self.alarm.raise(Snapshot(index), Evidence::Roster);
     }
 
     /// Has the voters check a follower's history, which ends in `last`. Says whether it is lost, if they can tell.

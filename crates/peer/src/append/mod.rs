@@ -171,7 +171,7 @@ impl Peer {
         self.room_for_append(rows.get_array_memory_size()).await;
         let digests =
             if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
-        let is_alarmed = self.0.catalog.view().common().has_unconfirmed_loss();
+        let is_alarmed = self.0.catalog.view().phase().is_alarmed();
         let _running = (!is_alarmed).then(|| self.0.writer.before_the_alarm.subscribe());
         let mut attempts = Vec::new();
         let written = self.write(table, rows, &digests, envelope, &mut attempts).await;

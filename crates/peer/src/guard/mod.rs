@@ -138,7 +138,7 @@ impl Leader {
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.
             Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
-                view.is_recovering()
+                view.phase().follows_recover()
             }
             _ => false,
         }

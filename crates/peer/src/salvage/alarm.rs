@@ -11,6 +11,7 @@ use host::Host;
 use layout::{Snapshot, StripeId};
 use net::PeerId;
 use parking_lot::Mutex;
+use recovery::Evidence;
 use serde::{Deserialize, Serialize};
 use store::Store;
 use tokio::time::sleep;
@@ -47,7 +48,7 @@ impl Alarm {
         let pieces = store.unspent_pieces().await;
         let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
         Ok(move |catalog: &Catalog| {
-            saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost));
+            saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost, Evidence::EarlierAlarm));
             let known = BTreeSet::from_iter(saved.awaited.iter().copied().chain(catalog.voters()));
             let was_empty = !had_rows && known.is_empty();
             let voters = if known.is_empty() { OnceLock::new() } else { known.into() };
@@ -84,7 +85,7 @@ impl Peer {
             if lost > now.lost {
                 (now.lost, now.reported) = (lost, None);
             } else if now.reported.is_some_and(|at| at <= view.snapshot())
-                && !view.clock().awaits_confirmation()
+                && !view.phase().awaits_confirmation()
             {
                 catalog.alarm().clear(now.lost.take());
                 now.reported = None;

@@ -61,7 +61,7 @@ impl Doubt {
     }
 
     pub fn spares_piece(&self, view: &View, append: AppendId) -> bool {
-        self.pieces.contains_key(&append) && (self.lasts_in(view) || view.common().salvages_forgotten())
+        self.pieces.contains_key(&append) && (self.lasts_in(view) || view.phase().seeks_forgotten())
     }
 
     pub fn spares_stripe(&self, view: &View, id: StripeId) -> bool {
@@ -204,7 +204,7 @@ impl Peer {
                 self.0.store.withhold(unborn(&view));
                 let (cell, stripes) = (view.cell(), self.files_beyond(&view));
                 if stripes.is_empty()
-                    || word == Word::Sure && !view.common().salvages_forgotten()
+                    || word == Word::Sure && !view.phase().seeks_forgotten()
                     || self.propose_all(vec![Command::Reserve { cell, stripes }]).await
                         && self.fresh_view().await.is_ok()
                 {
@@ -220,7 +220,7 @@ impl Peer {
         let store = &self.0.store;
         let own = store.stripes().into_iter().rev().filter(|&id| CellId::of_stripe(id) == view.cell());
         let newer = own.take_while(|&id| {
-            view.stripe(id).is_none() || view.common().salvages_forgotten() && view.has_salvaged(id)
+            view.stripe(id).is_none() || view.phase().seeks_forgotten() && view.has_salvaged(id)
         });
         let longer = view.unsealed_stripes().filter(|it| !it.keeps_name && store.has_more_than(&it.name()));
         let is_new = |&id: &StripeId| {

@@ -12,6 +12,7 @@ use format::{Kind, files};
 use host::{Disk, File};
 use layout::Snapshot;
 use layout::log::EntryId;
+use recovery::Evidence;
 use tokio::time::{sleep, timeout};
 
 use crate::Peer;
@@ -31,11 +32,11 @@ impl Peer {
         // As a rule the view can tell, so that thousands of peers do not call the voters after a blackout.
         while timeout(PAUSE, catalog.heard_of(snapshot)).await.is_err() {
             if catalog.has_lost(entry).await == Some(true) {
-                return catalog.alarm().raise(snapshot);
+                return catalog.alarm().raise(snapshot, Evidence::LastHeard);
             }
         }
         if catalog.view().contradicts(entry) {
-            catalog.alarm().raise(snapshot);
+            catalog.alarm().raise(snapshot, Evidence::LastHeard);
         }
     }
 

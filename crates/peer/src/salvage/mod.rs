@@ -96,7 +96,7 @@ fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
 }
 
 fn is_due_after_alarm(view: &View) -> bool {
-    view.common().salvages_forgotten()
+    view.phase().seeks_forgotten()
         && view.salvage().and_then(|it| it.remainder(view.cell())).is_none_or(|left| !left.is_searched())
 }
 

@@ -63,7 +63,7 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
     // So many may have a forgotten stripe that no other peer has. A new stripe could get its id, and they would then delete it.
-    if view.common().salvages_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
+    if view.phase().seeks_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
         plan.finds.finds.retain(|find| matches!(find.rows, Found::Stripe { .. }));
     }
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
@@ -139,7 +139,7 @@ impl<'a> Plan<'a> {
                 && !view.has_salvaged(name.id)
                 && view.stripe(name.id).is_none_or(|it| !it.name().is_all_of(name));
             let remembered = view.salvages_after(name.id).or(is_unknown.then_some(0));
-            let remembered = remembered.filter(|_| view.common().salvages_forgotten());
+            let remembered = remembered.filter(|_| view.phase().seeks_forgotten());
             appends
                 .iter()
                 .take(remembered.map_or(usize::MAX, |appends| appends as usize))

@@ -109,12 +109,12 @@ impl Peer {
         if own.cell() != cell && !crate::upkeep::cells_on_disk(&self.0.store).contains(&cell) {
             return None;
         }
-        if own.cell() == cell && own.common().salvages_forgotten() {
+        if own.cell() == cell && own.phase().seeks_forgotten() {
             // Until then the ids of this peer's forgotten stripes are free, and their appends look like loose pieces.
             let mut is_set_aside = self.0.doubt.is_set_aside.subscribe();
             drop(timeout(LONGEST_WAIT, is_set_aside.wait_for(|&it| it)).await.ok()?.ok()?);
         }
-        if own.common().has_unconfirmed_loss() {
+        if own.phase().is_alarmed() {
             _ = timeout(LONGEST_WAIT, self.0.writer.before_the_alarm.closed()).await;
         }
         let view = self.0.catalog.cell_view(cell, snapshot).await.ok()?;
@@ -125,7 +125,7 @@ impl Peer {
             same.salvages_after(stripe).or((is_own && CellId::of_stripe(stripe) != cell).then_some(0))
         };
         // What a later blackout has left in doubt is not among the rows that a recovery gave up.
-        let mut found = self.0.store.inventory(until, view.common().salvages_forgotten(), kept).await;
+        let mut found = self.0.store.inventory(until, view.phase().seeks_forgotten(), kept).await;
         if own.cell() != cell {
             found.pieces.retain(|_, it| view.salvages_piece(it.group, it.born));
             found.spent.retain(|it| it.stripe.0 == 0 || CellId::of_stripe(it.stripe) == cell);

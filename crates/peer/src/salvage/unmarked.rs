@@ -156,7 +156,7 @@ impl Peer {
             ..Examine::default()
         };
         // The snapshots of forgotten commits have been used again, and so tell no history.
-        if request.wanted.is_empty() || view.gate().active < V3 || view.common().salvages_forgotten() {
+        if request.wanted.is_empty() || view.gate().active < V3 || view.phase().seeks_forgotten() {
             return;
         }
         let ask = async |request: Examine| {

@@ -40,7 +40,7 @@ impl State {
         // A search that did not know of these stripes would take their pieces singly. So it is refused, and made again.
         if (has_cut || !unlisted.is_empty())
             && let Some(mut salvage) =
-                self.common.salvage.clone().filter(|_| self.common.salvages_forgotten())
+                self.common.salvage.clone().filter(|_| self.common.phase().seeks_forgotten())
         {
             salvage.cells.insert(cell, (self.snapshot, Remainder::UNKNOWN));
             self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
@@ -50,7 +50,7 @@ impl State {
 
     /// Many peers report one loss, and only the first changes anything.
     pub(super) fn note_forgotten(&mut self) -> Decision {
-        if self.common.has_unconfirmed_loss() {
+        if self.common.phase().is_alarmed() {
             return Ok(Outcome::Done);
         }
         // A piece that a search takes must not commit as well.

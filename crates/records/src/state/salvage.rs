@@ -176,7 +176,7 @@ impl State {
         let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
-        let same = self.common.tables.get(&definition.id).filter(|_| !self.common.salvages_forgotten());
+        let same = self.common.tables.get(&definition.id).filter(|_| !self.common.phase().seeks_forgotten());
         let name = &same.map_or(definition, Arc::as_ref).name;
         let table = match &known {
             Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,

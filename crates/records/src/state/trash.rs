@@ -102,7 +102,7 @@ impl State {
             }
             Purged::Unsalvaged => {
                 let is_searched = self.common.remainders().all(|left| left.is_searched())
-                    && !self.common.has_unconfirmed_loss();
+                    && !self.common.phase().is_alarmed();
                 if self.common.salvage.is_some() && (is_searched || !self.spares_needed_rows()) {
                     self.free_unsalvaged();
                 }

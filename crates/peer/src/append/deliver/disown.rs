@@ -56,7 +56,7 @@ impl Peer {
         // The alarm for lost commits dooms the attempts from before it. A search finds those, and not the later one that committed.
         let alarm = {
             let view = self.0.catalog.view();
-            view.salvage().filter(|_| view.common().salvages_forgotten()).map(|salvage| salvage.since)
+            view.salvage().filter(|_| view.phase().seeks_forgotten()).map(|salvage| salvage.since)
         };
         let alarm = alarm.filter(|&at| attempts.iter().any(|attempt| attempt.born >= at));
         let is_ruled_out = |attempt: &&Attempt| match &outcome {
