@@ -91,7 +91,7 @@ async fn members_that_lack_different_stripes_cover_for_each_other() {
     for name in &rig.scan.stripes {
         for slot in others.by_ref().take(3).chain([question.holder]) {
             rig.member(slot).reader.local(&rig.scan, net::PeerId(0)).await.ok();
-            rig.member(slot).store.remove(name.id).await.unwrap();
+            rig.member(slot).store.remove(crate::rig::unlisted(name.id)).await.unwrap();
         }
     }
     for slot in question.parity.into_iter().chain([question.holder]) {

@@ -18,6 +18,7 @@ mod command;
 mod dates;
 mod entries;
 mod feeders;
+mod forks;
 mod generation;
 mod history;
 mod labels;

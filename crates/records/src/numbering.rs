@@ -70,6 +70,11 @@ impl Breaks {
         self.leaps().next().unwrap_or_default().at
     }
 
+    /// Where they are in the log, the newest first.
+    pub(crate) fn leaps_after(&self, snapshot: Snapshot) -> impl Iterator<Item = Snapshot> {
+        self.leaps().map(|leap| leap.at).take_while(move |&at| at > snapshot)
+    }
+
     pub fn offset(&self) -> u64 {
         self.leaps().next().unwrap_or_default().offset
     }

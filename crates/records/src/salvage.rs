@@ -264,6 +264,12 @@ impl View {
         }
     }
 
+    /// The table's rows before this time have been purged as expired.
+    pub fn purged_before(&self, table: TableId) -> i64 {
+        let trashed = || self.common.trash.get(&table)?.retention.as_ref();
+        self.retention(table).or_else(trashed).map_or(i64::MIN, |it| it.floor)
+    }
+
     /// Of the tables from which anything may have been deleted.
     pub fn floors(&self) -> BTreeMap<TableId, Floor> {
         let trashed = self.trash().filter_map(|it| Some((it.table.id, it.retention.as_ref()?)));

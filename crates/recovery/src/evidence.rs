@@ -10,6 +10,7 @@ pub enum Evidence {
     Roster,
     LastHeard,
     Receipt,
+    Fragment,
     EarlierAlarm,
 }
 
@@ -21,6 +22,7 @@ impl fmt::Display for Evidence {
             Evidence::Roster => "a peer's list of voters",
             Evidence::LastHeard => "this peer's note of the last entry that it heard of",
             Evidence::Receipt => "the receipt of a piece on this peer's disk",
+            Evidence::Fragment => "a fragment on this peer's disk",
             Evidence::EarlierAlarm => "an alarm from before this peer's start",
         })
     }

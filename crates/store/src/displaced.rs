@@ -3,6 +3,7 @@
 use format::Kind;
 use host::Priority;
 use layout::{Slot, StripeId, StripeName};
+use recovery::{Clearance, HeldStripe};
 
 use crate::index::Held;
 use crate::notes::Notes;
@@ -11,16 +12,20 @@ use crate::{Fragment, FragmentError, Store, StoreError, Whole};
 pub(crate) const DISPLACED: Notes<Whole> = Notes { dir: "displaced", kind: Kind::first("displaced", 1) };
 
 fn name_of(whole: &Whole) -> String {
-    format!("{}-{}", whole.manifest.name.id, whole.slot.0)
+    name_for(whole.manifest.name.id, whole.slot)
+}
+
+fn name_for(stripe: StripeId, slot: Slot) -> String {
+    format!("{stripe}-{}", slot.0)
 }
 
 /// Shows that a stripe loses nothing if this peer's fragment of one slot is replaced by another slot's.
 pub struct Replaceable(StripeId, Slot);
 
 impl Replaceable {
-    /// For a fragment that its slot's member has said it holds, or without which ten others have just been decoded.
-    pub fn as_needless(stripe: StripeId, slot: Slot) -> Self {
-        Self(stripe, slot)
+    /// For a fragment of `slot` that may be deleted anyway.
+    pub fn cleared(cleared: Clearance<HeldStripe>, slot: Slot) -> Self {
+        Self(cleared.stripe, slot)
     }
 
     pub(crate) fn slot_in(self, stripe: StripeId) -> Option<Slot> {
@@ -74,7 +79,7 @@ impl Store {
         self.0.host.blocking(move || DISPLACED.read(&*disk, &name).ok()).await
     }
 
-    pub async fn remove_displaced(&self, name: &str) {
-        self.remove_notes(vec![format!("{}/{name}", DISPLACED.dir)]).await;
+    pub async fn remove_displaced(&self, cleared: Clearance<HeldStripe>, slot: Slot) {
+        self.remove_paths(vec![format!("{}/{}", DISPLACED.dir, name_for(cleared.stripe, slot))]).await;
     }
 }

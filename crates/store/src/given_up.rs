@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use host::Priority;
-use layout::{AppendId, Edition, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary};
+use layout::{AppendId, Edition, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Held;
@@ -40,7 +40,29 @@ pub struct FoundFragment {
     pub summary: Summary,
 }
 
+/// A piece that is in no stripe.
+#[derive(Clone, Copy, Debug)]
+pub struct Loose {
+    pub append: AppendId,
+    pub table: TableId,
+    pub group: GroupId,
+    pub born: Snapshot,
+    /// The time of its last row, if all have one.
+    pub newest: Option<i64>,
+    pub is_withheld: bool,
+}
+
 impl Store {
+    pub fn loose_pieces(&self) -> Vec<Loose> {
+        let index = self.0.index.lock();
+        let loose = |record: &Record, is_withheld| {
+            let &Record { append, table, group, born, newest, .. } = record;
+            Loose { append, table, group, born, newest, is_withheld }
+        };
+        let staged = index.staged.values().map(|record| loose(record, false));
+        staged.chain(index.withheld.values().map(|record| loose(record, true))).collect()
+    }
+
     /// Keeps these staged pieces, which can never commit, for a stripe that may yet name them. They count as staged no more.
     pub fn withhold(&self, appends: impl IntoIterator<Item = AppendId>) {
         let index = &mut *self.0.index.lock();

@@ -6,6 +6,7 @@
 //!
 //! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
+//! It deletes rows only with a [`Clearance`], or once it has a synced and checked copy of them.
 
 mod bookmark;
 mod caches;
@@ -42,6 +43,7 @@ use layout::{
     AppendId, Edition, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId,
 };
 use parking_lot::Mutex;
+use recovery::{Clearance, LoosePiece};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
@@ -49,7 +51,7 @@ pub use bookmark::Bookmark;
 pub use definitions::Definition;
 pub use displaced::Replaceable;
 pub use fragment::Fragment;
-pub use given_up::{FoundFragment, FoundPiece, Inventory};
+pub use given_up::{FoundFragment, FoundPiece, Inventory, Loose};
 pub use owned::{OwnedDisk, Owner};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
@@ -261,11 +263,11 @@ impl Store {
         self.0.index.lock().keep_for(stripe, append);
     }
 
-    /// Forgets the staged pieces that can never commit. Join or keep those that have first, or they will go too.
-    pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
+    /// Forgets those of the pieces that are still staged.
+    pub fn drop_staged(&self, pieces: impl IntoIterator<Item = Clearance<LoosePiece>>) {
         let mut index = self.0.index.lock();
         let before = index.staged.len();
-        index.staged.retain(|&append, record| !doomed(append, record.group, record.born));
+        pieces.into_iter().for_each(|piece| drop(index.staged.remove(&piece.append)));
         if index.staged.len() < before {
             index.note_deaths();
         }

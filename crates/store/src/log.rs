@@ -12,7 +12,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use host::{File, Host};
-use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot};
+use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot, TableId};
 use parking_lot::Mutex;
 
 use crate::envelope::Unreadable;
@@ -25,8 +25,11 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 /// A piece in the log, and what must be known of it without reading it.
 pub struct Record {
     pub append: AppendId,
+    pub table: TableId,
     pub group: GroupId,
     pub born: Snapshot,
+    /// See [`crate::Loose::newest`].
+    pub newest: Option<i64>,
     pub batch: Option<BatchId>,
     pub slot: Slot,
     pub lines: usize,
@@ -41,11 +44,12 @@ pub struct Record {
 impl Record {
     /// A record that is not written yet.
     pub fn new<P>(staged: &Staged<P>, slot: Slot, directory: &Directory) -> Arc<Record> {
-        let Staged { append, group, born, .. } = *staged;
+        let Staged { append, table, group, born, .. } = *staged;
+        let newest = directory.zones().try_fold(i64::MIN, |newest, zone| Some(zone.time?.1.max(newest)));
         let batch = staged.provenance.as_ref().map(|it| it.batch);
         let (lines, zones) = (directory.lines(), directory.len());
         let (places, missed) = Default::default();
-        Arc::new(Record { append, group, born, batch, slot, lines, zones, places, missed })
+        Arc::new(Record { append, table, group, born, newest, batch, slot, lines, zones, places, missed })
     }
 
     pub fn add_copy(&self, copy: &Record) {

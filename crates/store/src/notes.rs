@@ -2,14 +2,19 @@
 //!
 //! All members of a group keep the latter, and one copy is enough. So a note that cannot be read counts as absent.
 
+use std::collections::BTreeSet;
+
 use format::Kind;
 use host::Disk;
+use recovery::{Clearance, SpareNote};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::envelope::{self, Unreadable};
 use crate::room::Purpose;
 use crate::{Store, StoreError};
+
+const SEARCHED: [&str; 2] = [crate::definitions::DEFINITIONS.dir, crate::spent::SPENT.dir];
 
 /// A directory of notes.
 pub struct Notes<T> {
@@ -62,8 +67,25 @@ impl<T: Serialize + DeserializeOwned> Notes<T> {
 }
 
 impl Store {
+    /// The paths of those that a search makes use of.
+    pub async fn notes(&self) -> BTreeSet<String> {
+        let disk = self.0.host.disk().clone();
+        let paths_in =
+            move |dir| disk.list(dir).unwrap_or_default().into_iter().map(move |it| format!("{dir}/{it}"));
+        self.0.host.blocking(move || SEARCHED.into_iter().flat_map(paths_in).collect()).await
+    }
+
     /// Takes paths from [`Store::obsolete_definitions`] and [`Store::obsolete_spent`].
-    pub async fn remove_notes(&self, paths: Vec<String>) {
+    pub async fn remove_notes(&self, notes: Vec<Clearance<SpareNote>>) {
+        let paths = Vec::from_iter(notes.iter().map(|note| note.path.clone()));
+        assert!(
+            paths.iter().all(|path| SEARCHED.iter().any(|dir| path.starts_with(dir))),
+            "{paths:?} hold rows"
+        );
+        self.remove_paths(paths).await;
+    }
+
+    pub(crate) async fn remove_paths(&self, paths: Vec<String>) {
         let disk = self.0.host.disk().clone();
         self.0.host.blocking(move || paths.iter().for_each(|path| _ = disk.remove(path))).await;
     }

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use host::{Disk, Priority};
 use layout::{Slot, StripeId, StripeName};
 use pack::Packed;
+use recovery::{Clearance, HeldStripe};
 
 use crate::envelope::Unreadable;
 use crate::index::{Generation, Held, Index};
@@ -217,8 +218,8 @@ impl Store {
         matches!(index.stripes.get(&stripe), Some(Held::Sealed(sealed)) if sealed.wanted.swap(false, Ordering::Relaxed))
     }
 
-    pub async fn remove(&self, stripe: StripeId) -> Result<(), StoreError> {
-        let shared = self.0.clone();
+    pub async fn remove(&self, cleared: Clearance<HeldStripe>) -> Result<(), StoreError> {
+        let (shared, stripe) = (self.0.clone(), cleared.stripe);
         let remove = move || {
             let _alone = shared.publishing.lock();
             shared.note_spent(stripe, usize::MAX);

@@ -4,7 +4,7 @@
 //! a `recover` the catalog cannot tell it from a piece whose commit was given up, and its rows would be restored twice.
 //! So each stripe's pieces are listed before they die. Without the list no row is lost, and so nothing fails for want of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use format::Kind;
 use layout::{AppendId, Digest, Entry, Snapshot, StripeId, StripeName};
@@ -78,8 +78,8 @@ impl Store {
         }
     }
 
-    /// The staged pieces that are neither sealed nor disowned, with when each was born.
-    pub async fn unspent_pieces(&self) -> BTreeMap<AppendId, Snapshot> {
+    /// The staged pieces that are neither sealed nor disowned.
+    pub async fn unspent_pieces(&self) -> BTreeSet<AppendId> {
         let (mut staged, disk) = (self.staged_where(|_, _| true), self.0.host.disk().clone());
         if !staged.is_empty() {
             let lists = self.0.host.blocking(move || SPENT.all(&*disk)).await;
@@ -87,7 +87,7 @@ impl Store {
             let lists = lists.iter().filter(|it| it.stripe == StripeId(0) || self.is_sealed(it.stripe));
             lists.flat_map(|it| &it.appends).for_each(|(entry, _)| _ = staged.remove(&entry.append));
         }
-        staged.into_iter().map(|(append, (_, born))| (append, born)).collect()
+        staged.into_keys().collect()
     }
 
     /// Lists a piece that its writer will never commit, under no stripe and no snapshot. Says whether it has.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use host::Disk;
 use layout::StripeId;
+use recovery::{Clearance, UnreadLog};
 
 use crate::index::Held;
 use crate::log::Record;
@@ -58,9 +59,8 @@ impl Store {
         )
     }
 
-    /// Lets go of the parts of the log that could not be read at the start. Call it only when the peer has every
-    /// fragment that it should have, and no piece from before the start can still be committed.
-    pub async fn give_up_unread(&self) {
+    /// Lets go of the parts of the log that could not be read at the start.
+    pub async fn give_up_unread(&self, _: Clearance<UnreadLog>) {
         if self.0.index.lock().has_unread {
             let shared = self.0.clone();
             let give_up = move || {

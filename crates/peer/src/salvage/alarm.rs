@@ -2,16 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::OnceLock;
 use std::time::Duration;
 
-use catalog::{Catalog, Command};
+use catalog::{Catalog, Command, View};
 use format::{Kind, files};
 use host::Host;
-use layout::{Snapshot, StripeId};
+use layout::Snapshot;
 use net::PeerId;
 use parking_lot::Mutex;
-use recovery::Evidence;
+use recovery::{Evidence, Standing};
 use serde::{Deserialize, Serialize};
 use store::Store;
 use tokio::time::sleep;
@@ -44,44 +43,44 @@ impl Alarm {
         let read = move || files::parse(&files::read_bytes(&*disk, FILE.name).unwrap_or_default(), FILE);
         let saved = host.blocking(read).await?.records.pop().unwrap_or_default();
         let disk = host.disk().clone();
-        let unchecked = host.blocking(move || super::memory::load(&*disk)).await?.into();
-        let pieces = store.unspent_pieces().await;
-        let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
+        let remembered = host.blocking(move || super::memory::load(&*disk)).await?;
+        let doubt = Doubt::load(store, remembered).await;
         Ok(move |catalog: &Catalog| {
             saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost, Evidence::EarlierAlarm));
-            let known = BTreeSet::from_iter(saved.awaited.iter().copied().chain(catalog.voters()));
-            let was_empty = !had_rows && known.is_empty();
-            let voters = if known.is_empty() { OnceLock::new() } else { known.into() };
-            (
-                Alarm(saved.into()),
-                Doubt {
-                    was_empty,
-                    pieces,
-                    voters,
-                    unchecked,
-                    sure_at: Default::default(),
-                    is_set_aside: Default::default(),
-                },
-            )
+            let voters = saved.awaited.iter().copied().chain(catalog.voters()).collect();
+            (Alarm(saved.into()), doubt(voters))
         })
     }
 }
 
 impl Peer {
+    /// Whether this peer has compared all that it knows with the catalog, and told it of any loss.
     pub(super) fn has_reported_losses(&self) -> bool {
-        let (alarm, saved) = (self.0.catalog.alarm(), self.0.alarm.0.lock());
-        let has_checked = !alarm.is_checking() && self.0.doubt.unchecked.lock().is_none();
+        let (alarm, doubt) = (self.0.catalog.alarm(), &self.0.doubt);
+        let blackout = self.0.catalog.view().sight().blackout;
+        let has_checked = !alarm.is_checking()
+            && doubt.unchecked.lock().is_none()
+            && *doubt.examined.lock() >= Some(blackout);
+        let saved = self.0.alarm.0.lock();
         has_checked && alarm.lost() <= saved.reported.and(saved.lost)
+    }
+
+    /// Whether this peer knows of a lost commit that the catalog had not been told of at this view.
+    pub(super) fn knows_more_than(&self, view: &View) -> bool {
+        let saved = self.0.alarm.0.lock();
+        self.0.catalog.alarm().lost() > saved.reported.filter(|&at| at <= view.snapshot()).and(saved.lost)
     }
 
     pub(super) async fn keep_alarm(self) {
         let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
         let (mut on_disk, mut alarms) = (self.0.alarm.0.lock().clone(), catalog.alarm().watch());
+        let mut views = catalog.watch();
         catalog.placed().await;
         loop {
             let (view, lost) = (catalog.view(), *alarms.borrow_and_update());
             let mut now = self.0.alarm.0.lock().clone();
-            now.awaited = doubt.voters.get().filter(|_| doubt.lasts_in(&view)).cloned().unwrap_or_default();
+            let is_member = self.standing(&view) == Standing::Member;
+            now.awaited = if is_member { BTreeSet::new() } else { doubt.voters.lock().clone() };
             if lost > now.lost {
                 (now.lost, now.reported) = (lost, None);
             } else if now.reported.is_some_and(|at| at <= view.snapshot())
@@ -106,7 +105,8 @@ impl Peer {
             tokio::select! {
                 biased;
                 _ = alarms.changed() => {}
-                () = sleep(PAUSE), if !is_quiet => {}
+                _ = views.wait_for(|view| !doubt.is_vouched(view)), if is_quiet && is_member => {}
+                () = sleep(PAUSE), if !is_quiet || !is_member => {}
             }
         }
     }

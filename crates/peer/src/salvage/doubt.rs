@@ -1,25 +1,20 @@
-//! Keeping what the voters may have forgotten, until it is clear whether they have.
+//! Asking the voters to vouch for the catalog, and keeping meanwhile what they may have forgotten. See [`recovery::Doubt`].
 //!
-//! After a blackout nine voters go on without the other four. If over four have old disks, only those four may know of the last
-//! commits, and they raise the [alarm](super::alarm) only when they are back. So a peer that starts deletes no loose piece that it
-//! finds, and no file of a stripe that is newer than the catalog's, until it is *sure*:
-//!
-//! - every voter of before has compared its log with the catalog, or
-//! - five of them are sure, since every commit was known to one of any five, or
-//! - the trash's period has passed.
+//! A peer that has loose pieces also asks the running peers of its cell, since one of them may have the only receipt.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use catalog::{CellId, Command, View};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::log::EntryId;
-use layout::{AppendId, PARITY, Snapshot, StripeId};
+use layout::{AppendId, Snapshot, StripeId, TableId};
 use net::{NetError, PeerId, Request, timing};
 use parking_lot::Mutex;
+use recovery::{Standing, Testimony, Verdict, verdict};
 use serde::{Deserialize, Serialize};
+use store::{Loose, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,42 +25,64 @@ const LONGEST_PAUSE: Duration = Duration::from_mins(5);
 /// For voters that have just started to compare their logs with the catalog.
 const LONGEST_CHECK: Duration = Duration::from_secs(8);
 
-/// What the voters say.
-#[derive(PartialEq)]
-enum Word {
-    Sure,
-    /// All answer, but not all can tell yet.
-    Soon,
-    Missing,
-}
-
 pub(crate) struct Doubt {
-    /// With neither rows nor a roster, it need not be sure unless it becomes a voter.
-    pub(super) was_empty: bool,
-    /// The pieces that were on the disk at the start, neither sealed nor disowned, with when each was born.
-    pub(super) pieces: BTreeMap<AppendId, Snapshot>,
-    /// As this peer knew them at the start, with those of any earlier start since which it has not been sure.
+    state: Mutex<recovery::Doubt>,
+    /// With neither rows nor a roster, it need not ask until it has rows or a vote.
+    was_empty: bool,
+    /// The pieces that were sealed or disowned before the start, and are still in the log.
+    spent: BTreeSet<AppendId>,
+    /// The paths of the store's notes at the start.
+    notes: BTreeSet<String>,
+    /// Those of the suspect pieces that the catalog has been seen to have.
+    tables: Mutex<BTreeSet<TableId>>,
+    /// As this peer knew them when it was last vouched to, in this process or an earlier one.
     /// If its disk named none, they are the first that it hears of.
-    pub(super) voters: OnceLock<BTreeSet<PeerId>>,
+    pub(super) voters: Mutex<BTreeSet<PeerId>>,
     /// The entry that this peer [remembers](super::memory), until it is known whether the catalog has that.
     pub(super) unchecked: Mutex<Option<EntryId>>,
-    /// A view of this snapshot has the salvage, if there is to be one.
-    pub(super) sure_at: OnceLock<Snapshot>,
+    /// The last blackout since which this peer has looked through its own [evidence](super::evidence).
+    pub(super) examined: Mutex<Option<Snapshot>>,
     /// Whether [`Peer::set_aside_doubtful`] has returned.
     pub(super) is_set_aside: watch::Sender<bool>,
 }
 
 impl Doubt {
-    pub fn lasts_in(&self, view: &View) -> bool {
-        self.sure_at.get().is_none_or(|&sure| view.snapshot() < sure)
+    /// Reads the disk. What it returns takes the voters that this peer knows of.
+    pub async fn load(
+        store: &Store,
+        remembered: Option<EntryId>,
+    ) -> impl FnOnce(BTreeSet<PeerId>) -> Doubt + use<> {
+        let (pieces, notes) = (store.unspent_pieces().await, store.notes().await);
+        let loose = store.loose_pieces().into_iter().map(|piece| piece.append);
+        let spent = loose.filter(|append| !pieces.contains(append)).collect();
+        let had_rows = !pieces.is_empty() || store.first_stripe_from(StripeId(0)).is_some();
+        move |voters| Doubt {
+            state: recovery::Doubt::at_start(pieces).into(),
+            was_empty: !had_rows && voters.is_empty(),
+            spent,
+            notes,
+            tables: Mutex::default(),
+            voters: voters.into(),
+            unchecked: remembered.into(),
+            examined: Mutex::default(),
+            is_set_aside: watch::Sender::default(),
+        }
     }
 
-    pub fn spares_piece(&self, view: &View, append: AppendId) -> bool {
-        self.pieces.contains_key(&append) && (self.lasts_in(view) || view.phase().seeks_forgotten())
+    pub fn suspects(&self, view: &View, append: AppendId) -> bool {
+        self.state.lock().suspects(view.sight(), append)
     }
 
-    pub fn spares_stripe(&self, view: &View, id: StripeId) -> bool {
-        self.lasts_in(view) && view.is_reserved(id)
+    pub(super) fn is_vouched(&self, view: &View) -> bool {
+        self.state.lock().is_vouched(view.sight())
+    }
+
+    /// See [`recovery::LoosePiece::is_outlived`]. A table that the catalog was never seen to have may have been forgotten.
+    pub fn is_outlived(&self, view: &View, piece: &Loose) -> bool {
+        match view.stored_table(piece.table) {
+            None => self.tables.lock().contains(&piece.table),
+            Some(_) => piece.newest.is_some_and(|newest| newest < view.purged_before(piece.table)),
+        }
     }
 }
 
@@ -73,7 +90,7 @@ impl Doubt {
 struct IsSure;
 
 impl Request for IsSure {
-    /// `None` while it may know of a lost commit that the catalog has not been told of.
+    /// Whether the voters have vouched to it. `None` while it may know of a lost commit that the catalog has not been told of.
     type Reply = Option<bool>;
     const NAME: &'static str = "peer.is_sure";
 }
@@ -87,23 +104,48 @@ impl Request for CountDoubtful {
 }
 
 impl Peer {
-    /// How many files and loose pieces a peer keeps because it is not sure. The pieces count as one. `None` if it does not answer.
+    pub(crate) fn standing(&self, view: &View) -> Standing {
+        let has_evidence = self.knows_more_than(view);
+        self.0.doubt.state.lock().standing(view.sight(), has_evidence)
+    }
+
+    /// Keeps the doubt up to date with a view and the `loose` pieces. It comes before each look for pieces to drop.
+    pub(crate) fn follow_doubt(&self, view: &View, loose: &[Loose]) {
+        let doubt = &self.0.doubt;
+        let unspent = || loose.iter().map(|it| it.append).filter(|it| !doubt.spent.contains(it)).collect();
+        doubt.state.lock().follow(view.sight(), unspent);
+        if doubt.is_vouched(&self.0.catalog.view()) {
+            *doubt.voters.lock() = self.0.catalog.voters().into_iter().collect();
+            doubt.tables.lock().clear();
+        } else {
+            let tables = loose.iter().map(|piece| piece.table);
+            doubt.tables.lock().extend(tables.filter(|&table| view.stored_table(table).is_some()));
+        }
+    }
+
+    /// How many files and loose pieces a peer keeps until the voters vouch. The pieces count as one. `None` if it does not answer.
     pub(crate) async fn doubtful_at(&self, peer: PeerId) -> Option<usize> {
         let net = &self.0.net;
         net.within(timing::ANSWER, net.call(peer, CountDoubtful)).await?.ok()
     }
 
     async fn count_doubtful(self) -> usize {
-        if self.try_to_be_sure().await == Word::Sure {
-            return 0;
+        match self.seek_vouching().await {
+            Verdict::Vouched => 0,
+            Verdict::Soon | Verdict::Missing => self.count_suspects(&self.0.catalog.view()),
         }
-        let (view, store, doubt) = (self.0.catalog.view(), &self.0.store, &self.0.doubt);
-        let is_kept = |&id: &StripeId| match view.stripe(id) {
-            Some(stripe) => view.may_have_a_forgotten_tail(&stripe) && store.appends_of(id) > stripe.appends,
-            None => doubt.spares_stripe(&view, id),
-        };
-        store.stripes().into_iter().filter(is_kept).count()
-            + usize::from(!doubt.pieces.is_empty() && store.has_loose_pieces())
+    }
+
+    fn count_suspects(&self, view: &View) -> usize {
+        let (store, doubt) = (&self.0.store, &self.0.doubt);
+        store.stripes().into_iter().filter(|&id| self.facts_of_stripe(view, id).is_suspect).count()
+            + usize::from(store.loose_pieces().iter().any(|piece| doubt.suspects(view, piece.append)))
+    }
+
+    /// Tells for a note's path whether it may speak of suspect rows.
+    pub(super) fn suspect_notes(&self, view: &View) -> impl Fn(&str) -> bool {
+        let has_suspects = self.standing(view) != Standing::Member && self.count_suspects(view) > 0;
+        move |path| has_suspects && self.0.doubt.notes.contains(path)
     }
 
     pub(super) fn serve_doubts(&self) {
@@ -111,68 +153,95 @@ impl Peer {
         self.0.net.serve(move |_, CountDoubtful| peer.clone().count_doubtful());
         let peer = self.clone();
         self.0.net.serve(move |_, IsSure| {
-            std::future::ready(peer.has_reported_losses().then(|| peer.0.doubt.sure_at.get().is_some()))
+            let is_vouched = peer.0.doubt.is_vouched(&peer.0.catalog.view());
+            std::future::ready(peer.has_reported_losses().then_some(is_vouched))
         });
     }
 
-    pub(super) async fn end_doubt(self) {
-        let (catalog, doubt) = (&self.0.catalog, &self.0.doubt);
-        let (mut views, mut pause) = (catalog.watch(), FIRST_PAUSE);
-        let ask = async {
-            catalog.placed().await;
-            let voters = self.voters_of_before();
-            _ = views
-                .wait_for(|view| view.snapshot().0 > 0 && (!doubt.was_empty || catalog.is_seated(self.id())))
-                .await;
-            while self.try_to_be_sure().await != Word::Sure {
-                let up = |view: &View| voters.iter().filter(|&&voter| view.is_up(voter)).count();
-                let before = up(&catalog.view());
-                let is_back = timeout(pause, views.wait_for(|view| up(view) > before)).await.is_ok();
-                pause = if is_back { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
+    /// Asks after the start and after each blackout, for as long as it takes.
+    pub(super) async fn end_doubts(self) {
+        let (catalog, doubt, store) = (&self.0.catalog, &self.0.doubt, &self.0.store);
+        let mut views = catalog.watch();
+        catalog.placed().await;
+        self.voters_of_before();
+        let has_rows = || store.has_loose_pieces() || store.first_stripe_from(StripeId(0)).is_some();
+        _ = views.wait_for(|_| !doubt.was_empty || catalog.is_seated(self.id()) || has_rows()).await;
+        loop {
+            let (mut pause, mut has_warned) = (FIRST_PAUSE, false);
+            while self.seek_vouching().await != Verdict::Vouched {
+                let voters = self.voters_of_before();
+                let states = |view: &View| {
+                    let peers = voters.iter().filter_map(|&it| view.peer(it)).map(|it| (it.id, it.up));
+                    Vec::from_iter(peers.chain(view.peers_of(view.cell()).map(|it| (it.id, it.up))))
+                };
+                let (view, before) = (catalog.view(), states(&catalog.view()));
+                if pause == LONGEST_PAUSE && !std::mem::replace(&mut has_warned, true) {
+                    let down = voters.iter().filter(|&&it| view.peer(it).is_some_and(|it| !it.up));
+                    tracing::warn!(
+                        down = ?Vec::from_iter(down),
+                        "appends that a blackout cut short are kept until its voters are back or removed"
+                    );
+                }
+                drop(view);
+                let has_changed = timeout(pause, views.wait_for(|view| states(view) != before)).await.is_ok();
+                pause = if has_changed { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
             }
-        };
-        _ = timeout(Duration::from_millis(self.0.config.settings.trash_ms), ask).await;
-        doubt.sure_at.get_or_init(Snapshot::default);
+            if views.wait_for(|view| !doubt.is_vouched(view)).await.is_err() {
+                return;
+            }
+        }
     }
 
-    fn voters_of_before(&self) -> &BTreeSet<PeerId> {
-        self.0.doubt.voters.get_or_init(|| self.0.catalog.voters().into_iter().collect())
+    fn voters_of_before(&self) -> BTreeSet<PeerId> {
+        let mut voters = self.0.doubt.voters.lock();
+        if voters.is_empty() {
+            voters.extend(self.0.catalog.voters());
+        }
+        voters.clone()
     }
 
-    async fn try_to_be_sure(&self) -> Word {
+    async fn seek_vouching(&self) -> Verdict {
         let (view, doubt) = (self.0.catalog.view(), &self.0.doubt);
-        if doubt.sure_at.get().is_some() {
-            return Word::Sure;
+        if doubt.is_vouched(&view) {
+            return Verdict::Vouched;
         }
-        let word = if doubt.lasts_in(&view) { self.ask_voters(&view).await } else { Word::Sure };
-        if word == Word::Sure {
-            let Ok(latest) = self.0.catalog.latest().await else { return Word::Soon };
-            doubt.sure_at.get_or_init(|| latest);
+        if !self.has_reported_losses() {
+            return Verdict::Soon;
         }
-        word
+        let before = self.voters_of_before();
+        let voters = before.iter().copied().chain(self.0.catalog.voters());
+        let mut verdict = self.poll(&view, voters.collect(), &before).await;
+        if verdict == Verdict::Vouched && self.0.store.has_loose_pieces() {
+            let running = view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id);
+            verdict = self.poll(&view, running.collect(), &BTreeSet::new()).await;
+        }
+        if verdict == Verdict::Vouched {
+            let Ok(latest) = self.0.catalog.latest().await else { return Verdict::Soon };
+            doubt.state.lock().vouch(view.sight(), latest);
+        }
+        verdict
     }
 
-    async fn ask_voters(&self, view: &View) -> Word {
-        if !self.has_reported_losses() {
-            return Word::Soon;
-        }
-        let mut otherwise = Word::Soon;
-        let (net, mut awaited, mut sure) = (&self.0.net, self.voters_of_before().clone(), 0);
-        awaited.extend(self.0.catalog.voters());
-        awaited.retain(|&voter| view.peer(voter).is_some() && !view.access().is_revoked(voter));
-        let ask = async |voter| (voter, net.within(timing::ANSWER, net.call(voter, IsSure)).await);
-        let mut replies = FuturesUnordered::from_iter(awaited.clone().into_iter().map(ask));
-        while sure <= PARITY
-            && let Some((voter, reply)) = replies.next().await
+    /// Only the voters of `before` can pass on that the others have vouched to them.
+    async fn poll(&self, view: &View, mut asked: BTreeSet<PeerId>, before: &BTreeSet<PeerId>) -> Verdict {
+        let net = &self.0.net;
+        asked.retain(|&peer| view.peer(peer).is_some() && !view.access().is_revoked(peer));
+        let mut heard = BTreeMap::from_iter(asked.iter().map(|&peer| (peer, Testimony::Silent)));
+        let ask = async |peer| (peer, net.within(timing::ANSWER, net.call(peer, IsSure)).await);
+        let mut replies = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+        let so_far = |heard: &BTreeMap<_, _>| verdict(&Vec::from_iter(heard.values().copied()));
+        while so_far(&heard) != Verdict::Vouched
+            && let Some((peer, reply)) = replies.next().await
         {
-            if let Some(Ok(Some(is_sure))) = reply {
-                awaited.remove(&voter);
-                sure += usize::from(is_sure && self.voters_of_before().contains(&voter));
-            } else if !matches!(reply, Some(Ok(None) | Err(NetError::NotServed(_)))) {
-                otherwise = Word::Missing;
-            }
+            let testimony = match reply {
+                Some(Ok(Some(true))) if before.contains(&peer) => Testimony::Vouched,
+                Some(Ok(Some(_))) => Testimony::Checked,
+                Some(Ok(None) | Err(NetError::NotServed(_))) => Testimony::Checking,
+                Some(Err(_)) | None => Testimony::Silent,
+            };
+            heard.insert(peer, testimony);
         }
-        if awaited.is_empty() || sure > PARITY { Word::Sure } else { otherwise }
+        so_far(&heard)
     }
 
     /// Comes before any upkeep, and before any piece is taken. Returns once no new stripe can take the place of a file in doubt.
@@ -184,22 +253,22 @@ impl Peer {
     async fn withhold_and_reserve(&self) {
         let first = self.0.catalog.placed().await;
         let unborn = |view: &View| {
-            let pieces = self.0.doubt.pieces.iter().filter(|&(_, &born)| born > view.snapshot());
-            Vec::from_iter(pieces.map(|(&append, _)| append))
+            let pieces = self.0.store.loose_pieces().into_iter().filter(|it| it.born > view.snapshot());
+            Vec::from_iter(pieces.map(|it| it.append).filter(|it| !self.0.doubt.spent.contains(it)))
         };
         if unborn(&first).is_empty() && self.files_beyond(&first).is_empty() {
             return;
         }
         let began = Instant::now();
         loop {
-            let word = self.try_to_be_sure().await;
-            if (word != Word::Soon || began.elapsed() > LONGEST_CHECK)
+            let verdict = self.seek_vouching().await;
+            if (verdict != Verdict::Soon || began.elapsed() > LONGEST_CHECK)
                 && let Ok(view) = self.fresh_view().await
             {
                 self.0.store.withhold(unborn(&view));
                 let (cell, stripes) = (view.cell(), self.files_beyond(&view));
                 if stripes.is_empty()
-                    || word == Word::Sure && !view.phase().seeks_forgotten()
+                    || self.standing(&view) == Standing::Member && !view.phase().seeks_forgotten()
                     || self.propose_all(vec![Command::Reserve { cell, stripes }]).await
                         && self.fresh_view().await.is_ok()
                 {

@@ -6,7 +6,7 @@
 //! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
-//! - `doubt`, `memory` and `alarm` have the same done for commits that the voters forgot.
+//! - `doubt`, `memory`, `evidence` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -15,6 +15,7 @@ mod abroad;
 mod alarm;
 mod claims;
 mod doubt;
+mod evidence;
 mod memory;
 mod notes;
 mod plan;
@@ -115,7 +116,8 @@ impl Peer {
         self.serve_strangers();
         self.serve_claims();
         self.serve_doubts();
-        tokio::spawn(self.clone().end_doubt());
+        tokio::spawn(vital(self.clone().end_doubts()));
+        tokio::spawn(vital(self.clone().examine_evidence()));
         tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use layout::{Edition, PARITY, Snapshot, Table, TableId};
 use net::PeerId;
 use parking_lot::Mutex;
+use recovery::SpareNote;
 use store::{Definition, Parcel, Staged};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -99,7 +100,7 @@ impl Peer {
                 .definitions
                 .kept
                 .send_modify(|kept| kept.retain(|&table, _| view.table_by_id(table).is_some()));
-            if view.salvage().is_some() || self.0.doubt.lasts_in(&view) {
+            if view.phase().is_searching() {
                 continue;
             }
             let needed = move |it: &Definition| {
@@ -109,8 +110,12 @@ impl Peer {
             let due: Vec<_>;
             (due, earlier) = obsolete.into_iter().partition(|path| earlier.binary_search(path).is_ok());
             // While the catalog is down, a recovery may be about to come.
-            if !due.is_empty() && self.fresh_view().await.is_ok_and(|view| view.salvage().is_none()) {
-                store.remove_notes(due).await;
+            if !due.is_empty()
+                && let Ok(view) = self.fresh_view().await
+            {
+                let is_suspect = self.suspect_notes(&view);
+                let notes = due.into_iter().map(|path| SpareNote { is_suspect: is_suspect(&path), path });
+                store.remove_notes(notes.filter_map(|note| self.clear(&view, note).ok()).collect()).await;
             }
         }
     }

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{PARITY, StripeId};
+use recovery::Standing;
 use tokio::time::{Instant, sleep_until};
 
 use super::chore::Chore;
@@ -66,13 +67,13 @@ pub(super) struct Member {
     /// For each kind of chore, how many are running, and the stripes that were due, the most endangered last.
     kinds: [(usize, Vec<StripeId>); 3],
     lined_up: Instant,
-    is_in_doubt: bool,
+    standing: Standing,
 }
 
 impl Member {
     pub fn new(peer: Peer) -> Member {
         let (view, tasks, running, kinds) = Default::default();
-        Member { peer, view, tasks, running, kinds, lined_up: Instant::now(), is_in_doubt: false }
+        Member { peer, view, tasks, running, kinds, lined_up: Instant::now(), standing: Standing::Unvouched }
     }
 
     pub async fn run(mut self) {
@@ -99,7 +100,8 @@ impl Member {
                     self.review_newcomers();
                     self.end_lingering();
                     self.peer.0.net.set_refilling(self.is_refilling());
-                    let commands = abandoned.sweep(&store, &self.view, &self.peer.0.doubt, Instant::now());
+                    self.peer.drop_doomed(&self.view);
+                    let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
                         let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
                         let has_all = can_tell && self.has_all();
@@ -189,10 +191,10 @@ impl Member {
                 view.tails().count(),
             )
         };
-        let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, self.peer.0.doubt.lasts_in(&self.view));
+        let stood = std::mem::replace(&mut self.standing, self.peer.standing(&self.view));
         if earlier.snapshot().0 == 0
             || earlier.cell() != self.view.cell()
-            || was_in_doubt != self.is_in_doubt
+            || stood != self.standing
             || salvage(&earlier) != salvage(&self.view)
         {
             self.review_store();

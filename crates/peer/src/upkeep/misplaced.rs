@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
-use catalog::{CellId, Stripe};
+use catalog::{CellId, Stripe, View};
 use layout::{Slot, StripeId};
+use recovery::{Clearance, HeldStripe, Need};
 use store::Whole;
 use tokio::time::{sleep, timeout};
 
@@ -53,27 +54,39 @@ impl Peer {
             for name in names {
                 let passed_on =
                     async { self.pass_on(self.0.store.read_displaced(name.clone()).await?).await };
-                if timeout(LONGEST_HAND_OVER, passed_on).await == Ok(Some(true)) {
-                    self.0.store.remove_displaced(&name).await;
+                if let Ok(Some((clearance, slot))) = timeout(LONGEST_HAND_OVER, passed_on).await {
+                    self.0.store.remove_displaced(clearance, slot).await;
                 }
             }
             sleep(OFFER_AGAIN).await;
         }
     }
 
-    /// Whether the fragment is no longer needed here.
-    async fn pass_on(&self, whole: Whole) -> Option<bool> {
-        let (catalog, id, slot) = (&self.0.catalog, whole.manifest.name.id, whole.slot);
-        let view = catalog.view_at(catalog.latest().await.ok()?, None).await.ok()?;
-        let Some(stripe) = view.stripe(id) else {
-            return Some(CellId::of_stripe(id) == view.cell() && view.salvage().is_none());
+    /// Gives the fragment's clearance and its slot, once it is no longer needed here.
+    async fn pass_on(&self, whole: Whole) -> Option<(Clearance<HeldStripe>, Slot)> {
+        let (id, slot) = (whole.manifest.name.id, whole.slot);
+        let view = self.fresh_view().await.ok().filter(|view| CellId::of_stripe(id) == view.cell())?;
+        let held = match view.stripe(id) {
+            None => HeldStripe { is_sought: view.phase().is_searching(), ..self.facts_of_stripe(&view, id) },
+            Some(stripe) => HeldStripe {
+                stripe: id,
+                need: self.offer_displaced(&view, &stripe, whole).await,
+                is_sought: false,
+                is_suspect: false,
+                is_to_be_copied: false,
+            },
         };
-        let offer = |whole| Offer { stripe: id, slot, snapshot: view.snapshot(), whole };
-        for member in members_in(&view, &stripe, slot).filter(|&member| view.is_up(member)) {
-            if self.0.net.call(member, offer(Some(whole.clone()))).await == Ok(Some(true)) {
-                return Some(true);
+        Some((self.clear(&view, held).ok()?, slot))
+    }
+
+    async fn offer_displaced(&self, view: &View, stripe: &Stripe, whole: Whole) -> Need {
+        let (slot, snapshot) = (whole.slot, view.snapshot());
+        for member in members_in(view, stripe, slot).filter(|&member| view.is_up(member)) {
+            let offer = Offer { stripe: stripe.id, slot, snapshot, whole: Some(whole.clone()) };
+            if self.0.net.call(member, offer).await == Ok(Some(true)) {
+                return Need::HandedOver;
             }
         }
-        Some(false)
+        Need::Wanted
     }
 }

@@ -4,6 +4,7 @@
 //! lost halfway. Deciding where stripes should be is left to the cell's failure detector.
 
 mod chore;
+mod clearance;
 mod hand_over;
 mod intake;
 mod member;

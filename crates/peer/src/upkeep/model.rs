@@ -6,13 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use catalog::Group;
-use layout::{GroupId, Snapshot};
-use net::PeerId;
+use layout::Snapshot;
+use recovery::is_doomed;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::chore::{Chore, Holding, Seat, chore};
-use super::staged::is_doomed;
 
 const GROUPS: [[usize; 3]; 2] = [[0, 1, 2], [0, 1, 3]];
 const NEEDED: usize = 2;
@@ -189,9 +187,7 @@ impl Model for Protocol {
             Step::Sweep(peer) => {
                 let node = &mut world.nodes[peer];
                 let floor = Snapshot(node.view.floor_raised.into());
-                let group =
-                    Group { id: GroupId(0), members: [PeerId(0); 14], parent: None, open: true, floor };
-                is_doomed(Snapshot(0), floor, Some(&group)).then(|| node.pieces &= node.view.committed)?;
+                is_doomed(Snapshot(0), floor, Some(floor)).then(|| node.pieces &= node.view.committed)?;
             }
             Step::FinishDeleting(peer) if world.nodes[peer].deleting => {
                 world.nodes[peer] = Node { view: world.nodes[peer].view, ..Node::default() };

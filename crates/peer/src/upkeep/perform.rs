@@ -6,6 +6,7 @@ use std::time::Duration;
 use catalog::{CatalogError, CellId, Command, Stripe, View};
 use layout::{DATA, GroupId, Slot, SlotSet, StripeId};
 use rebuild::{ReadError, Scan};
+use recovery::{Objection, UnreadLog};
 use store::{Replaceable, Whole};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until};
@@ -30,8 +31,8 @@ pub(super) enum ChoreError {
     Stuck(#[from] Elapsed),
     #[error("the slot's member is not known to hold the fragment")]
     NotHandedOver,
-    #[error("the fragment is needed to copy rows that were given up")]
-    NotCopied,
+    #[error("the fragment may not be deleted yet: {0:?}")]
+    Kept(Objection),
     #[error("the peer holds another slot, and the latest view does not have it take this one")]
     OtherSlot,
 }
@@ -103,13 +104,12 @@ impl Peer {
             return None;
         }
         let store = &self.0.store;
+        let may_go = || store.has_any_of(id) && self.clear(view, self.facts_of_stripe(view, id)).is_ok();
         let Some(stripe) = &view.stripe(id) else {
             if view.salvages_after(id).is_some() {
                 store.take_apart(id);
-                return None;
             }
-            let is_spare = !view.is_copied(id) && !self.0.doubt.spares_stripe(view, id);
-            return (store.has_any_of(id) && is_spare).then_some(Chore::Discard);
+            return may_go().then_some(Chore::Discard);
         };
         if let Some(slot) = self.forgotten_slot(view, stripe) {
             return Some(Chore::ReportForgotten(slot));
@@ -130,17 +130,13 @@ impl Peer {
             true if store.is_sealed(id) => Holding::Sealed,
             true => Holding::Pieces,
         };
-        // A move need copy only the appends that were kept.
-        let is_in_doubt = || self.0.doubt.lasts_in(view) && view.may_have_a_forgotten_tail(stripe);
-        let has_given_up_rows =
-            || (view.awaits_search(id) || is_in_doubt()) && store.appends_of(id) > stripe.appends;
         chore(
             stripe.closed,
             seat(Some(stripe.group), stripe.sealed),
             seat(stripe.moving_to, stripe.arrived),
             holding,
         )
-        .filter(|&chore| chore != Chore::Discard || store.has_any_of(id) && !has_given_up_rows())
+        .filter(|&chore| chore != Chore::Discard || may_go())
     }
 
     /// `chore` must be what `view` asks for.
@@ -166,13 +162,14 @@ impl Peer {
                 // And if it did not know the stripe, nothing has been handed over.
                 let is_new = view.stripe(id).is_none() && fresh.stripe(id).is_some();
                 if !is_new && fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
-                    if self.has_yet_to_copy(&fresh, id) || self.may_have_to_copy(&fresh, id) {
-                        return Err(ChoreError::NotCopied);
-                    }
+                    let mut held = self.facts_of_stripe(&fresh, id);
+                    held.is_to_be_copied |=
+                        self.has_yet_to_copy(&fresh, id) || self.may_have_to_copy(&fresh, id);
+                    let clearance = self.clear(&fresh, held).map_err(ChoreError::Kept)?;
                     if fresh.stripe(id).is_none() {
                         catalog.note_deletions().await;
                     }
-                    store.remove(id).await?;
+                    store.remove(clearance).await?;
                 }
             }
         }
@@ -216,7 +213,10 @@ impl Peer {
         };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
-        match misplaced.filter(|_| is_handed_over).map(|slot| Replaceable::as_needless(stripe.id, slot)) {
+        let replaceable = |slot| {
+            Some(Replaceable::cleared(self.clear(view, self.facts_of_stripe(view, stripe.id)).ok()?, slot))
+        };
+        match misplaced.filter(|_| is_handed_over).and_then(replaceable) {
             None => self.take_over(stripe, whole).await?,
             needless => self.0.store.install_over(whole, needless).await?,
         }
@@ -242,8 +242,9 @@ impl Peer {
     /// Frees the log, tells the catalog whether the disk can take more, and proposes `commands`.
     /// With `has_all`, the peer is known to lack nothing that is or can yet be committed.
     pub(super) async fn tidy(self, mut commands: Vec<Command>, has_all: bool) {
-        if has_all {
-            self.0.store.give_up_unread().await;
+        let unread = self.clear(&self.0.catalog.view(), UnreadLog { is_replaced: has_all });
+        if let Ok(clearance) = unread {
+            self.0.store.give_up_unread(clearance).await;
         }
         if let Err(error) = self.0.store.tidy().await {
             tracing::debug!(%error, "the log could not be tidied");

@@ -16,7 +16,6 @@ use tokio::time::sleep;
 
 use super::chore::Chore;
 use super::perform::ChoreError;
-use super::staged::drop_doomed;
 use crate::Peer;
 
 /// Each look at a cell costs a voter a whole view.
@@ -70,7 +69,7 @@ impl Peer {
             }
         }
         // This peer is in none of the cell's groups, so no piece is waiting to be joined to a stripe.
-        drop_doomed(&self.0.store, &view, &self.0.doubt);
+        self.drop_doomed(&view);
         Ok(())
     }
 
@@ -79,7 +78,9 @@ impl Peer {
             Some(Chore::Discard) => {
                 self.hand_over(view, id).await?;
                 if self.is_stranger_in(&self.0.catalog.view(), view.cell()) {
-                    self.0.store.remove(id).await?;
+                    let clearance =
+                        self.clear(view, self.facts_of_stripe(view, id)).map_err(ChoreError::Kept)?;
+                    self.0.store.remove(clearance).await?;
                 }
             }
             Some(report @ Chore::ReportForgotten(_)) => {

@@ -48,7 +48,8 @@ async fn a_view_in_which_a_peer_had_another_slot_replaces_no_fragment() {
     let has_left = |view: &Arc<View>| view.stripe(id).is_some_and(|it| !view.is_seated(&it, former.id()));
     drop(former.0.catalog.watch().wait_for(has_left).await.unwrap());
     // As if it had been given the next slot since, and had then restarted.
-    former.0.store.install_over(whole, Some(store::Replaceable::as_needless(id, Slot(0)))).await.unwrap();
+    let clearance = former.clear(&old, former.facts_of_stripe(&old, id)).unwrap();
+    former.0.store.install_over(whole, Some(store::Replaceable::cleared(clearance, Slot(0)))).await.unwrap();
     assert!(former.clone().perform(old.clone(), id, Chore::Acquire).await.is_err());
     assert_eq!(former.0.store.slot_of(id), Some(Slot(1)));
 }

@@ -28,7 +28,7 @@ async fn burst(rig: &mut Rig) -> Vec<Question> {
     rig.scan.stripes.drain(..rig.scan.stripes.len() - 1);
     let mut questions = join_all(Slice::all().map(|slice| rig.question("size", slice, 1))).await;
     for lost in questions.split_off(7) {
-        rig.member(lost.holder).store.remove(rig.scan.stripes[0].id).await.unwrap();
+        rig.member(lost.holder).store.remove(crate::rig::unlisted(rig.scan.stripes[0].id)).await.unwrap();
     }
     questions.iter_mut().for_each(|question| question.avoid.insert(question.holder));
     questions

@@ -290,3 +290,16 @@ impl Question {
         Ok((data.rebuilt(), bytes))
     }
 }
+
+/// The clearance that a member gets for a stripe that is gone.
+pub fn unlisted(stripe: layout::StripeId) -> recovery::Clearance<recovery::HeldStripe> {
+    use recovery::{HeldStripe, Need, Phase, Standing};
+    let held = HeldStripe {
+        stripe,
+        need: Need::Unlisted,
+        is_sought: false,
+        is_suspect: false,
+        is_to_be_copied: false,
+    };
+    recovery::may_delete(held, Phase::Normal, Standing::Member).unwrap()
+}

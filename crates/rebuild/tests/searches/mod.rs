@@ -71,7 +71,7 @@ async fn a_sieve_does_without_members_that_are_dead_frozen_or_lack_a_stripe() {
     let (node, holders) = (rig.member(questions[0].parity[0]), [0, 1].map(|place| questions[place].holder));
     let others = Vec::from_iter(Slot::all().filter(|slot| !holders.contains(slot)).take(3));
     rig.member(others[0]).reader.local(&rig.scan, net::PeerId(0)).await.unwrap();
-    rig.member(others[0]).store.remove(rig.scan.stripes[0].id).await.unwrap();
+    rig.member(others[0]).store.remove(crate::rig::unlisted(rig.scan.stripes[0].id)).await.unwrap();
     rig.member(others[1]).net.shutdown();
     let _frozen = rig.freeze(others[2]).await;
     for question in &questions {

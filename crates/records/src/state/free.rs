@@ -81,10 +81,12 @@ impl State {
 
     /// Ends the salvage. From now on members delete whatever it has not taken.
     pub(super) fn free_unsalvaged(&mut self) {
+        let cells = Vec::from_iter(self.holdings.keys().map(|&cell| (cell, self.unsearched_gaps(cell))));
         self.change_common(CommonChange::Salvage(None));
         let end = if self.spares_needed_rows() { CellChange::SearchEnded } else { CellChange::SalvageEnded };
-        for &cell in self.holdings.clone().keys() {
+        for (cell, gaps) in cells {
             self.change_cell(cell, end.clone());
+            gaps.into_iter().rev().for_each(|gap| self.change_cell(cell, CellChange::Reserved(gap)));
             self.free_tails(cell);
         }
         self.free_remnants();

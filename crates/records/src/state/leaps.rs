@@ -24,6 +24,7 @@ impl State {
         if self.may_leap_after(after) {
             let offset = self.common.lost.next_offset(since_1970, chance);
             self.change_common(CommonChange::Leap { at, offset });
+            self.leap_stripe_ids(chance);
         }
     }
 

@@ -57,20 +57,20 @@ impl State {
     /// until an administrator says so.
     pub fn recover(&mut self, kept: EntryId, gap: u64) {
         self.forget_ended_salvage();
-        let earlier = self.common.salvage.take();
+        let (earlier, highest) = (self.common.salvage.take(), self.highest_serial());
         for (cell, before) in self.holdings.clone() {
             let floors =
                 before.groups.values().filter(|group| group.open).map(|group| (group.id, group.floor));
             self.holdings[&cell].floors_at_cut = floors.chain(before.floors_at_cut.clone()).collect();
             let first_lost = self.last_stripe_serial(cell) + 1;
             self.holdings[&cell].first_lost.push((self.snapshot, StripeId(cell.id(first_lost))));
-            self.holdings[&cell].lost_serials.push(first_lost..self.serial + 1);
+            self.holdings[&cell].lost_serials.push(first_lost..highest + 1);
             let open = before.stripes.open().map(|it| (it.name(), it.last));
             self.holdings[&cell].cut =
                 before.cut.iter().copied().filter(|_| earlier.is_some()).chain(open).collect();
         }
         let mut serials = earlier.map_or_else(Vec::new, |salvage| salvage.serials);
-        serials.push(self.serial + 1..self.serial + gap + 1);
+        serials.push(highest + 1..highest + gap + 1);
         self.skip(gap);
         self.hold_after_loss();
         self.changes.clear();
@@ -104,6 +104,7 @@ impl State {
     /// The tables and replacements that came with them go too. Other changes stay, since no member has acted on their loss. [`Self::recover`] must follow.
     pub fn cut_back(&mut self, cut: Snapshot, cuts: &Cuts) {
         self.forget_ended_salvage();
+        let highest = self.highest_serial();
         for cell in Vec::from_iter(self.holdings.keys().copied()) {
             let holdings = &mut self.holdings[&cell];
             holdings.chains.clear();
@@ -124,7 +125,7 @@ impl State {
                     holdings.stripes.update(stripe.id, |stripe| stripe.keeps_name = true);
                 }
             }
-            holdings.lost_serials.extend(first_lost.map(|first_lost| first_lost..self.serial + 1));
+            holdings.lost_serials.extend(first_lost.map(|first_lost| first_lost..highest + 1));
             // Not the first that was removed: a salvaged stripe has an id from before the kept ones.
             holdings.first_lost.extend(noted.map(|id| (cut, id)));
         }
@@ -167,7 +168,7 @@ impl State {
         let resumed = Snapshot(self.snapshot.0 + gap);
         self.common.lost.push(Snapshot(self.snapshot.0 + 1)..resumed);
         self.snapshot = resumed;
-        self.serial += gap;
+        self.serial = self.highest_serial() + gap;
         self.recent.forget_up_to(resumed);
         // A view that a lost entry made may have been read at the kept snapshots.
         self.freed_names.forget_up_to(resumed);

@@ -75,14 +75,21 @@ impl State {
     }
 
     /// From its first fold on, a cell counts its own stripes. The gaps between its ids would otherwise take a byte each.
-    /// Its count never passes the common one.
+    /// Only a blackout takes its count past the common one, and a cell that is founded later begins there too.
     pub(super) fn next_stripe(&mut self, cell: CellId) -> StripeId {
+        if !self.stripe_serials.contains_key(&cell) && self.highest_serial() > self.serial {
+            self.stripe_serials.insert(cell, self.highest_serial());
+        }
         let common = self.next_serial();
         let own = self.stripe_serials.get_mut(&cell).map(|serial| {
             *serial += 1;
             *serial
         });
         StripeId(cell.id(own.unwrap_or(common)))
+    }
+
+    pub(super) fn highest_serial(&self) -> u64 {
+        self.stripe_serials.values().copied().fold(self.serial, u64::max)
     }
 
     /// No stripe of the cell has a later serial number.

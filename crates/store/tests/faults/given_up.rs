@@ -52,7 +52,7 @@ async fn a_sealed_piece_that_a_restart_stages_again_is_known_to_be_spent() {
     assert_eq!((inventory.pieces.len(), inventory.spent.len()), (3, 1));
     assert!(inventory.spent[0].appends.iter().map(|(entry, _)| entry).eq(&sealed.entries));
     assert!(store.obsolete_spent().await.is_empty());
-    store.drop_staged(|_, _, _| true);
+    crate::cleared::drop_staged(&store, |_| true);
     store.tidy().await.unwrap();
     assert_eq!(store.obsolete_spent().await, ["spent/1"]);
 }

@@ -1,5 +1,6 @@
 //! The store under restarts, power loss, damage and a failing disk.
 
+mod cleared;
 mod copies;
 mod disk;
 mod fuzz;
@@ -100,7 +101,7 @@ async fn a_kill_while_stragglers_are_carried_over_and_then_a_power_loss_keep_the
         let restart_and_tidy = async |steps| {
             let store = open(&disk).await;
             store.extend(straggler.name().id, |from| straggler.entries.iter().copied().skip(from));
-            store.drop_staged(|_, _, _| true);
+            cleared::drop_staged(&store, |_| true);
             disk.fail_after(steps);
             let tidied = store.tidy().await;
             disk.fail_after(i64::MAX);
@@ -268,7 +269,7 @@ async fn dropping_unclaimed_pieces_spares_those_in_a_stripe() {
     for staged in &abandoned.staged {
         store.put(staged.clone()).await.unwrap();
     }
-    store.drop_staged(|_, _, born| born < Snapshot(1));
+    cleared::drop_staged(&store, |it| it.born < Snapshot(1));
     assert_eq!(store.oldest_staged().into_values().collect::<Vec<_>>(), [Snapshot(1)]);
     assert_eq!((committed.read(&store, 1), abandoned.read(&store, 1)), (Ok(()), Err(FragmentError::Missing)));
 }

@@ -57,7 +57,7 @@ async fn a_segment_that_stays_unreadable_goes_once_it_is_given_up() {
     Sample::new(1, 3, &[12]).commit(&open(&disk).await).await;
     disk.fail_reads(true);
     let store = open(&disk).await;
-    store.give_up_unread().await;
+    crate::cleared::give_up_unread(&store).await;
     store.tidy().await.unwrap();
     assert_eq!(disk.bytes_under("log"), 0);
 }
@@ -71,14 +71,14 @@ async fn a_segment_that_cannot_be_removed_does_not_stop_the_erasing_of_others() 
     stuck.is_stuck.store(true, Relaxed);
     disk.fail_reads(true);
     let store = open(&disk).await;
-    store.give_up_unread().await;
+    crate::cleared::give_up_unread(&store).await;
     store.put(dropped.staged[0].clone()).await.unwrap();
-    store.drop_staged(|_, _, _| true);
+    crate::cleared::drop_staged(&store, |_| true);
     assert_eq!((store.erase_dead(Slot(3)).await, disk.names.lock().len()), (Ok(()), 1));
 
     // One that is known to have another slot is not passed over.
     store.put(dropped.staged[0].clone()).await.unwrap();
-    store.drop_staged(|_, _, _| true);
+    crate::cleared::drop_staged(&store, |_| true);
     disk.names.lock().values().for_each(|file| file.is_stuck.store(true, Relaxed));
     assert!(store.erase_dead(Slot(3)).await.is_err());
 }
@@ -92,7 +92,7 @@ async fn a_straggler_that_cannot_be_read_keeps_its_segment() {
     sealed.commit(&store).await;
     store.seal(&sealed.name()).await.unwrap();
     let store = open(&disk).await;
-    store.drop_staged(|append, _, _| append == sealed.entries[0].append);
+    crate::cleared::drop_staged(&store, |it| it.append == sealed.entries[0].append);
     disk.fail_reads(true);
     assert!(store.tidy().await.is_err() && store.erase_dead(Slot(3)).await.is_err());
     assert_eq!(straggler.read(&open(&disk.after_power_loss(false)).await, 1), Ok(()));
@@ -107,7 +107,7 @@ async fn pieces_behind_one_that_cannot_be_read_are_kept_and_joined_later() {
     disk.names.lock().values().next().unwrap().fails.store(true, Relaxed);
     let store = open(&disk).await;
     store.keep_for(sample.name().id, sample.entries[1].append);
-    store.drop_staged(|_, _, _| true);
+    crate::cleared::drop_staged(&store, |_| true);
     store.tidy().await.unwrap();
     assert_eq!(sample.read(&store, 2), Err(FragmentError::Missing));
 
