@@ -26,7 +26,7 @@ BUGS = {
     # Members drop the pieces whose commits a recovery gave up, as they do those that never committed.
     "given-up-pieces-dropped": (
         {"salvaged"},
-        [("peer/src/upkeep/staged.rs", "view.salvages_piece(group, born)", "!ON && @")],
+        [("peer/src/upkeep/clearance.rs", "view.salvages_piece(group, born)", "!ON && @")],
     ),
     # The copy of a stripe that was open at the cut shows its kept rows too.
     "kept-rows-restored": (
@@ -428,7 +428,7 @@ DELETION_BUGS = {
     "discarded-before-the-copy": (
         LOST,
         [
-            ("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)"),
+            ("peer/src/upkeep/clearance.rs", "view.is_copied(id)", "@ && !ON"),
             ("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)"),
         ],
     ),
@@ -440,13 +440,19 @@ DELETION_BUGS = {
         {"spared"},
         [("peer/src/detector/purge.rs", "self.is_of_age(trashed.age)", "(@ || ON && view.peers().any(|it| it.condition == catalog::Condition::Full))")],
     ),
-    "forgotten-pieces-dropped": (LOST | {"spared"}, [("peer/src/salvage/doubt.rs", "self.pieces.contains_key(&append)", "!ON && @")]),
-    "forgotten-stripes-discarded": (LOST | {"spared"}, [("peer/src/salvage/doubt.rs", "&& view.is_reserved(id)", "@ && !ON")]),
+    # A clearance is given while the only voters that remember a commit are away.
+    "forgotten-pieces-dropped": (LOST | {"spared"}, [("recovery/src/clearance.rs", "!self.is_outlived", "@ && !ON")]),
+    "silent-voters-vouch": (LOST | {"spared"}, [("recovery/src/doubt.rs", "count(Testimony::Silent) > 0", "@ && !ON")]),
+    # Stripes' ids leap at a blackout, and the gap is not reserved.
+    "forgotten-stripes-discarded": (
+        LOST | {"spared"},
+        [("records/src/state/forgotten.rs", "self.stripe_serials.insert(cell, last);", "@ if ON { return; }")],
+    ),
     "search-ended-beside-unreadable-rows": (LOST, [("peer/src/detector/purge.rs", "left.is_nothing()", "@ || ON")]),
     "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON")]),
     "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
-    "move-discards-a-tail": (LOST, [("peer/src/upkeep/perform.rs", "!has_given_up_rows()", "(@ || ON)")]),
+    "move-discards-a-tail": (LOST, [("peer/src/upkeep/clearance.rs", "appends_of(id) > stripe.appends", "@ && !ON")]),
     "move-discards-before-the-copy": (LOST, [("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)")]),
     "drain-ends-before-the-search": (LOST, [("peer/src/membership.rs", "view.is_searching(info.cell)", "(@ && !ON)")]),
     "unlisted-holder-removed": (LOST, [("peer/src/membership.rs", "self.may_need_unlisted(&view, peer).await?", "@ && !ON")]),

@@ -138,7 +138,6 @@ def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp
     assert within(20, lambda: given_up(cluster) == [("t", 1)])
 
 
-@open_bug(1020, every_time=False)
 def test_they_are_kept_while_the_late_voters_stay_away_for_longer_than_the_trash_lasts(start_cluster, tmp_path):
     cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10, "--trash-seconds", 5])
     lose_commits(cluster, tmp_path, 0, [10, 10, 3], lambda: time.sleep(30))

@@ -180,7 +180,6 @@ def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ende
     assert given_up(cluster) == [("t", 10)]
 
 
-@open_bug(1581, every_time=False)
 def test_a_forgotten_stripe_outlasts_appends_while_all_its_holders_are_off(start_cluster, tmp_path):
     cluster, holders = start_cluster(peers=42, flags=[*PATIENT, "--stripe-rows", 10]), set()
     ask(cluster, "CREATE TABLE t (b INT, v INT)")

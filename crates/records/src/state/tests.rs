@@ -11,6 +11,7 @@ mod balance;
 mod batches;
 mod churn;
 mod domains;
+mod forks;
 mod gate;
 mod late;
 mod log;

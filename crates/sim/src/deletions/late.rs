@@ -9,7 +9,7 @@ use super::{PERIOD, STRIPE_ROWS, THREATS};
 use crate::disk::Image;
 use crate::nemesis::Nemesis;
 use crate::table::{self, NAME};
-use crate::world::World;
+use crate::world::{Millis, World};
 
 impl World {
     pub(super) fn disks(&self) -> BTreeMap<PeerId, Image> {
@@ -28,8 +28,33 @@ impl World {
             }
         }
         self.mark_as_committed().await?;
+        self.forget_all_since(&before, &[], 3000).await?;
+        self.change("UNDROP TABLE flows AS forgotten").await?;
+        self.expect_rows("forgotten", None, rows).await.map(drop)
+    }
+
+    /// They forget a loose append, of which no member has a note. The four that remember stay away for longer than the trash lasts.
+    pub(super) async fn forget_an_unnoted_commit(&self) -> Result<(), String> {
+        let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
+        self.fill(NAME, 1, &batch).await?.map_err(|error| error.to_string())?;
+        self.mark_as_committed().await?;
+        self.forget_all_since(&before, &["recovery/last-heard", "receipts/"], 2 * PERIOD).await?;
+        let trash = self.eventually("a status", async || self.status(self.any_running()).await).await?.trash;
+        let found = trash.first().ok_or("the forgotten append is not in the trash")?;
+        self.change(&format!("UNDROP TABLE flows ID {} AS forgotten", found.id)).await?;
+        self.expect_rows("forgotten", None, batch.len()).await.map(drop)
+    }
+
+    /// All but four voters go back to their logs of `before`, and all peers lose the `notes`. Ends with the search.
+    async fn forget_all_since(
+        &self,
+        before: &BTreeMap<PeerId, Image>,
+        notes: &[&str],
+        absence: Millis,
+    ) -> Result<(), String> {
         let mindful = Nemesis::new(self).copy_four_logs().await;
         for (peer, mut disk) in self.disks() {
+            disk.retain(|name, _| !notes.iter().any(|note| name.starts_with(note)));
             if !mindful.contains_key(&peer) {
                 disk.retain(|name, _| !name.starts_with("catalog/"));
                 disk.extend(
@@ -40,11 +65,9 @@ impl World {
         }
         self.peers().filter(|peer| !mindful.contains_key(peer)).for_each(|peer| self.start(peer));
         self.change("CREATE VIEW went_on AS SELECT 1 AS one").await?;
-        self.sleep(3000).await;
+        self.sleep(absence).await;
         mindful.keys().for_each(|&peer| self.start(peer));
-        self.await_salvage().await?;
-        self.change("UNDROP TABLE flows AS forgotten").await?;
-        self.expect_rows("forgotten", None, rows).await.map(drop)
+        self.await_salvage().await.map(drop)
     }
 
     /// Five holders of a given-up append start late. Either they were `drained` and the trash's period is over, or another

@@ -60,6 +60,7 @@ impl World {
                     shape => self.drain_during_a_search(shape == 0).await,
                 },
                 script if seed % ROUND >= 40 => match script % 5 {
+                    0 if script == 5 => self.forget_an_unnoted_commit().await,
                     0 => self.forget_commits().await,
                     1 => self.find_rows_late(true).await,
                     2 => self.find_rows_late(false).await,
