@@ -70,7 +70,7 @@ impl TermEnds {
     }
 
     /// Who wrote the entry at `index` in the history that ends in `last`, if that is known.
-    fn writer_at(&self, last: EntryId, index: u64) -> Option<(Leader, Process)> {
+    pub fn writer_at(&self, last: EntryId, index: u64) -> Option<(Leader, Process)> {
         (index <= last.index).then(|| Some(self.since(last, index).first()?.writer()))?
     }
 

@@ -16,10 +16,24 @@ fn named<'a>(view: &'a View, name: &str) -> impl Iterator<Item = &'a Trashed> {
     view.trash().filter(move |it| it.table.name == name && it.cause != Cause::Unfinished)
 }
 
+/// Those that a name alone may mean. Uncertain rows must be asked for by their id.
+fn plainly_named<'a>(view: &'a View, name: &str) -> impl Iterator<Item = &'a Trashed> {
+    named(view, name).filter(|it| it.cause != Cause::Uncertain)
+}
+
 /// Of several with the name, the one that went into the trash last.
 fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
-    let named = named(view, &wanted.name).filter(|it| wanted.id.is_none_or(|id| id == it.table.id));
-    named.max_by_key(|trashed| trashed.at).ok_or_else(|| {
+    let found = match wanted.id {
+        Some(id) => named(view, &wanted.name).find(|it| it.table.id == id),
+        None => plainly_named(view, &wanted.name).max_by_key(|trashed| trashed.at),
+    };
+    found.ok_or_else(|| {
+        if let Some(Trashed { table, .. }) = named(view, &wanted.name).next().filter(|_| wanted.id.is_none()) {
+            return Error::BadSql(format!(
+                "the trash has only uncertain rows of {0}, which may never have been committed; name them as TABLE {0} ID {1}",
+                table.name, table.id.0
+            ));
+        }
         match SalvageStatus::of(view).and_then(|it| it.caveat()) {
             Some(caveat) => Error::BadSql(format!(
                 "{}; of the rows that the recovery gave up, {caveat}",
@@ -32,7 +46,7 @@ fn find<'a>(view: &'a View, wanted: &InTrash) -> Result<&'a Trashed, Error> {
 
 fn table_to_purge(view: &View, table: &InTrash) -> Result<Purged, Error> {
     // Sent again after a lost reply, it would otherwise purge the next of that name.
-    if table.id.is_none() && named(view, &table.name).count() > 1 {
+    if table.id.is_none() && plainly_named(view, &table.name).count() > 1 {
         return Err(Error::BadSql(format!(
             "the trash has several tables {0}; say which with PURGE TABLE {0} ID n, as /v1/status lists them",
             table.name
@@ -74,7 +88,7 @@ impl Peer {
     ) -> Result<Snapshot, Error> {
         let (trashed, name) = (find(view, &table)?, new_name.unwrap_or_else(|| table.name.clone()));
         let advice = format!("use UNDROP TABLE {} AS another_name", table.name);
-        if trashed.cause == Cause::GivenUp && name == table.name {
+        if matches!(trashed.cause, Cause::GivenUp | Cause::Uncertain) && name == table.name {
             return Err(Error::BadSql(format!(
                 "these rows of {name} were given up by a recovery, and may have been sent again; {advice}"
             )));

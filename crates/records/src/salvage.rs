@@ -16,7 +16,7 @@ use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Sum
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Common, Floor, Members, Stripe, View};
+use crate::{Cause, CellId, Common, Floor, Members, Stripe, View};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
@@ -74,8 +74,29 @@ pub enum Found {
     Stripe { name: StripeName, summary: Summary, entries: Vec<Entry> },
     /// A kept stripe that was sealed with more appends. Its members copy it: see [`Tail`].
     Tail { name: StripeName, summary: Summary, entries: Vec<Entry> },
-    /// Pieces that were in no sealed stripe. No disk says whether they were committed.
+    /// Pieces that were in no sealed stripe. Each has a receipt of its commit, or is from before there were receipts.
     Appends(Vec<(AppendId, Summary)>),
+    /// Such pieces without a receipt. They are kept apart, as [`crate::Cause::Uncertain`].
+    Uncertain(Vec<(AppendId, Summary)>),
+    /// A stripe that an earlier search made of those, whose report has been lost too.
+    UncertainStripe { name: StripeName, summary: Summary, entries: Vec<Entry> },
+}
+
+impl Found {
+    pub(crate) fn cause(&self) -> Cause {
+        match self {
+            Found::Stripe { .. } | Found::Tail { .. } | Found::Appends(_) => Cause::GivenUp,
+            Found::Uncertain(_) | Found::UncertainStripe { .. } => Cause::Uncertain,
+        }
+    }
+
+    /// The id that the rows keep. Others get a new one.
+    pub fn kept_id(&self) -> Option<StripeId> {
+        match self {
+            Found::Stripe { name, .. } | Found::UncertainStripe { name, .. } => Some(name.id),
+            Found::Tail { .. } | Found::Appends(_) | Found::Uncertain(_) => None,
+        }
+    }
 }
 
 /// What a salvaged stripe is a copy of: a kept stripe, which is hidden in the copy, and the appends that followed it.

@@ -27,6 +27,8 @@ pub enum Cause {
     Replaced,
     /// It is gone for good, and nobody is told of it. Some of its stripes have yet to be searched for given-up rows.
     Purged,
+    /// A search found its rows whole, and nobody can tell whether they were committed.
+    Uncertain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! One peer's fragments on its disk.
 //!
 //! A piece is first *staged* in the log. Once its append is committed it is joined to its *open* stripe, and when the
-//! stripe is closed its pieces are *sealed* into one file. The store remembers no commits: after a restart the catalog
+//! stripe is closed its pieces are *sealed* into one file. The store acts on no commit that it remembers: after a restart the catalog
 //! tells it again which pieces make which stripe. So an old disk cannot disagree with the catalog, only lack things.
 //!
 //! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
@@ -20,6 +20,7 @@ mod notes;
 mod open;
 mod owned;
 mod publish;
+mod receipts;
 mod register;
 mod remains;
 mod room;
@@ -51,6 +52,7 @@ pub use displaced::Replaceable;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory};
 pub use owned::{OwnedDisk, Owner};
+pub use receipts::{Receipt, Source, Spared};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
@@ -181,6 +183,7 @@ struct Shared {
     log: Mutex<Log>,
     queue: Mutex<Queue>,
     index: Mutex<Index>,
+    book: receipts::Book,
     caches: Caches,
     undecodable: SetOnce<StoreError>,
 }
@@ -203,6 +206,7 @@ impl Store {
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();
                 Ok(Store(Arc::new(Shared {
+                    book: receipts::Book::open(&**host.disk())?,
                     caches: Caches::new(&host),
                     host,
                     publishing: Mutex::default(),

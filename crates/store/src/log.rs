@@ -89,6 +89,8 @@ pub struct Log {
     segments: BTreeMap<Segment, Contents>,
     /// The segments that could not be read to the end, each with the pieces that have been found in it.
     unread: BTreeMap<Segment, BTreeSet<AppendId>>,
+    /// Those of each segment's records, dead or alive.
+    appends: BTreeMap<Segment, Vec<AppendId>>,
     next: u64,
     /// Whether a segment has been begun since [`Log::take_doubt`], be it for new records or for tidying.
     has_begun: bool,
@@ -122,6 +124,7 @@ impl Log {
             host,
             segments: listed.iter().map(|&segment| (segment, Contents::default())).collect(),
             unread: listed.iter().map(|&segment| (segment, BTreeSet::new())).collect(),
+            appends: BTreeMap::new(),
             next: listed.last().map_or(0, |last| last.number + 1),
             has_begun: false,
             head: None,
@@ -145,6 +148,7 @@ impl Log {
                     if known.insert(staged.append) {
                         let record = Record::new(&staged, staged.piece.slot, &staged.piece.directory);
                         contents.slots.insert(record.slot);
+                        self.appends.entry(segment).or_default().push(record.append);
                         record.places.lock().push(place);
                         found(record);
                     }
@@ -171,6 +175,11 @@ impl Log {
         let lacks_one =
             |listed: Vec<Segment>| self.segments.keys().any(|it| listed.binary_search(it).is_err());
         self.segments.len() > 1 && Segment::list(&**self.host.disk()).is_ok_and(lacks_one)
+    }
+
+    /// Those of which a restart would find a piece. `None` while a part cannot be read.
+    pub fn appends(&self) -> Option<Vec<AppendId>> {
+        (!self.has_unread()).then(|| self.appends.values().flatten().copied().collect())
     }
 
     pub fn has_unread(&self) -> bool {
@@ -216,6 +225,7 @@ impl Log {
             let place = Place::new(segment, &file, *len, envelope.len());
             *len += place.len as u64;
             slots.insert(record.slot);
+            self.appends.entry(segment).or_default().push(record.append);
             *record.places.lock() = vec![place];
         }
         self.head = (*len < SEGMENT_BYTES).then_some((segment, file));
@@ -319,6 +329,7 @@ impl Log {
     fn delete(&mut self, segment: Segment) -> io::Result<()> {
         crate::publish::remove_if_there(&**self.host.disk(), &segment.path())?;
         self.segments.remove(&segment);
+        self.appends.remove(&segment);
         Ok(())
     }
 }

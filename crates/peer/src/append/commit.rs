@@ -56,6 +56,8 @@ impl Peer {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
+                } else if snapshot == decided && group != NOWHERE {
+                    self.note_reply(append, snapshot);
                 }
                 let expired =
                     behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));

@@ -1,6 +1,7 @@
 //! Finding the rows that `recover` gave up, and having the catalog put them into the trash.
 //!
 //! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
+//! - `receipts` keeps what each peer has heard of commits, and says what became of an append.
 //! - `survey` adds up what a cell's peers have.
 //! - `abroad` fetches what peers of other cells have.
 //! - `unmarked` adds what the first release did not store with its rows.
@@ -18,6 +19,7 @@ mod doubt;
 mod memory;
 mod notes;
 mod plan;
+mod receipts;
 mod survey;
 mod unmarked;
 
@@ -35,6 +37,7 @@ pub(crate) use self::alarm::Alarm;
 pub(crate) use self::claims::Claims;
 pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
+use self::receipts::Fates;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
@@ -111,6 +114,7 @@ fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
+        self.serve_receipts();
         self.serve_unmarked();
         self.serve_strangers();
         self.serve_claims();
@@ -120,6 +124,7 @@ impl Peer {
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));
         tokio::spawn(vital(self.clone().keep_definitions()));
+        tokio::spawn(vital(self.clone().keep_receipts()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
     }
@@ -163,13 +168,17 @@ impl Peer {
             survey = self.survey_disks(&view).await;
             survey.spent.extend(spent);
         }
-        let found = (view.clone(), Arc::new(survey));
+        let receipts = self.gather_receipts(&view, &survey).await?;
+        let latest = self.fresh_view().await.ok()?;
         // Members do not list what another searcher has reported meanwhile, so the claims would lack it.
         // Ids that were reserved meanwhile count as a report.
-        if self.fresh_view().await.ok()?.salvage()?.last_report(view.cell()) > view.snapshot() {
+        if latest.salvage()?.last_report(view.cell()) > view.snapshot() {
             return None;
         }
-        let (host, same) = (&self.0.host, found.clone());
+        let host = &self.0.host;
+        survey.fates = host.compute(Priority::Background, move || Fates::judge(&latest, receipts)).await;
+        let found = (view.clone(), Arc::new(survey));
+        let same = found.clone();
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
         let loose = claims.in_pieces.clone();
         let (mut elsewhere, all_answered) = self.exchange_claims(&view, claims).await;

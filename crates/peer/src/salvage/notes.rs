@@ -94,6 +94,7 @@ impl Peer {
         let (store, mut earlier) = (&self.0.store, Vec::new());
         loop {
             sleep(GRACE).await;
+            self.forget_old_receipts().await;
             let view = self.0.catalog.view();
             self.0
                 .definitions

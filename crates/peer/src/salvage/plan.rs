@@ -2,10 +2,10 @@
 //!
 //! Three rules make a restored table right:
 //!
-//! - **No acknowledged append is missed.** It had 14 synced pieces, so whatever ten peers have is taken. A piece that was in
-//!   no sealed stripe is taken though it may never have been committed, since no disk can tell.
-//! - **No append is taken twice.** Of the attempts and retries that share a batch one is taken, and none if one is in a stripe.
-//!   If that stripe needs silent peers, the others wait until those have answered or been removed.
+//! - **No acknowledged append is missed.** It had 14 synced pieces, so whatever ten peers have is taken, unless the catalog has it.
+//! - **Given-up rows were committed, and come once.** They were sealed, or have a receipt. Other pieces are kept apart as uncertain,
+//!   but for those from before there were receipts. Of such attempts and retries that share a batch one is taken, and none if one is
+//!   committed or in a stripe. If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
 
 use std::cell::Cell;
@@ -34,12 +34,21 @@ struct Plan<'a> {
     /// What is in some stripe that is kept or salvaged, or was in one that has been deleted.
     settled_appends: BTreeSet<AppendId>,
     settled_batches: BTreeSet<BatchId>,
+    /// Of those, the ones that are not only among uncertain rows.
+    committed_batches: BTreeSet<BatchId>,
     settled_stripes: BTreeSet<Digest>,
     /// The batches of the stripes that the silent peers may make readable. Such a stripe is then taken whole.
     awaited: BTreeSet<BatchId>,
     awaits_drained: Cell<bool>,
     room: usize,
     finds: Finds,
+}
+
+/// The batches of loose pieces. Only those without a receipt are ever left to another cell.
+#[derive(Default)]
+struct Taken {
+    committed: BTreeSet<BatchId>,
+    others: BTreeSet<BatchId>,
 }
 
 /// All that the cell would take if it were the only one.
@@ -49,8 +58,10 @@ pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
     let starting = view.peers_of(view.cell()).filter(|peer| peer.up && !survey.answered.contains(&peer.id));
     let sees_all = starting.count() <= PARITY && plan.finds.remainder.silent_peers < DATA as u64;
     let of = view.salvage().filter(|_| sees_all).map(|salvage| (view.cell(), salvage.since));
-    let in_stripes = &plan.settled_batches | &plan.awaited;
-    Claims { of, in_stripes, in_pieces: Arc::new(plan.take_pieces()) }
+    let mut in_stripes = &plan.settled_batches | &plan.awaited;
+    let mut taken = plan.take_pieces();
+    in_stripes.append(&mut taken.committed);
+    Claims { of, in_stripes, in_pieces: Arc::new(taken.others) }
 }
 
 /// It leaves out the pieces of the batches that are taken `elsewhere`. Unless that `is_sure`, their rows count as unreadable.
@@ -64,7 +75,7 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.take_pieces();
     // So many may have a forgotten stripe that no other peer has. A new stripe could get its id, and they would then delete it.
     if view.common().salvages_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
-        plan.finds.finds.retain(|find| matches!(find.rows, Found::Stripe { .. }));
+        plan.finds.finds.retain(|find| find.rows.kept_id().is_some());
     }
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
     let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
@@ -88,6 +99,7 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         decoders: BTreeMap::new(),
         settled_appends: BTreeSet::new(),
         settled_batches: BTreeSet::new(),
+        committed_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
         awaited: BTreeSet::new(),
         awaits_drained: Cell::new(false),
@@ -114,11 +126,17 @@ impl<'a> Plan<'a> {
     fn settle(&mut self, append: AppendId, batch: Option<BatchId>) {
         self.settled_appends.insert(append);
         self.settled_batches.extend(batch);
+        self.committed_batches.extend(batch.filter(|_| !self.survey.fates.of(append).is_apart()));
     }
 
     fn is_settled(&self, append: AppendId, batch: Option<BatchId>) -> bool {
+        let is_in = |batches: &BTreeSet<BatchId>| batch.is_some_and(|batch| batches.contains(&batch));
         self.settled_appends.contains(&append)
-            || batch.is_some_and(|batch| self.settled_batches.contains(&batch))
+            || match self.survey.fates.of(append).is_committed {
+                // A catalog commits a batch twice only if it has forgotten the first time.
+                true => self.view.common().salvages_forgotten() && is_in(&self.committed_batches),
+                false => is_in(&self.settled_batches),
+            }
     }
 
     fn batch_of(&self, append: AppendId) -> Option<BatchId> {
@@ -132,6 +150,7 @@ impl<'a> Plan<'a> {
         for entry in view.unsealed_stripes().filter_map(|stripe| stripe.entries(0)).flatten().chain(copied) {
             self.settle(entry.append, self.batch_of(entry.append));
         }
+        survey.fates.listed().for_each(|append| self.settle(append, self.batch_of(append)));
         for (name, appends) in &survey.spent {
             let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
             // A forgotten stripe that no member had sealed yet left no file, so its id is free, or another stripe's.
@@ -179,8 +198,7 @@ impl<'a> Plan<'a> {
         // salvage, a tail is found both in its stripe and in its copy.
         let is_taken =
             !appends.is_empty() && appends.iter().all(|&(entry, batch)| self.is_settled(entry.append, batch));
-        let has_its_id =
-            |find: &Find| matches!(find.rows, Found::Stripe { name: other, .. } if other.id == name.id);
+        let has_its_id = |find: &Find| find.rows.kept_id() == Some(name.id);
         // A search that missed the few who have sealed it may have left some of its batches to another cell.
         let lacks_file = |peer: &&PeerId| !holders.contains_key(peer);
         let entries = Vec::from_iter(appends.iter().map(|&(entry, _)| entry));
@@ -206,10 +224,12 @@ impl<'a> Plan<'a> {
             if !self.spend(STRIPE_COST + entries.len()) {
                 return;
             }
-            let rows = if kept == 0 {
-                Found::Stripe { name, summary, entries }
-            } else {
+            let rows = if kept > 0 {
                 Found::Tail { name, summary, entries }
+            } else if entries.iter().any(|entry| survey.fates.of(entry.append).is_apart()) {
+                Found::UncertainStripe { name, summary, entries }
+            } else {
+                Found::Stripe { name, summary, entries }
             };
             let table = self.place_of(definition);
             self.finds.finds.push(Find { table, members, past, rows });
@@ -251,20 +271,24 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Returns their batches.
-    fn take_pieces(&mut self) -> BTreeSet<BatchId> {
-        let mut taken = BTreeSet::new();
+    fn take_pieces(&mut self) -> Taken {
+        let (mut taken, fates) = (Taken::default(), &self.survey.fates);
         let mut pieces = Vec::from_iter(&self.survey.pieces);
         pieces.retain(|(_, (piece, holders))| {
             holders.len() >= DATA || self.may_be_acknowledged(piece, holders)
         });
-        pieces.sort_by_key(|(_, (piece, holders))| (Reverse(holders.len()), piece.born));
+        pieces.sort_by_key(|&(&append, (piece, holders))| {
+            (holders.len() < DATA, !fates.of(append).is_committed, Reverse(holders.len()), piece.born)
+        });
         // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
             let is_awaited = batch.is_some_and(|batch| self.awaited.contains(&batch));
+            // Too little is left of it, and another attempt has its rows.
+            let is_replaced = holders.len() < DATA && batch.is_some_and(|it| self.settled_batches.contains(&it));
             if is_awaited
+                || is_replaced
                 || self.is_settled(append, batch)
                 || !self.view.salvages_piece(piece.group, piece.born)
             {
@@ -279,21 +303,23 @@ impl<'a> Plan<'a> {
                 let former = self.view.group(piece.group).into_iter().flat_map(|group| seats(&group.members));
                 self.group_for(holders, former.collect())
             });
-            taken.extend(batch.filter(|_| group.is_some()));
+            let claim = if fates.of(append).is_committed { &mut taken.committed } else { &mut taken.others };
+            claim.extend(batch.filter(|_| group.is_some()));
+            let is_uncertain = fates.is_uncertain(append, piece.born);
             match group {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
                 Some(_) if !self.spend(1) => break,
                 Some(group) => stripes
-                    .entry((self.place_of(definition), holders, group.clone()))
+                    .entry((self.place_of(definition), is_uncertain, holders, group.clone()))
                     .or_default()
                     .push((append, piece.summary)),
             }
         }
-        let find = |((table, _, (members, past)), appends)| Find {
+        let find = |((table, is_uncertain, _, (members, past)), appends)| Find {
             table,
             members,
             past,
-            rows: Found::Appends(appends),
+            rows: if is_uncertain { Found::Uncertain(appends) } else { Found::Appends(appends) },
         };
         self.finds.finds.extend(stripes.into_iter().map(find));
         taken

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use store::{BatchId, Definition, FoundFragment, FoundPiece, Inventory};
 use tokio::time::timeout;
 
+use super::receipts::Fates;
 use crate::Peer;
 
 /// Each answer may have megabytes.
@@ -34,6 +35,7 @@ pub(super) struct Survey {
     pub spent: BTreeMap<StripeName, Vec<(Entry, Option<BatchId>)>>,
     /// Of the tables that the pieces and fragments name. No two are equal.
     pub definitions: Vec<Definition>,
+    pub fates: Fates,
 }
 
 impl Survey {
@@ -83,7 +85,7 @@ impl Request for TellDefinitions {
     const NAME: &'static str = "peer.tell_definitions";
 }
 
-fn up_in_cell(view: &View) -> impl Iterator<Item = PeerId> {
+pub(super) fn up_in_cell(view: &View) -> impl Iterator<Item = PeerId> {
     view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id)
 }
 

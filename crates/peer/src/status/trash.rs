@@ -64,6 +64,7 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
             Cause::Dropped => "dropped",
             Cause::Replaced => "replaced",
             Cause::GivenUp => "given_up",
+            Cause::Uncertain => "uncertain",
             Cause::Unfinished | Cause::Purged => return None,
         };
         Some(entry(&trashed.table, cause, trashed.age))

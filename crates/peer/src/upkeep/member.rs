@@ -181,6 +181,7 @@ impl Member {
             let gone = changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
             gone.filter_map(|&id| earlier.stripe(id)).for_each(|stripe| store.note_deleted(stripe.name()));
         }
+        self.peer.note_commits(&earlier, &self.view, &changed);
         changed.into_iter().for_each(|stripe| self.review(stripe));
         let salvage = |view: &View| {
             (

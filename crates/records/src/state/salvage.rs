@@ -34,9 +34,9 @@ impl State {
             return Err(Refusal::Outdated);
         }
         for Find { table, members, past, rows } in finds {
-            let (definition, group) = (&tables[table], self.group_of(cell, members));
+            let (definition, group, cause) = (&tables[table], self.group_of(cell, members), rows.cause());
             for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
-                let table = self.trash_rows(&salvage, definition, summary.rows);
+                let table = self.trash_rows(&salvage, definition, cause, summary.rows);
                 salvage.tables.insert(table, definition.id);
                 self.note_find(table, &summary);
                 let stripe = Stripe {
@@ -118,10 +118,11 @@ impl State {
         let has_group = view.groups().any(|group| group.members == find.members)
             || cell == Some(view.cell) && view.homes().next().is_some();
         has_group
+            && (find.rows.cause() == Cause::GivenUp || self.common.gate.floor >= format::V4)
             && match find.rows {
-                Found::Stripe { name, .. } => view.salvages_after(name.id) == Some(0),
+                Found::Stripe { name, .. } | Found::UncertainStripe { name, .. } => view.salvages_after(name.id) == Some(0),
                 Found::Tail { name, .. } => view.salvages_after(name.id) > Some(0),
-                Found::Appends(_) => true,
+                Found::Appends(_) | Found::Uncertain(_) => true,
             }
     }
 
@@ -135,13 +136,13 @@ impl State {
 
     fn stripes_for(&mut self, view: &View, definition: &Table, found: Found) -> Vec<Rows> {
         match found {
-            Found::Stripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
+            Found::Stripe { name, summary, entries } | Found::UncertainStripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
             Found::Tail { name, summary, entries } => {
                 let tail = view.stripe(name.id).map(|kept| Tail { kept: kept.name(), entries });
                 let name = StripeName { id: self.next_stripe(view.cell), ..name };
                 vec![Rows { name, summary, entries: Vec::new(), tail }]
             }
-            Found::Appends(appends) => {
+            Found::Appends(appends) | Found::Uncertain(appends) => {
                 self.join_appends(view.cell, definition.schema.columns().len(), appends)
             }
         }
@@ -168,12 +169,12 @@ impl State {
     }
 
     /// Finds or makes the table in the trash for so many more rows that `definition` decodes.
-    fn trash_rows(&mut self, salvage: &crate::Salvage, definition: &Table, rows: u64) -> TableId {
+    fn trash_rows(&mut self, salvage: &crate::Salvage, definition: &Table, cause: Cause, rows: u64) -> TableId {
         let edition = definition.edition();
         let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
         let agrees = |table: &Table| table.decodes(&edition) || definition.decodes(&table.edition());
-        let known = earlier.find(|it| it.cause == Cause::GivenUp && agrees(&it.table)).cloned();
+        let known = earlier.find(|it| it.cause == cause && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
         let same = self.common.tables.get(&definition.id).filter(|_| !self.common.salvages_forgotten());
@@ -192,7 +193,7 @@ impl State {
         let bytes =
             rows * width + known.as_ref().and_then(|it| it.lookup).map_or(0, |contents| contents.bytes);
         let lookup = table.schema.is_lookup().then_some(Contents { bytes, last_append: self.snapshot });
-        let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), Cause::GivenUp, salvage.since));
+        let trashed = known.unwrap_or_else(|| Trashed::new(table.clone(), cause, salvage.since));
         self.put_in_trash(Trashed { table, lookup, ..trashed });
         id
     }

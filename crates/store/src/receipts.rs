@@ -1,0 +1,319 @@
+//! What this peer has heard of commits, for the day on which the catalog has lost them.
+//!
+//! No append waits for a receipt. It is written at once, and so outlasts the process, and it is synced within a second or two.
+//! A receipt therefore proves a commit, and its absence proves nothing. So a file that cannot be read or written fails nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use format::{Kind, record};
+use host::{Disk, File};
+use layout::log::{EntryId, Leader, Process};
+use layout::{AppendId, Entry, Snapshot};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{self, Unreadable};
+use crate::notes::Notes;
+use crate::room::Purpose;
+use crate::{Shared, Store, StoreError};
+
+const DIR: &str = "receipts";
+const RUN: Kind<Run> = Kind::first("receipts", 1);
+const SINCE: Notes<Snapshot> = Notes { dir: "receipted", kind: Kind::first("receipted-since", 1) };
+const SINCE_NAME: &str = "since";
+/// A disk that is further behind gets no more.
+const MOST_WAITING: usize = 1 << 18;
+
+/// An entry of the catalog's log has put the append into a stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub append: AppendId,
+    pub snapshot: Snapshot,
+    /// Who wrote that entry, if the peer knew.
+    pub writer: Option<(Leader, Process)>,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// This peer proposed the commit, and was told that it had added the rows.
+    Reply,
+    /// This peer is a member of the stripe's group.
+    Feed,
+    /// Likewise, but the stripe is of a search's uncertain rows. So the entry was no commit.
+    SetApart,
+}
+
+impl Receipt {
+    pub fn entry(&self) -> Option<EntryId> {
+        self.writer.map(|(leader, process)| EntryId { leader, index: self.snapshot.0, process })
+    }
+}
+
+/// Receipts as they are stored, in about 13 bytes each.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    source: Source,
+    writer: Option<(Leader, Process)>,
+    entries: Vec<Entry>,
+}
+
+fn encode(receipts: &[Receipt]) -> Vec<u8> {
+    let run = |like: &[Receipt]| {
+        let entries = like.iter().map(|it| Entry { append: it.append, snapshot: it.snapshot }).collect();
+        envelope::wrap(RUN, &Run { source: like[0].source, writer: like[0].writer, entries })
+    };
+    receipts.chunk_by(|a, b| (a.source, a.writer) == (b.source, b.writer)).flat_map(run).collect()
+}
+
+fn path(number: u64) -> String {
+    format!("{DIR}/{number:016x}")
+}
+
+fn numbers(disk: &dyn Disk) -> Vec<u64> {
+    disk.list(DIR).unwrap_or_default().iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect()
+}
+
+/// Those before the first damage.
+fn read(disk: &dyn Disk, number: u64) -> Result<Vec<Receipt>, Unreadable> {
+    let file = disk.open(&path(number))?;
+    let (bytes, mut receipts) = (file.read(file.len()? as usize, 0)?, Vec::new());
+    let mut rest = &bytes[..];
+    while let Some((_, after)) = record::split(rest) {
+        let Run { source, writer, entries } = envelope::unwrap(RUN, &rest[..rest.len() - after.len()])?;
+        let receipt = |Entry { append, snapshot }| Receipt { append, snapshot, writer, source };
+        receipts.extend(entries.into_iter().map(receipt));
+        rest = after;
+    }
+    Ok(receipts)
+}
+
+/// Locks are taken in the order of these fields.
+pub(crate) struct Book {
+    /// Held while all files are read, or some are merged. It has the number of the first file that is too young to be merged.
+    young: Mutex<u64>,
+    head: Mutex<Head>,
+    waiting: Mutex<Waiting>,
+    /// The files before this number are of earlier processes.
+    first_own: u64,
+}
+
+#[derive(Default)]
+struct Head {
+    /// With its length. As in the log, no file is written again after a restart or a failure.
+    file: Option<(Arc<dyn File>, u64)>,
+    next: u64,
+    unsynced: Option<Arc<dyn File>>,
+    has_new_name: bool,
+}
+
+#[derive(Default)]
+struct Waiting {
+    receipts: Vec<Receipt>,
+    has_writer: bool,
+}
+
+impl Book {
+    /// Fails if a file is of another version.
+    pub fn open(disk: &dyn Disk) -> Result<Book, StoreError> {
+        SINCE.check(disk)?;
+        let numbers = numbers(disk);
+        for &number in &numbers {
+            if let Err(Unreadable::Undecodable(why)) = read(disk, number) {
+                return Err(StoreError::Undecodable(why.in_file(&path(number))));
+            }
+        }
+        let next = numbers.last().map_or(0, |last| last + 1);
+        let head = Head { next, ..Head::default() }.into();
+        Ok(Book { young: Mutex::new(0), head, waiting: Mutex::default(), first_own: next })
+    }
+}
+
+impl Head {
+    fn take_number(&mut self) -> u64 {
+        self.next += 1;
+        self.next - 1
+    }
+
+    fn write(&mut self, disk: &dyn Disk, receipts: &[Receipt]) -> Result<(), StoreError> {
+        let bytes = encode(receipts);
+        let (file, len) = match self.file.take() {
+            Some(open) => open,
+            None => {
+                Purpose::Upkeep.check(disk, bytes.len())?;
+                self.has_new_name = true;
+                (disk.create(&path(self.take_number()))?, 0)
+            }
+        };
+        Purpose::Upkeep.write(disk, &*file, &bytes, len)?;
+        self.unsynced = Some(file.clone());
+        self.file = Some((file, len + bytes.len() as u64));
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// After a failure the receipts go on waiting, and are still told to a search.
+    fn write_receipts(&self) -> Result<(), StoreError> {
+        let mut head = self.book.head.lock();
+        let receipts = std::mem::take(&mut self.book.waiting.lock().receipts);
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let written = head.write(&**self.host.disk(), &receipts);
+        written.inspect_err(|_| self.book.waiting.lock().receipts.extend(receipts))
+    }
+
+    /// With `closes`, later receipts go to another file. No writing waits for the sync.
+    fn sync_receipts(&self, closes: bool) -> Result<(), StoreError> {
+        let (file, has_new_name) = {
+            let mut head = self.book.head.lock();
+            head.file.take_if(|_| closes);
+            (head.unsynced.take(), std::mem::take(&mut head.has_new_name))
+        };
+        file.map_or(Ok(()), |file| file.sync())?;
+        Ok(if has_new_name { self.host.disk().sync_dir(DIR) } else { Ok(()) }?)
+    }
+
+    fn merge_receipts(&self, spared: Spared<impl Fn(&Receipt) -> bool>) -> Result<(), StoreError> {
+        let (mut young, disk) = (self.book.young.lock(), &**self.host.disk());
+        self.sync_receipts(true)?;
+        let first = if spared.of_earlier_processes { self.book.first_own } else { 0 };
+        let old = first..std::mem::replace(&mut *young, self.book.head.lock().next);
+        let old = Vec::from_iter(numbers(disk).into_iter().filter(|number| old.contains(number)));
+        let Some(&last) = old.last() else { return Ok(()) };
+        let Some(logged) = self.log.lock().appends() else { return Ok(()) };
+        let logged = BTreeSet::from_iter(logged);
+        let (mut merged, mut kept, mut count) = (Vec::new(), Vec::new(), 0);
+        for number in old {
+            match read(disk, number) {
+                Ok(receipts) => {
+                    count += receipts.len();
+                    kept.extend(receipts.into_iter().filter(|it| logged.contains(&it.append) || (spared.others)(it)));
+                }
+                Err(Unreadable::Damaged) => {}
+                Err(_) => continue,
+            }
+            merged.push(number);
+        }
+        // A start notes the receipts of unsealed stripes again.
+        let mut seen = BTreeSet::new();
+        kept.retain(|it| seen.insert((it.append, it.snapshot, it.writer)));
+        if merged.last() != Some(&last) || merged.len() == 1 && count > 0 && kept.len() == count {
+            return Ok(());
+        }
+        if !kept.is_empty() {
+            let draft = format!("{DIR}/unfinished");
+            let write = || {
+                let file = disk.create(&draft)?;
+                Purpose::Upkeep.write(disk, &*file, &encode(&kept), 0)?;
+                file.sync()?;
+                disk.rename(&draft, &path(last))?;
+                Ok::<_, StoreError>(disk.sync_dir(DIR)?)
+            };
+            write().inspect_err(|_| _ = disk.remove(&draft))?;
+            merged.pop();
+        }
+        Ok(merged.into_iter().try_for_each(|number| disk.remove(&path(number)))?)
+    }
+}
+
+/// The receipts that stay though the log has nothing of their appends.
+pub struct Spared<F> {
+    pub of_earlier_processes: bool,
+    pub others: F,
+}
+
+impl Store {
+    /// Returns at once.
+    pub fn note_receipts(&self, receipts: impl IntoIterator<Item = Receipt>) {
+        let mut waiting = self.0.book.waiting.lock();
+        let room = MOST_WAITING.saturating_sub(waiting.receipts.len());
+        waiting.receipts.extend(receipts.into_iter().take(room));
+        if !waiting.receipts.is_empty() && !std::mem::replace(&mut waiting.has_writer, true) {
+            tokio::spawn(self.clone().write_receipts());
+        }
+    }
+
+    /// After a failure it keeps its turn, so that only [`Store::sync_receipts`] tries again.
+    async fn write_receipts(self) {
+        loop {
+            let shared = self.0.clone();
+            if let Err(error) = self.0.host.blocking(move || shared.write_receipts()).await {
+                tracing::debug!(%error, "cannot write receipts");
+                return;
+            }
+            let mut waiting = self.0.book.waiting.lock();
+            if waiting.receipts.is_empty() {
+                waiting.has_writer = false;
+                return;
+            }
+        }
+    }
+
+    /// Makes all that have been noted durable.
+    pub async fn sync_receipts(&self) -> Result<(), StoreError> {
+        let (book, shared) = (&self.0.book, self.0.clone());
+        let is_idle = book.head.try_lock().is_some_and(|head| head.unsynced.is_none());
+        if is_idle && !book.waiting.lock().has_writer {
+            return Ok(());
+        }
+        let sync = move || {
+            shared.write_receipts()?;
+            shared.book.waiting.lock().has_writer = false;
+            shared.sync_receipts(false)
+        };
+        self.0.host.blocking(sync).await.inspect(|()| self.note_receipts([]))
+    }
+
+    pub async fn has_receipts(&self) -> bool {
+        let disk = self.0.host.disk().clone();
+        self.0.host.blocking(move || !numbers(&*disk).is_empty()).await
+    }
+
+    /// An append may have several.
+    pub async fn receipts(&self, wanted: impl Fn(&Receipt) -> bool + Send + 'static) -> Vec<Receipt> {
+        let shared = self.0.clone();
+        let find = move || {
+            let (_unmerged, disk) = (shared.book.young.lock(), &**shared.host.disk());
+            let waiting = {
+                let _unwritten = shared.book.head.lock();
+                shared.book.waiting.lock().receipts.clone()
+            };
+            let stored = numbers(disk).into_iter().flat_map(|number| read(disk, number).unwrap_or_default());
+            stored.chain(waiting).filter(wanted).collect()
+        };
+        self.0.host.blocking(find).await
+    }
+
+    /// Forgets the receipts that were noted before the last call, unless the log has a piece of their append, dead or alive.
+    pub async fn forget_receipts(
+        &self,
+        spared: Spared<impl Fn(&Receipt) -> bool + Send + 'static>,
+    ) -> Result<(), StoreError> {
+        let shared = self.0.clone();
+        self.0.host.blocking(move || shared.merge_receipts(spared)).await
+    }
+
+    /// Notes that peers keep receipts of the commits after this snapshot. Only the first call counts.
+    pub async fn begin_receipts(&self, since: Snapshot) -> Result<(), StoreError> {
+        let disk = self.0.host.disk().clone();
+        let write = move || SINCE.read(&*disk, SINCE_NAME).map(drop).or_else(|_| SINCE.write(&*disk, SINCE_NAME, &since));
+        self.0.host.blocking(write).await
+    }
+
+    pub async fn receipts_since(&self) -> Option<Snapshot> {
+        let disk = self.0.host.disk().clone();
+        self.0.host.blocking(move || SINCE.read(&*disk, SINCE_NAME).ok()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn stored_shapes_are_those_of_their_versions() {
+        format::shape::check(super::RUN);
+        format::shape::check(super::SINCE.kind);
+    }
+}
