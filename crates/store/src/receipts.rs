@@ -3,12 +3,12 @@
 //! No append waits for a receipt. It is written at once, and so outlasts the process, and it is synced within a second or two.
 //! A receipt therefore proves a commit, and its absence proves nothing. So a file that cannot be read or written fails nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use format::{Kind, record};
 use host::{Disk, File};
-use layout::log::{EntryId, Leader, Process};
+use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,8 +30,8 @@ const MOST_WAITING: usize = 1 << 18;
 pub struct Receipt {
     pub append: AppendId,
     pub snapshot: Snapshot,
-    /// Who wrote that entry, if the peer knew.
-    pub writer: Option<(Leader, Process)>,
+    /// An entry of the same history. If the peer's view had `snapshot`, it is from the leader that wrote that, and no earlier.
+    pub heard: EntryId,
     pub source: Source,
 }
 
@@ -45,26 +45,20 @@ pub enum Source {
     SetApart,
 }
 
-impl Receipt {
-    pub fn entry(&self) -> Option<EntryId> {
-        self.writer.map(|(leader, process)| EntryId { leader, index: self.snapshot.0, process })
-    }
-}
-
-/// Receipts as they are stored, in about 13 bytes each.
+/// Receipts as they are stored, in about 12 bytes each and 35 for the run.
 #[derive(Serialize, Deserialize)]
 struct Run {
     source: Source,
-    writer: Option<(Leader, Process)>,
+    heard: EntryId,
     entries: Vec<Entry>,
 }
 
 fn encode(receipts: &[Receipt]) -> Vec<u8> {
     let run = |like: &[Receipt]| {
         let entries = like.iter().map(|it| Entry { append: it.append, snapshot: it.snapshot }).collect();
-        envelope::wrap(RUN, &Run { source: like[0].source, writer: like[0].writer, entries })
+        envelope::wrap(RUN, &Run { source: like[0].source, heard: like[0].heard, entries })
     };
-    receipts.chunk_by(|a, b| (a.source, a.writer) == (b.source, b.writer)).flat_map(run).collect()
+    receipts.chunk_by(|a, b| (a.source, a.heard) == (b.source, b.heard)).flat_map(run).collect()
 }
 
 fn path(number: u64) -> String {
@@ -81,8 +75,8 @@ fn read(disk: &dyn Disk, number: u64) -> Result<Vec<Receipt>, Unreadable> {
     let (bytes, mut receipts) = (file.read(file.len()? as usize, 0)?, Vec::new());
     let mut rest = &bytes[..];
     while let Some((_, after)) = record::split(rest) {
-        let Run { source, writer, entries } = envelope::unwrap(RUN, &rest[..rest.len() - after.len()])?;
-        let receipt = |Entry { append, snapshot }| Receipt { append, snapshot, writer, source };
+        let Run { source, heard, entries } = envelope::unwrap(RUN, &rest[..rest.len() - after.len()])?;
+        let receipt = |Entry { append, snapshot }| Receipt { append, snapshot, heard, source };
         receipts.extend(entries.into_iter().map(receipt));
         rest = after;
     }
@@ -190,7 +184,9 @@ impl Shared {
             match read(disk, number) {
                 Ok(receipts) => {
                     count += receipts.len();
-                    kept.extend(receipts.into_iter().filter(|it| logged.contains(&it.append) || (spared.others)(it)));
+                    kept.extend(
+                        receipts.into_iter().filter(|it| logged.contains(&it.append) || (spared.others)(it)),
+                    );
                 }
                 Err(Unreadable::Damaged) => {}
                 Err(_) => continue,
@@ -199,7 +195,7 @@ impl Shared {
         }
         // A start notes the receipts of unsealed stripes again.
         let mut seen = BTreeSet::new();
-        kept.retain(|it| seen.insert((it.append, it.snapshot, it.writer)));
+        kept.retain(|it| seen.insert((it.append, it.snapshot, it.heard.writer())));
         if merged.last() != Some(&last) || merged.len() == 1 && count > 0 && kept.len() == count {
             return Ok(());
         }
@@ -287,6 +283,13 @@ impl Store {
         self.0.host.blocking(find).await
     }
 
+    /// For each leader that was [heard](Receipt::heard), the receipt with the highest snapshot.
+    pub async fn last_receipted(&self) -> Vec<Receipt> {
+        let mut all = self.receipts(|_| true).await;
+        all.sort_by_key(|it| it.snapshot);
+        BTreeMap::from_iter(all.into_iter().map(|it| (it.heard.writer(), it))).into_values().collect()
+    }
+
     /// Forgets the receipts that were noted before the last call, unless the log has a piece of their append, dead or alive.
     pub async fn forget_receipts(
         &self,
@@ -299,7 +302,9 @@ impl Store {
     /// Notes that peers keep receipts of the commits after this snapshot. Only the first call counts.
     pub async fn begin_receipts(&self, since: Snapshot) -> Result<(), StoreError> {
         let disk = self.0.host.disk().clone();
-        let write = move || SINCE.read(&*disk, SINCE_NAME).map(drop).or_else(|_| SINCE.write(&*disk, SINCE_NAME, &since));
+        let write = move || {
+            SINCE.read(&*disk, SINCE_NAME).map(drop).or_else(|_| SINCE.write(&*disk, SINCE_NAME, &since))
+        };
         self.0.host.blocking(write).await
     }
 

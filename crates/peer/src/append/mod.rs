@@ -171,7 +171,7 @@ impl Peer {
         self.room_for_append(rows.get_array_memory_size()).await;
         let digests =
             if producer.is_some() { self.work_on(rows.clone(), digest::by_column).await } else { Vec::new() };
-        let is_alarmed = self.0.catalog.view().common().has_unconfirmed_loss();
+        let is_alarmed = self.0.catalog.view().phase().is_alarmed();
         let _running = (!is_alarmed).then(|| self.0.writer.before_the_alarm.subscribe());
         let mut attempts = Vec::new();
         let written = self.write(table, rows, &digests, envelope, &mut attempts).await;
@@ -238,8 +238,7 @@ impl Peer {
         let of_rows = digests.last().copied().unwrap_or(0);
         let (pieces, summary, edition) = self.encode(table, rows).await?;
         // Once producers have been forgotten, the same rows under the same sequence are another append.
-        let era = self.0.catalog.view().era_of_producers(table.id);
-        let provenance = match era.filter(|_| self.0.net.gate().floor >= format::V3) {
+        let provenance = match self.0.catalog.view().era_of_producers(table.id) {
             Some(at) => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at, at))),
             None => self.provenance(edition, producer.as_ref().map(|it| (it, of_rows, recovered_at))),
         };

@@ -7,7 +7,7 @@
 //! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
-//! - `doubt`, `memory` and `alarm` have the same done for commits that the voters forgot.
+//! - `doubt`, `memory`, `evidence` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -16,6 +16,7 @@ mod abroad;
 mod alarm;
 mod claims;
 mod doubt;
+mod evidence;
 mod memory;
 mod notes;
 mod plan;
@@ -99,7 +100,7 @@ fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
 }
 
 fn is_due_after_alarm(view: &View) -> bool {
-    view.common().salvages_forgotten()
+    view.phase().seeks_forgotten()
         && view.salvage().and_then(|it| it.remainder(view.cell())).is_none_or(|left| !left.is_searched())
 }
 
@@ -119,7 +120,8 @@ impl Peer {
         self.serve_strangers();
         self.serve_claims();
         self.serve_doubts();
-        tokio::spawn(self.clone().end_doubt());
+        tokio::spawn(vital(self.clone().end_doubts()));
+        tokio::spawn(vital(self.clone().examine_evidence()));
         tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));

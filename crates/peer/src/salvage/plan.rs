@@ -8,7 +8,6 @@
 //!   committed or in a stripe. If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,7 +38,6 @@ struct Plan<'a> {
     settled_stripes: BTreeSet<Digest>,
     /// The batches of the stripes that the silent peers may make readable. Such a stripe is then taken whole.
     awaited: BTreeSet<BatchId>,
-    awaits_drained: Cell<bool>,
     room: usize,
     finds: Finds,
 }
@@ -74,13 +72,12 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
     // So many may have a forgotten stripe that no other peer has. A new stripe could get its id, and they would then delete it.
-    if view.common().salvages_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
+    if view.phase().seeks_forgotten() && plan.finds.remainder.silent_peers >= DATA as u64 {
         plan.finds.finds.retain(|find| find.rows.kept_id().is_some());
     }
     // A cell that was founded in the lost end may be back with enough peers to read its rows, and too few for a group.
     let is_short = (DATA..WIDTH).contains(&view.peers_of(view.cell()).count());
-    plan.finds.remainder.has_more |=
-        is_short && plan.finds.remainder.unreadable_rows > 0 || plan.awaits_drained.get();
+    plan.finds.remainder.has_more |= is_short && plan.finds.remainder.unreadable_rows > 0;
     plan.finds
 }
 
@@ -102,7 +99,6 @@ fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> P
         committed_batches: BTreeSet::new(),
         settled_stripes: view.all_stripes().map(|stripe| stripe.digest).collect(),
         awaited: BTreeSet::new(),
-        awaits_drained: Cell::new(false),
         room,
         finds: Finds {
             cell: view.cell(),
@@ -134,7 +130,7 @@ impl<'a> Plan<'a> {
         self.settled_appends.contains(&append)
             || match self.survey.fates.of(append).is_committed {
                 // A catalog commits a batch twice only if it has forgotten the first time.
-                true => self.view.common().salvages_forgotten() && is_in(&self.committed_batches),
+                true => self.view.phase().seeks_forgotten() && is_in(&self.committed_batches),
                 false => is_in(&self.settled_batches),
             }
     }
@@ -158,7 +154,7 @@ impl<'a> Plan<'a> {
                 && !view.has_salvaged(name.id)
                 && view.stripe(name.id).is_none_or(|it| !it.name().is_all_of(name));
             let remembered = view.salvages_after(name.id).or(is_unknown.then_some(0));
-            let remembered = remembered.filter(|_| view.common().salvages_forgotten());
+            let remembered = remembered.filter(|_| view.phase().seeks_forgotten());
             appends
                 .iter()
                 .take(remembered.map_or(usize::MAX, |appends| appends as usize))
@@ -286,7 +282,8 @@ impl<'a> Plan<'a> {
             let batch = self.batch_of(append);
             let is_awaited = batch.is_some_and(|batch| self.awaited.contains(&batch));
             // Too little is left of it, and another attempt has its rows.
-            let is_replaced = holders.len() < DATA && batch.is_some_and(|it| self.settled_batches.contains(&it));
+            let is_replaced =
+                holders.len() < DATA && batch.is_some_and(|it| self.settled_batches.contains(&it));
             if is_awaited
                 || is_replaced
                 || self.is_settled(append, batch)
@@ -351,13 +348,9 @@ impl<'a> Plan<'a> {
             };
             Members::try_from(Slot::all().map(member).collect::<Option<Vec<_>>>()?).ok()
         };
-        // The lost entries may have called a drain off. Version 2 seats no drained peer, so the search lasts until that is done again.
+        // The lost entries may have called a drain off.
         let is_enough = |members: &Members| holding(members) >= DATA;
-        let members = [known, new(false)].into_iter().flatten().find(is_enough).or_else(|| {
-            let (members, may_seat) = (new(true).filter(is_enough)?, view.gate().floor >= format::V3);
-            self.awaits_drained.set(!may_seat);
-            may_seat.then_some(members)
-        })?;
+        let members = [known, new(false), new(true)].into_iter().flatten().find(is_enough)?;
         held.retain(|(peer, _)| !members.contains(peer));
         Some((members, held))
     }

@@ -41,7 +41,8 @@ impl Fate {
 
 /// Whether the view's history surely has the receipt's entry.
 fn has_entry(view: &View, receipt: &Receipt) -> bool {
-    let Some((entry, last)) = receipt.entry().zip(view.last()) else { return false };
+    let entry = EntryId { index: receipt.snapshot.0, ..receipt.heard };
+    let Some(last) = view.last().filter(|_| entry.index <= receipt.heard.index) else { return false };
     // A recovery forgets who wrote the entries before it, but for the last that it kept.
     let is_kept_by = |cut: &EntryId| cut.writer() == entry.writer() && entry.index <= cut.index;
     !view.has_lost(receipt.snapshot)
@@ -100,15 +101,18 @@ impl Request for TellReceipts {
     const NAME: &'static str = "peer.tell_receipts";
 }
 
+fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) -> Option<Receipt> {
+    let heard = view.ends_since(snapshot).first().copied().or(view.last())?;
+    Some(Receipt { append, snapshot, heard, source })
+}
+
 /// Those of the stripe's appends from number `from` on.
 fn receipts_in<'a>(view: &'a View, stripe: &'a Stripe, from: usize) -> impl Iterator<Item = Receipt> + 'a {
     let is_apart = view.trashed(stripe.table).is_some_and(|it| it.cause == Cause::Uncertain);
     let source = if is_apart { Source::SetApart } else { Source::Feed };
-    stripe.entries(from).into_iter().flatten().map(move |Entry { append, snapshot }| {
+    stripe.entries(from).into_iter().flatten().filter_map(move |Entry { append, snapshot }| {
         // A salvaged stripe's appends keep the snapshots of a lost history.
-        let snapshot = snapshot.max(stripe.first).min(stripe.last);
-        let writer = view.last().and_then(|last| view.term_ends().writer_at(last, snapshot.0));
-        Receipt { append, snapshot, writer, source }
+        receipt(view, append, snapshot.max(stripe.first).min(stripe.last), source)
     })
 }
 
@@ -127,8 +131,9 @@ impl Peer {
 
     /// For this peer's own commit, which the members may not hear of before all of them stop.
     pub(crate) fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
-        if self.0.net.gate().floor >= V4 {
-            self.0.store.note_receipts([Receipt { append, snapshot, writer: None, source: Source::Reply }]);
+        let view = self.0.catalog.view();
+        if view.gate().floor >= V4 {
+            self.0.store.note_receipts(receipt(&view, append, snapshot, Source::Reply));
         }
     }
 
@@ -161,8 +166,9 @@ impl Peer {
         // While the catalog is down, a recovery may be about to come.
         let Ok(view) = self.fresh_view().await else { return };
         let may_be_searched = view.salvage().is_some() || self.0.doubt.lasts_in(&view);
-        let others =
-            move |it: &Receipt| may_be_searched && (it.source == Source::SetApart || view.has_lost(it.snapshot));
+        let others = move |it: &Receipt| {
+            may_be_searched && (it.source == Source::SetApart || view.has_lost(it.snapshot))
+        };
         let spared = Spared { of_earlier_processes: may_be_searched, others };
         if let Err(error) = self.0.store.forget_receipts(spared).await {
             tracing::debug!(%error, "cannot forget old receipts");

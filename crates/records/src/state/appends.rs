@@ -101,7 +101,9 @@ impl State {
                     let latest = known.sequence;
                     if known.has_appended() && latest >= *sequence {
                         let is_retry = latest == *sequence && known.has_rows_of(&commit);
-                        return is_retry.then(|| known.reply()).ok_or(Refusal::StaleSequence { latest });
+                        return is_retry
+                            .then(|| self.reply_again(known, group))
+                            .ok_or(Refusal::StaleSequence { latest });
                     }
                     if generation.unwrap_or_default().number < known.fenced().generation.number {
                         return Err(Refusal::StaleGeneration);
@@ -151,6 +153,16 @@ impl State {
             self.producers.record(table, name, latest);
         }
         Ok(Outcome::Committed { snapshot, rows, behind })
+    }
+
+    /// A writer takes a reply with its own entry's snapshot for a receipt of its pieces.
+    fn reply_again(&self, known: &Producer, group: GroupId) -> Outcome {
+        let has_pieces = self.common.gate.floor >= format::V4 && self.group(group).is_ok();
+        if has_pieces && known.snapshot == self.snapshot {
+            Outcome::CommittedAlongside { rows: known.rows, behind: known.behind }
+        } else {
+            known.reply()
+        }
     }
 
     /// Whether the author's token is valid, and there is room for its new producer, which brings so many rows.

@@ -120,7 +120,9 @@ impl State {
         has_group
             && (find.rows.cause() == Cause::GivenUp || self.common.gate.floor >= format::V4)
             && match find.rows {
-                Found::Stripe { name, .. } | Found::UncertainStripe { name, .. } => view.salvages_after(name.id) == Some(0),
+                Found::Stripe { name, .. } | Found::UncertainStripe { name, .. } => {
+                    view.salvages_after(name.id) == Some(0)
+                }
                 Found::Tail { name, .. } => view.salvages_after(name.id) > Some(0),
                 Found::Appends(_) | Found::Uncertain(_) => true,
             }
@@ -136,7 +138,9 @@ impl State {
 
     fn stripes_for(&mut self, view: &View, definition: &Table, found: Found) -> Vec<Rows> {
         match found {
-            Found::Stripe { name, summary, entries } | Found::UncertainStripe { name, summary, entries } => vec![Rows { name, summary, entries, tail: None }],
+            Found::Stripe { name, summary, entries } | Found::UncertainStripe { name, summary, entries } => {
+                vec![Rows { name, summary, entries, tail: None }]
+            }
             Found::Tail { name, summary, entries } => {
                 let tail = view.stripe(name.id).map(|kept| Tail { kept: kept.name(), entries });
                 let name = StripeName { id: self.next_stripe(view.cell), ..name };
@@ -169,7 +173,13 @@ impl State {
     }
 
     /// Finds or makes the table in the trash for so many more rows that `definition` decodes.
-    fn trash_rows(&mut self, salvage: &crate::Salvage, definition: &Table, cause: Cause, rows: u64) -> TableId {
+    fn trash_rows(
+        &mut self,
+        salvage: &crate::Salvage,
+        definition: &Table,
+        cause: Cause,
+        rows: u64,
+    ) -> TableId {
         let edition = definition.edition();
         let earlier = salvage.tables.iter().filter(|&(_, &source)| source == definition.id);
         let mut earlier = earlier.filter_map(|(id, _)| self.common.trash.get(id));
@@ -177,7 +187,7 @@ impl State {
         let known = earlier.find(|it| it.cause == cause && agrees(&it.table)).cloned();
         let id = known.as_ref().map_or_else(|| self.next_table_id(), |known| known.table.id);
         // The members' definition has the name from before an `UNDROP ... AS`. But a forgotten table's id may be another's.
-        let same = self.common.tables.get(&definition.id).filter(|_| !self.common.salvages_forgotten());
+        let same = self.common.tables.get(&definition.id).filter(|_| !self.common.phase().seeks_forgotten());
         let name = &same.map_or(definition, Arc::as_ref).name;
         let table = match &known {
             Some(known) if known.table.decodes(&edition) && !known.table.schema.is_lookup() => return id,
