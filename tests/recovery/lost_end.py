@@ -102,6 +102,11 @@ def given_up(cluster: Cluster) -> list[tuple[str, int]]:
     return sorted((entry["table"], entry["rows"]) for entry in status(cluster)["trash"] if entry["cause"] == "given_up")
 
 
+def uncertain(cluster: Cluster) -> list[Any]:
+    """The entries of the trash whose rows may never have been committed."""
+    return [entry for entry in status(cluster)["trash"] if entry["cause"] == "uncertain"]
+
+
 def await_sealed(cluster: Cluster, but: int = 0) -> None:
     eventually(lambda: cluster.status()["stripes"]["unsealed"] <= but, "the stripes to be sealed")
 

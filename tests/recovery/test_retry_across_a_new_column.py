@@ -6,7 +6,6 @@ import json
 import pytest
 
 from cluster import CSV, eventually
-from known_issues import open_bug
 from recovery.lost_end import PATIENT, LostEnd, ask, files, given_up
 
 
@@ -23,7 +22,7 @@ def leave_unanswered(cluster, end, path, body, content_type):
     return writer
 
 
-@pytest.mark.parametrize("adds_column, has_forgotten", [(False, False), (True, False), pytest.param(True, True, marks=open_bug(1219, every_time=False))],
+@pytest.mark.parametrize("adds_column, has_forgotten", [(False, False), (True, False), (True, True)],
                          ids=["control", "column", "column_after_forgetting"])
 def test_an_unanswered_attempt_is_not_restored_beside_its_retry(start_cluster, adds_column, has_forgotten):
     cluster = start_cluster(flags=PATIENT)
@@ -42,7 +41,6 @@ def test_an_unanswered_attempt_is_not_restored_beside_its_retry(start_cluster, a
     assert given_up(cluster) == [("t", 1)]
 
 
-@open_bug(1219, every_time=False)
 def test_nor_is_that_of_an_insert_whose_query_gives_other_rows_by_then(start_cluster):
     cluster = start_cluster(flags=PATIENT)
     for table in "t", "source":

@@ -82,7 +82,7 @@ def test_an_append_that_the_alarm_cuts_short_is_in_one_table(start_cluster, tmp_
     assert not acknowledged & dict(lost).keys()
 
 
-@pytest.mark.parametrize("stripe_rows, members_noted", [(10, True), (1000, True), pytest.param(10, False, marks=open_bug(1583))])
+@pytest.mark.parametrize("stripe_rows, members_noted", [(10, True), (1000, True), (10, False)])
 def test_purged_rows_stay_purged(start_cluster, tmp_path, stripe_rows, members_noted):
     """Without the members' notes, it is as if an earlier release had deleted the stripes."""
     cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", stripe_rows])
@@ -147,7 +147,6 @@ def test_a_second_loss_is_searched_though_the_alarm_is_ended_at_once(start_clust
     eventually(lambda: sum(rows for _, rows in given_up(cluster)) == 30, "the rows of both losses")
 
 
-@open_bug(1654, every_time=False)
 @pytest.mark.parametrize("is_ended", [True, False], ids=["after_the_alarm", "during_it"])
 def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ended):
     cluster = start_cluster(flags=PATIENT)
@@ -207,7 +206,6 @@ def test_a_forgotten_stripe_outlasts_appends_while_all_its_holders_are_off(start
     assert sum(rows for _, rows in given_up(cluster)) == 10 * len(sent)
 
 
-@open_bug(1582, every_time=False)
 def test_an_append_whose_peer_is_paused_during_the_search_is_in_one_table(start_cluster, tmp_path):
     cluster, acknowledged, is_over = start_cluster(peers=28, flags=PATIENT), set(), threading.Event()
 

@@ -73,7 +73,8 @@ pub struct History {
     /// The time before which rows had been purged as expired by then. It is found out only if such a batch is missing.
     pub purged_before: Option<i64>,
     /// The answers of each table into which given-up rows were restored, once all have been.
-    pub restored: Option<Vec<Vec<Answer>>>,
+    pub restored: Option<Vec<crate::salvage::Restored>>,
+    pub lost_end: crate::salvage::LostEnd,
     /// Each retention that was asked for, in microseconds, and when.
     pub retentions: Vec<(Millis, i64)>,
     /// How long expired rows are kept, even on full disks.
@@ -122,7 +123,9 @@ impl History {
     /// Strikes out all that happened at the lost snapshots. The promises must hold for the rest as ever.
     pub fn lose(&mut self, lost: Range<Snapshot>) {
         let given_up = self.acks().filter(|(_, ack)| lost.contains(&ack.snapshot));
-        self.given_up = given_up.map(|(append, _)| append.request.batch).collect();
+        let given_up = Vec::from_iter(given_up.map(|(append, _)| (append.request.batch, append.time.end)));
+        self.given_up = given_up.iter().map(|&(batch, _)| batch).collect();
+        self.lost_end.acknowledged = given_up;
         self.appends.retain(|append| append.success().is_none_or(|ack| !lost.contains(&ack.snapshot)));
         self.batches.iter_mut().for_each(|batch| _ = batch.snapshot.take_if(|it| lost.contains(it)));
         self.queries.retain(|query| {

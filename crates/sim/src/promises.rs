@@ -10,7 +10,7 @@ use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 26] = [
+pub const PROMISES: [(&str, Checker); 27] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -27,6 +27,7 @@ pub const PROMISES: [(&str, Checker); 26] = [
     ("restores-exactly", trash::restores_exactly),
     ("purged-for-good", trash::purged_for_good),
     ("salvaged", crate::salvage::salvaged),
+    ("receipted", crate::salvage::receipted),
     ("spared", |history| history.not_spared.clone()),
     ("replaced", writers::replaced),
     ("stored", writers::stored),

@@ -1,22 +1,55 @@
 //! The rows that `recover` gave up. They stay in the trash through the rest of a run's faults, and are then restored and read.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use layout::Snapshot;
 
 use crate::clients::{PATIENCE, run_sql};
 use crate::history::{Answer, Ask, History};
 use crate::table::{NAME, Question, Shape};
-use crate::world::World;
+use crate::world::{Millis, World};
 
 /// The census comes first, and says which batches the others must count.
 const SHAPES: [Shape; 5] = [Shape::Census, Shape::Totals, Shape::Hours, Shape::Filtered, Shape::Median];
+/// By then some peer has synced a receipt of an acknowledged append.
+const RECEIPTS_ARE_SYNCED: Millis = 2500;
+
+/// What the clients and the operator know of the entries that were lost.
+#[derive(Default)]
+pub struct LostEnd {
+    /// Each batch that was acknowledged in them, and when.
+    pub acknowledged: Vec<(usize, Millis)>,
+    /// Since when they could commit nothing, if that was before the `power_cut`.
+    pub last_commit: Option<Millis>,
+    pub power_cut: Millis,
+    /// The ids of the tables that the trash has listed as uncertain.
+    uncertain: BTreeSet<u64>,
+}
+
+pub struct Restored {
+    is_uncertain: bool,
+    /// One for each of the `SHAPES`.
+    answers: Vec<Answer>,
+}
+
+impl Restored {
+    fn has(&self, batch: usize) -> bool {
+        self.answers[0].rows_of(batch) > 0
+    }
+}
 
 impl World {
     /// The ids of the tables in the trash, once every peer has been searched.
     pub async fn await_salvage(&self) -> Result<Vec<u64>, String> {
         let searched = async || {
             let status = self.status(self.any_running()).await?;
-            let tables = status.trash.iter().filter(|entry| entry.cause == "given_up" && entry.table == NAME);
+            let tables = status
+                .trash
+                .iter()
+                .filter(|entry| ["given_up", "uncertain"].contains(&entry.cause) && entry.table == NAME);
+            let uncertain = tables.clone().filter(|entry| entry.cause == "uncertain");
+            self.history.borrow_mut().lost_end.uncertain.extend(uncertain.map(|entry| entry.id));
             // It may have ended by itself.
             let has_any = tables.clone().next().is_some();
             status
@@ -45,7 +78,8 @@ impl World {
             self.eventually("the given-up rows are restored", undrop).await?;
             let answer =
                 async |shape| self.eventually("the restored rows are read", async || ask(shape).await).await;
-            restored.push(try_join_all(SHAPES.map(answer)).await?);
+            let is_uncertain = self.history.borrow().lost_end.uncertain.contains(&id);
+            restored.push(Restored { is_uncertain, answers: try_join_all(SHAPES.map(answer)).await? });
             self.change(&format!("DROP TABLE IF EXISTS {name} PURGE")).await?;
         }
         self.history.borrow_mut().restored = Some(restored);
@@ -54,9 +88,8 @@ impl World {
 
     /// If a given-up batch was not restored, finds out whether it may have been purged as expired.
     pub async fn excuse_purged_rows(&self) -> Result<(), String> {
-        let is_missing = |&batch: &usize| {
-            self.history.borrow().restored.iter().flatten().all(|answers| answers[0].rows_of(batch) == 0)
-        };
+        let is_missing =
+            |&batch: &usize| self.history.borrow().restored.iter().flatten().all(|table| !table.has(batch));
         if self.history.borrow().given_up.iter().any(is_missing) {
             let time = self.retained_from_at_the_cut().await?;
             self.history.borrow_mut().purged_before = Some(time);
@@ -79,11 +112,34 @@ impl World {
     }
 }
 
-/// Every acknowledged append that was given up comes back, unless all its rows had been purged as expired. Each append that
+/// The given-up rows have no append that surely never committed. Of the acknowledged ones, only the last before a power cut are uncertain.
+pub fn receipted(history: &History) -> Option<String> {
+    let (tables, end) = (history.restored.as_ref()?, &history.lost_end);
+    let is_in =
+        |is_uncertain, batch| tables.iter().any(|it| it.is_uncertain == is_uncertain && it.has(batch));
+    let last_commit = end.last_commit.unwrap_or(end.power_cut);
+    let never_committed = |batch| {
+        end.acknowledged.iter().all(|&(other, _)| other != batch)
+            && history.attempts(batch).all(|it| it.was_refused() || it.time.start > last_commit)
+    };
+    if let Some(batch) =
+        (0..history.batches.len()).find(|&batch| is_in(false, batch) && never_committed(batch))
+    {
+        return Some(format!("batch {batch} is among the given-up rows, and was never committed"));
+    }
+    let mut receipted = end.acknowledged.iter().filter(|(_, at)| at + RECEIPTS_ARE_SYNCED < end.power_cut);
+    let (batch, at) = receipted.find(|&&(batch, _)| is_in(true, batch) && !is_in(false, batch))?;
+    Some(format!(
+        "batch {batch} is uncertain, and was acknowledged {} ms before the power was cut",
+        end.power_cut - at
+    ))
+}
+
+/// Every acknowledged append that was given up comes back, perhaps as uncertain, unless all its rows had been purged as expired. Each append that
 /// comes back does so once, whole and with its own values, and is not also in the table that it was sent to.
 pub fn salvaged(history: &History) -> Option<String> {
     let (tables, batches) = (history.restored.as_ref()?, 0..history.batches.len());
-    let copies = |batch| tables.iter().filter(|answers| answers[0].rows_of(batch) > 0).count();
+    let copies = |batch| tables.iter().filter(|table| table.has(batch)).count();
     let is_kept = |batch| history.censuses().any(|(_, census)| census.rows_of(batch) > 0);
     let is_purged =
         |batch: usize| history.batches[batch].rows.iter().all(|row| Some(row.ts) < history.purged_before);
@@ -95,10 +151,10 @@ pub fn salvaged(history: &History) -> Option<String> {
     {
         return Some(format!("batch {batch} is in two tables"));
     }
-    tables.iter().find_map(|answers| {
-        let own = batches.clone().filter(|&batch| answers[0].rows_of(batch) > 0);
+    tables.iter().find_map(|table| {
+        let own = batches.clone().filter(|&batch| table.has(batch));
         let rows = own.flat_map(|batch| &history.batches[batch].rows);
-        SHAPES.into_iter().zip(answers).find_map(|(shape, answer)| {
+        SHAPES.into_iter().zip(&table.answers).find_map(|(shape, answer)| {
             let truth = Question { shape, window: None }.answer(rows.clone());
             (answer.grid != truth)
                 .then(|| format!("{shape:?} of restored rows gives {:?} for {truth:?}", answer.grid))

@@ -31,8 +31,25 @@ impl Nemesis<'_> {
         let is_blackout = dice.one_in(4);
         tracing::warn!(?four, ?leaving, is_blackout, "the end of the log is lost");
         let logs = four.into_iter().zip(old_logs).collect();
-        self.go_back_to(&logs, is_blackout);
+        match dice.one_in(2) {
+            true => self.leave_appends_unanswered(|| self.go_back_to(&logs, is_blackout)).await,
+            false => self.go_back_to(&logs, is_blackout),
+        }
         self.recover_from(&logs, &[]).await
+    }
+
+    /// For a while before the `end`, no voter reaches another. The other peers still get their pieces stored.
+    async fn leave_appends_unanswered(&self, end: impl FnOnce()) {
+        let world = self.world;
+        let voters = Vec::from_iter(world.peers().filter(|&it| self.has_written(it, "catalog/checkpoint")));
+        let pairs = voters.iter().flat_map(|&one| voters.iter().map(move |&other| (one, other)));
+        let links = pairs.filter(|(one, other)| one != other).collect();
+        world.history.borrow_mut().lost_end.last_commit = Some(world.now());
+        let wait = async {
+            world.sleep(self.dice.roll(500..2500)).await;
+            end();
+        };
+        self.worsen_until(links, Condition { cuts: 1, delay: 0 }, wait).await;
     }
 
     pub async fn copy_four_logs(&self) -> BTreeMap<PeerId, Image> {
@@ -50,6 +67,7 @@ impl Nemesis<'_> {
     /// Stops all who have a log, and leaves only these.
     pub fn go_back_to(&self, logs: &BTreeMap<PeerId, Image>, is_blackout: bool) {
         let world = self.world;
+        world.history.borrow_mut().lost_end.power_cut = world.now();
         for peer in world.peers() {
             if self.has_written(peer, "catalog/checkpoint") {
                 let mut image = self.files_of(peer, |name| !is_of_catalog(name));

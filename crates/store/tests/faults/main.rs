@@ -7,6 +7,7 @@ mod fuzz;
 mod given_up;
 mod log;
 mod read_errors;
+mod receipts;
 mod register;
 mod sample;
 mod versions;

@@ -1,0 +1,102 @@
+//! What a peer has heard of commits.
+
+use layout::log::{EntryId, Leader, Process};
+use layout::{AppendId, Snapshot};
+use shardcount_store::{Receipt, Source, Spared, Store};
+
+use crate::disk::MemoryDisk;
+use crate::open;
+use crate::sample::Sample;
+
+fn receipt(append: AppendId, term: u64, index: u64) -> Receipt {
+    let heard = EntryId { leader: Leader { term, peer: 0 }, index, process: Process(1) };
+    Receipt { append, snapshot: Snapshot(index), heard, source: Source::Feed }
+}
+
+async fn all(store: &Store) -> Vec<Receipt> {
+    let mut all = store.receipts(|_| true).await;
+    all.sort_by_key(|it| it.snapshot);
+    all.dedup();
+    all
+}
+
+async fn forget(store: &Store, of_earlier_processes: bool) -> bool {
+    store.forget_receipts(Spared { of_earlier_processes, others: |_: &Receipt| false }).await.is_ok()
+}
+
+#[tokio::test]
+async fn synced_receipts_outlast_the_power_and_the_last_of_each_leader_is_told() {
+    let disk = MemoryDisk::new();
+    let (store, noted) =
+        (open(&disk).await, [(1, 5), (1, 6), (2, 7)].map(|it| receipt(AppendId(it.1), it.0, it.1)));
+    store.note_receipts(noted);
+    assert_eq!(all(&store).await, noted);
+    store.sync_receipts().await.unwrap();
+    for torn in [false, true] {
+        let store = open(&disk.after_power_loss(torn)).await;
+        assert_eq!(all(&store).await, noted);
+        assert_eq!(store.last_receipted().await, noted[1..]);
+    }
+}
+
+#[tokio::test]
+async fn receipts_that_could_not_be_written_are_still_told_and_are_written_later() {
+    let (disk, noted) = (MemoryDisk::new(), [receipt(AppendId(1), 1, 5)]);
+    let store = open(&disk).await;
+    disk.fail_after(0);
+    store.note_receipts(noted);
+    assert!(store.sync_receipts().await.is_err());
+    disk.fail_after(i64::MAX);
+    assert_eq!(all(&store).await, noted);
+    store.sync_receipts().await.unwrap();
+    assert_eq!(all(&open(&disk.after_power_loss(false)).await).await, noted);
+}
+
+#[tokio::test]
+async fn a_receipt_stays_while_a_restart_would_find_its_piece_wherever_the_power_fails() {
+    let (sealed, loose) = (Sample::new(1, 3, &[5]), Sample::new(2, 3, &[7]));
+    let noted = [sealed.entries[0].append, loose.entries[0].append, AppendId(99)];
+    let noted = [0, 1, 2].map(|it| receipt(noted[it], 1, it as u64));
+    for steps in 0.. {
+        let disk = MemoryDisk::new();
+        let store = open(&disk).await;
+        sealed.commit(&store).await;
+        store.put(loose.staged[0].clone()).await.unwrap();
+        store.seal(&sealed.name()).await.unwrap();
+        store.note_receipts(noted);
+        store.sync_receipts().await.unwrap();
+        assert!(forget(&store, false).await);
+        assert_eq!(all(&store).await, noted, "a writer's receipt lasts for one round");
+        disk.fail_after(steps);
+        let is_finished = forget(&store, false).await;
+        let left = all(&open(&disk.after_power_loss(false)).await).await;
+        assert_eq!(left[..2], noted[..2], "after {steps} steps");
+        if is_finished && left.len() == 2 {
+            break;
+        }
+        assert!(steps < 100, "the needless receipt is never forgotten");
+    }
+}
+
+#[tokio::test]
+async fn those_of_an_earlier_process_can_be_spared_and_no_file_is_left_in_the_end() {
+    let (disk, noted) = (MemoryDisk::new(), [receipt(AppendId(1), 1, 5)]);
+    let store = open(&disk).await;
+    store.note_receipts(noted);
+    store.sync_receipts().await.unwrap();
+    let store = open(&disk).await;
+    assert!(forget(&store, true).await && forget(&store, true).await);
+    assert_eq!(all(&store).await, noted);
+    assert!(forget(&store, false).await);
+    assert!(!store.has_receipts().await);
+}
+
+#[tokio::test]
+async fn only_the_first_beginning_counts() {
+    let store = open(&MemoryDisk::new()).await;
+    assert_eq!(store.receipts_since().await, None);
+    for since in [7, 9] {
+        store.begin_receipts(Snapshot(since)).await.unwrap();
+    }
+    assert_eq!(store.receipts_since().await, Some(Snapshot(7)));
+}

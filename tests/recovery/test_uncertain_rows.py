@@ -1,0 +1,109 @@
+"""The given-up rows have only appends that were committed. What nobody can tell is kept apart, and no acknowledged row is lost."""
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import CSV, eventually, refused
+from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, by_every_route, files, given_up, status, uncertain
+from recovery.test_retry_across_a_new_column import leave_unanswered
+
+
+def begin(start_cluster, *flags):
+    cluster = start_cluster(flags=[*PATIENT, *flags])
+    ask(cluster, "CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n0,0\n")
+    return cluster, LostEnd(cluster)
+
+
+def census(cluster, table):
+    return by_every_route(cluster, f"SELECT a, count(*) FROM {table} GROUP BY a ORDER BY a")
+
+
+def restore_uncertain(cluster):
+    (entry,) = uncertain(cluster)
+    ask(cluster, f"UNDROP TABLE t ID {entry['id']} AS apart")
+    return census(cluster, "apart")
+
+
+def lose_receipts(cluster, peers, directories=("receipts",)):
+    for peer in peers:
+        for directory in directories:
+            shutil.rmtree(Path(cluster.peers[peer]["dir"], directory), ignore_errors=True)
+
+
+@pytest.mark.parametrize("blackout", [False, True], ids=["voters_restart", "all_restart"])
+def test_an_append_that_was_never_committed_is_kept_apart(start_cluster, blackout):
+    cluster, end = begin(start_cluster)
+    leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)
+    cluster.deliver("t", "a,b\n2,2\n2,2\n")
+    end.recover(blackout)
+    assert given_up(cluster) == [("t", 2)]
+    assert "uncertain" in cluster.command("status")
+    ask(cluster, "UNDROP TABLE t AS lost")
+    assert census(cluster, "lost") == [[2, 2]]
+
+    (entry,) = uncertain(cluster)
+    for sql in "UNDROP TABLE t AS apart", "PURGE TABLE t":
+        assert f"TABLE t ID {entry['id']}" in refused(ask, cluster, sql).error["message"]
+    assert restore_uncertain(cluster) == [[1, 1]]
+    assert census(cluster, "t") == [[0, 1]]
+
+
+def test_an_acknowledged_append_whose_receipts_the_power_took_is_kept_apart_until_it_is_purged(start_cluster):
+    cluster, end = begin(start_cluster, "--trash-seconds", 2)
+    cluster.deliver("t", "a,b\n1,1\n")
+    end.stop(blackout=True)
+    lose_receipts(cluster, range(14))
+    end.resume()
+    ask(cluster, "RESUME EXPIRY")
+    eventually(lambda: status(cluster)["salvage"] is None, "the search to end")
+    time.sleep(6)
+    assert (given_up(cluster), [entry["rows"] for entry in uncertain(cluster)]) == ([], [1])
+    ask(cluster, "PURGE TRASH")
+    assert status(cluster)["trash"] == []
+
+
+@pytest.mark.parametrize("keeper", ["the_writer", "one_member"])
+def test_one_receipt_is_enough(start_cluster, keeper):
+    cluster, end = begin(start_cluster)
+    writer, member = end.others[0], end.voters[-1]
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    time.sleep(2 * (keeper == "one_member"))
+    end.stop(blackout=True)
+    lose_receipts(cluster, set(range(14)) - {writer if keeper == "the_writer" else member})
+    end.resume()
+    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
+
+
+def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster):
+    """The disks are as a release without receipts leaves them."""
+    cluster, end = begin(start_cluster)
+    cluster.deliver("t", "a,b\n1,1\n")
+    end.stop(blackout=True)
+    lose_receipts(cluster, range(14), ["receipts", "receipted"])
+    end.resume()
+    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
+
+
+def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search(start_cluster):
+    cluster, end = begin(start_cluster)
+    leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)
+    cluster.deliver("t", "a,b\n2,2\n")
+    end.stop(blackout=True)
+    # Without the definitions the first search takes nothing, until the second lost end has begun.
+    notes = {note: note.read_bytes() for peer in range(14) for note in files(cluster, peer, "definitions/*")}
+    for note in notes:
+        note.unlink()
+    end.resume()
+    cluster.await_whole()
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
+    second = LostEnd(cluster)
+    for note, content in notes.items():
+        note.write_bytes(content)
+    eventually(lambda: uncertain(cluster), "the first search")
+    await_sealed(cluster)
+    second.recover(blackout=True)
+    assert given_up(cluster) == [("t", 1)]
+    assert restore_uncertain(cluster) == [[1, 1]]
