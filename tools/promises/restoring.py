@@ -195,6 +195,8 @@ def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, st
     n.expect(GIVEN_UP, "acknowledged appends that were neither kept nor restored", sorted(given_up - found.keys()), [])
     n.expect(GIVEN_UP, "appends that were both kept and restored", sorted((acks.keys() - given_up) & found.keys()), [])
     n.expect(GIVEN_UP, "appends in several restored tables", sorted(batch for batch, names in found.items() if len(names) > 1), [])
+    # No machine loses power here, so every acknowledged append has a receipt.
+    n.expect(GIVEN_UP, "acknowledged appends that are uncertain", sorted(batch for batch in given_up & found.keys() if found[batch][0].startswith("uncertain")), [])
 
 
 def check_hold(n: Nemesis) -> None:
@@ -234,8 +236,8 @@ def given_up_rows(n: Nemesis) -> None:
     lose_disks_twice(n)
     restored = []
     for entry in n.status(bool, judge.STATUS, "the status")["trash"]:
-        if entry["cause"] == "given_up":
-            restored.append((entry["table"], name := f"given_up_{entry['id']}"))
+        if entry["cause"] in ("given_up", "uncertain"):
+            restored.append((entry["table"], name := f"{entry['cause']}_{entry['id']}"))
             undrop(n, GIVEN_UP, f"UNDROP TABLE {entry['table']} ID {entry['id']} AS {name}", name)
     check_restored(n, recovery, restored)
     n.mend(repaired=True)

@@ -39,7 +39,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("Never start these with their old disks: {given_up}");
         println!(
             "Those rows are being collected in the trash, where `status` lists them. Restore them into a new table with \
-             UNDROP TABLE name AS new_name."
+             UNDROP TABLE name AS new_name. Rows that it lists as uncertain may never have been committed, and are named \
+             by their id: UNDROP TABLE name ID n AS new_name."
         );
         println!(
             "Nothing expires and nothing is purged until you run RESUME EXPIRY. First set again any retention that was \

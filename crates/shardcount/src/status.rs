@@ -132,7 +132,8 @@ fn describe(status: &Value) {
     crate::upgrade::Versions::describe_if_unsettled(&status["versions"]);
     for entry in status["trash"].as_array().into_iter().flatten() {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
-        let (cause, minutes) = (cause.replace('_', " "), entry["age_seconds"].as_u64().unwrap_or(0) / 60);
+        let cause = cause.replace('_', " ").replace("uncertain", "kept apart as uncertain");
+        let minutes = entry["age_seconds"].as_u64().unwrap_or(0) / 60;
         println!(
             "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago",
             table.escape_debug(),

@@ -86,6 +86,32 @@ fn of_two_searches_at_once_one_counts_and_late_finds_never_join_a_restored_table
 }
 
 #[test]
+fn uncertain_rows_get_an_entry_of_their_own_from_version_4() {
+    let mut script = Script::small(14);
+    script.recover();
+    let uncertain = |rows| Found::Uncertain(vec![(AppendId(rows), Summary { rows, ..Summary::default() })]);
+    script.state.common.gate.floor = format::V3;
+    assert_eq!(script.run(script.salvage(uncertain(9))), Outcome::Refused(Refusal::Outdated));
+    script.state.common.gate.floor = format::V4;
+    for rows in [appends(&[60]), uncertain(5), appends(&[10]), uncertain(2)] {
+        assert_eq!(script.run(script.salvage(rows)), Outcome::Done);
+    }
+    assert_eq!(script.rows_in_trash(), [70, 7]);
+    assert!(script.followed.trash().map(|it| it.cause).eq([crate::Cause::GivenUp, crate::Cause::Uncertain]));
+}
+
+#[test]
+fn of_two_copies_in_one_entry_only_the_first_is_told_that_its_pieces_count() {
+    let mut script = Script::small(14);
+    script.state.common.gate.floor = format::V4;
+    let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
+    let told = script.write(copies.into());
+    let first = Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None };
+    assert_eq!(told, [Some(first), Some(Outcome::CommittedAlongside { rows: 5, behind: None })]);
+    assert_eq!((script.append(script.home().id, 5, Some(1)), script.rows()), (first, 5));
+}
+
+#[test]
 fn a_stripe_that_was_salvaged_and_purged_is_not_salvaged_again() {
     let mut script = Script::small(14);
     let kept = script.state.clone();
