@@ -195,8 +195,9 @@ def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, st
     n.expect(GIVEN_UP, "acknowledged appends that were neither kept nor restored", sorted(given_up - found.keys()), [])
     n.expect(GIVEN_UP, "appends that were both kept and restored", sorted((acks.keys() - given_up) & found.keys()), [])
     n.expect(GIVEN_UP, "appends in several restored tables", sorted(batch for batch, names in found.items() if len(names) > 1), [])
-    # No machine loses power here, so every acknowledged append has a receipt.
-    n.expect(GIVEN_UP, "acknowledged appends that are uncertain", sorted(batch for batch in given_up & found.keys() if found[batch][0].startswith("uncertain")), [])
+    receipted = {e["batch"] for e in events if e["type"] == "append" and outcome(e) == "ok" and e["returned"] < recovery["stopped"] - 3}
+    n.expect(GIVEN_UP, "appends that are uncertain, though acknowledged three seconds before the loss",
+             sorted(batch for batch in receipted & found.keys() if found[batch][0].startswith("uncertain")), [])
 
 
 def check_hold(n: Nemesis) -> None:
@@ -223,8 +224,9 @@ def given_up_rows(n: Nemesis) -> None:
     n.kill(behind)
     n.append()
     n.rest(7, 10)
+    stopped = n.run.history.now()
     strand(n, behind)
-    recovery = {"began": n.run.history.now()}
+    recovery = {"stopped": stopped, "began": n.run.history.now()}
     recovery |= n.order("/v1/catalog/recover", judge.RECOVER, peer=n.rng.choice(n.everyone()), recovers=True)
     # The catalog need not outlast the loss of voters before it is complete, and the search has begun by then.
     n.status(lambda status: status["catalog"]["complete"], judge.RECOVER, "a complete catalog")

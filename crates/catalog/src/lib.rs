@@ -48,9 +48,9 @@ pub use records::{
     Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
+pub use records::{Behind, Fenced, Generation, Note};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
-pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
 pub use warrant::{Guard, Warrant};

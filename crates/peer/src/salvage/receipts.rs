@@ -14,6 +14,7 @@ use futures::StreamExt;
 use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot, StripeId};
 use net::Request;
+use recovery::Standing;
 use serde::{Deserialize, Serialize};
 use store::{Receipt, Source, Spared};
 use tokio::time::{sleep, sleep_until};
@@ -165,7 +166,7 @@ impl Peer {
         }
         // While the catalog is down, a recovery may be about to come.
         let Ok(view) = self.fresh_view().await else { return };
-        let may_be_searched = view.salvage().is_some() || self.0.doubt.lasts_in(&view);
+        let may_be_searched = view.phase().is_searching() || self.standing(&view) != Standing::Member;
         let others = move |it: &Receipt| {
             may_be_searched && (it.source == Source::SetApart || view.has_lost(it.snapshot))
         };
