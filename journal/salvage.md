@@ -23,7 +23,7 @@ A recovery follows a blackout as a rule, so nothing may rest on memory.
 | keep the files, and search only when an administrator asks | Nothing would be repaired meanwhile |
 | **search the members' disks** | chosen. An acknowledgement means 14 synced pieces, so the search misses none. Its price: a piece in no sealed stripe may never have been committed, and is restored all the same |
 
-That price is paid only in a new table, which the manual describes. The finds become ordinary closed stripes of a table in the trash, so sealing, repair, moves, status and purging needed no change.
+That price is paid only in a new table, and since version 4 in one of its own ([receipts.md](receipts.md)). The finds become ordinary closed stripes of a table in the trash, so sealing, repair, moves, status and purging needed no change.
 The salvage stays open for the trash's period, and the search is repeated when peers come back.
 
 ## No append twice

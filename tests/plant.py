@@ -28,6 +28,14 @@ BUGS = {
         {"salvaged"},
         [("peer/src/upkeep/staged.rs", "view.salvages_piece(group, born)", "!ON && @")],
     ),
+    # A search takes a piece without a receipt for a given-up append.
+    "uncertain-rows-given-up": ({"receipted"}, [("peer/src/salvage/plan.rs", "fates.is_uncertain(append, piece.born)", "@ && !ON")]),
+    # Or for one that was never acknowledged.
+    "uncertain-rows-dropped": (
+        {"salvaged", "live"},
+        [("peer/src/salvage/plan.rs", "|| is_replaced", "@ || ON && fates.is_uncertain(append, piece.born)")],
+    ),
+    "receipts-never-synced": ({"receipted"}, [("store/src/receipts.rs", "self.unsynced = Some(file.clone());", "if !ON { @ }")]),
     # The copy of a stripe that was open at the cut shows its kept rows too.
     "kept-rows-restored": (
         {"salvaged"},

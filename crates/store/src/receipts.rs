@@ -263,11 +263,6 @@ impl Store {
         self.0.host.blocking(sync).await.inspect(|()| self.note_receipts([]))
     }
 
-    pub async fn has_receipts(&self) -> bool {
-        let disk = self.0.host.disk().clone();
-        self.0.host.blocking(move || !numbers(&*disk).is_empty()).await
-    }
-
     /// An append may have several.
     pub async fn receipts(&self, wanted: impl Fn(&Receipt) -> bool + Send + 'static) -> Vec<Receipt> {
         let shared = self.0.clone();

@@ -39,6 +39,7 @@ pub(crate) use self::claims::Claims;
 pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
 use self::receipts::Fates;
+use self::survey::Survey;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
@@ -178,8 +179,8 @@ impl Peer {
             return None;
         }
         let host = &self.0.host;
-        survey.fates = host.compute(Priority::Background, move || Fates::judge(&latest, receipts)).await;
-        let found = (view.clone(), Arc::new(survey));
+        let judge = move || Survey { fates: Fates::judge(&latest, &survey, receipts), ..survey };
+        let found = (view.clone(), Arc::new(host.compute(Priority::Background, judge).await));
         let same = found.clone();
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
         let loose = claims.in_pieces.clone();

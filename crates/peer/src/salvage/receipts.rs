@@ -31,6 +31,8 @@ pub(super) struct Fate {
     pub is_listed: bool,
     pub is_committed: bool,
     was_set_apart: bool,
+    /// A member has listed it among a stripe's spent pieces. That list may have been synced before any receipt.
+    was_sealed: bool,
 }
 
 impl Fate {
@@ -60,7 +62,7 @@ pub(super) struct Fates {
 
 impl Fates {
     /// `view` must be newer than the receipts.
-    pub fn judge(view: &View, told: Vec<Told>) -> Fates {
+    pub fn judge(view: &View, survey: &Survey, told: Vec<Told>) -> Fates {
         let since = told.iter().filter_map(|it| it.since).min().filter(|_| view.gate().floor >= V4);
         let mut of = BTreeMap::<_, Fate>::new();
         for receipt in told.iter().flat_map(|it| &it.receipts).filter(|_| view.gate().floor >= V4) {
@@ -70,6 +72,10 @@ impl Fates {
                 Source::Reply | Source::Feed => fate.is_committed = true,
                 Source::SetApart => fate.was_set_apart = true,
             }
+        }
+        let sealed = survey.spent.iter().filter(|(name, _)| name.id != StripeId(0)).flat_map(|it| it.1);
+        for (entry, _) in sealed.filter(|it| survey.pieces.contains_key(&it.0.append)) {
+            of.entry(entry.append).or_default().was_sealed = true;
         }
         Fates { of, since }
     }
@@ -84,7 +90,8 @@ impl Fates {
 
     /// A piece from before there were receipts is not: it counts as given up, as it did then.
     pub fn is_uncertain(&self, append: AppendId, born: Snapshot) -> bool {
-        !self.of(append).is_committed && self.since.is_some_and(|since| since <= born)
+        let Fate { is_committed, was_set_apart, was_sealed, .. } = self.of(append);
+        !is_committed && (was_set_apart || !was_sealed && self.since.is_some_and(|since| since <= born))
     }
 }
 
@@ -161,14 +168,13 @@ impl Peer {
 
     /// While a search may come, it spares what that may need of appends whose pieces are elsewhere or sealed.
     pub(super) async fn forget_old_receipts(&self) {
-        if !self.0.store.has_receipts().await {
-            return;
-        }
-        // While the catalog is down, a recovery may be about to come.
-        let Ok(view) = self.fresh_view().await else { return };
+        let view = self.0.catalog.view();
         let may_be_searched = view.phase().is_searching() || self.standing(&view) != Standing::Member;
         let others = move |it: &Receipt| {
-            may_be_searched && (it.source == Source::SetApart || view.has_lost(it.snapshot))
+            let is_sought = it.source == Source::SetApart || view.has_lost(it.snapshot);
+            // The feed may have stopped before any member heard of it.
+            let is_unheard = it.source == Source::Reply && it.snapshot > view.snapshot();
+            is_unheard || may_be_searched && is_sought
         };
         let spared = Spared { of_earlier_processes: may_be_searched, others };
         if let Err(error) = self.0.store.forget_receipts(spared).await {

@@ -88,7 +88,7 @@ async fn those_of_an_earlier_process_can_be_spared_and_no_file_is_left_in_the_en
     assert!(forget(&store, true).await && forget(&store, true).await);
     assert_eq!(all(&store).await, noted);
     assert!(forget(&store, false).await);
-    assert!(!store.has_receipts().await);
+    assert_eq!(disk.bytes_under("receipts"), 0);
 }
 
 #[tokio::test]
