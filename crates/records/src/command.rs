@@ -446,6 +446,12 @@ pub enum Outcome {
         rows: u64,
         behind: Option<Behind>,
     },
+    /// [`Self::Committed`] by another copy of the append in this very entry, so perhaps with other pieces. The proposer must
+    /// wait for a view that has the entry.
+    CommittedAlongside {
+        rows: u64,
+        behind: Option<Behind>,
+    },
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use catalog::{AppendRequest, Command, Commit, Outcome, Refusal, View};
+use catalog::{AppendRequest, Behind, Command, Commit, Outcome, Refusal, View};
 use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
 use super::times::Times;
@@ -52,14 +52,24 @@ impl Peer {
         times: Option<&Times<'_>>,
     ) -> Result<Result<Ack, Snapshot>, Error> {
         let Commit { group, append, born, .. } = commit;
+        let ack = |snapshot, rows, behind: Option<Behind>| {
+            let expired =
+                behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
+            Ok(Ok(Ack { snapshot, rows, expired }))
+        };
         match self.propose_by_name(table, commit).await? {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
+                } else if snapshot == decided && group != NOWHERE {
+                    self.note_reply(append, snapshot);
                 }
-                let expired =
-                    behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
-                Ok(Ok(Ack { snapshot, rows, expired }))
+                ack(snapshot, rows, behind)
+            }
+            (snapshot, Outcome::CommittedAlongside { rows, behind }) => {
+                self.0.catalog.view_at(snapshot, None).await?;
+                self.disown_unless_committed(table.id, group, append, snapshot).await;
+                ack(snapshot, rows, behind)
             }
             (snapshot, Outcome::Refused(Refusal::MayBeLate)) => {
                 // The next copy counts only if it is born after the refusal.
