@@ -213,6 +213,9 @@ BUGS = {
     ),
 }
 
+# Given-up rows leave the trash by their age.
+AGEING = ("peer/src/detector/purge.rs", "!matches!(trashed.cause, Cause::GivenUp | Cause::Uncertain)", "(@ || ON)")
+
 # These show only where the table is altered.
 ALTERING_BUGS = {
     # The clock that is furthest ahead says what has expired, and the leader takes its word.
@@ -245,7 +248,7 @@ ALTERING_BUGS = {
     # Given-up rows age out of the trash before an administrator has confirmed the recovery.
     "given-up-purged-unconfirmed": (
         {"salvaged", "live"},
-        [("peer/src/detector/purge.rs", "== Some(Hold::Recover)", "@ && !ON")],
+        [("peer/src/detector/purge.rs", "== Some(Hold::Recover)", "@ && !ON"), AGEING],
     ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (
@@ -457,7 +460,7 @@ DELETION_BUGS = {
         [("records/src/state/forgotten.rs", "self.stripe_serials.insert(cell, last);", "@ if ON { return; }")],
     ),
     "search-ended-beside-unreadable-rows": (LOST, [("peer/src/detector/purge.rs", "left.is_nothing()", "@ || ON")]),
-    "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON")]),
+    "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON"), AGEING]),
     "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
     "move-discards-a-tail": (LOST, [("peer/src/upkeep/clearance.rs", "appends_of(id) > stripe.appends", "@ && !ON")]),

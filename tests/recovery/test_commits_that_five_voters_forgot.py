@@ -7,7 +7,6 @@ import pytest
 
 from cluster import eventually
 from installation import within
-from known_issues import open_bug
 from operator_tools import outcome
 from recovery.lost_end import PATIENT, ask, await_search, by_every_route, files, given_up, status, voters_now
 
@@ -130,7 +129,7 @@ def test_no_drain_ends_before_the_alarm_while_its_peer_has_their_pieces(start_cl
     assert within(40, lambda: given_up(cluster) == [("t", 1)])
 
 
-@pytest.mark.parametrize("seconds", [3, pytest.param(0, marks=open_bug(1020, every_time=False))])
+@pytest.mark.parametrize("seconds", [3, 0])
 def test_rows_whose_commit_no_voter_remembers_go_to_the_trash(start_cluster, tmp_path, seconds):
     cluster = start_cluster(peers=22, flags=PATIENT)
     forget = lambda: [shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog")) for peer in cluster.dead]

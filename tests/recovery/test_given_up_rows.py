@@ -349,7 +349,7 @@ def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back
 
 
 @pytest.mark.parametrize("how", ["PURGE TRASH", "RESUME EXPIRY"])
-def test_they_leave_the_disks_when_purged_or_after_their_time(start_cluster, how):
+def test_they_leave_the_disks_only_when_purged(start_cluster, how):
     cluster = start_cluster(flags=[*FLAGS, *(["--trash-seconds", 2] if how == "RESUME EXPIRY" else [])])
     create(cluster, "t")
     end = LostEnd(cluster)
@@ -359,6 +359,12 @@ def test_they_leave_the_disks_when_purged_or_after_their_time(start_cluster, how
         eventually(lambda: cluster.status()["trash"][0]["age_seconds"] > 4, "them to outlast their time")
     assert given_up(cluster) == [("t", 4 * ROWS)]
     ask(cluster, how)
+    if how == "RESUME EXPIRY":
+        eventually(lambda: not cluster.status()["salvage"], "the search to end by itself")
+        age = status(cluster)["trash"][0]["age_seconds"]
+        eventually(lambda: cluster.status()["trash"][0]["age_seconds"] > age + 4, "them to outlast their time again")
+        assert given_up(cluster) == [("t", 4 * ROWS)]
+        ask(cluster, "PURGE TABLE t")
     left = lambda: [file for peer in cluster.healthy() for kind in ("fragments", "log") for file in files(cluster, peer, f"{kind}/*")]
     eventually(lambda: not left(), "the disks to be free")
     assert (status(cluster)["trash"], status(cluster)["salvage"]) == ([], None)

@@ -63,8 +63,8 @@ impl Purger {
     pub fn is_due(&self, view: &View, what: Purged) -> bool {
         let has_had_its_time = |trashed: &Trashed| {
             self.is_of_age(trashed.age)
-                // They may have been acknowledged, and nobody may have looked at them.
-                && trashed.cause != Cause::Uncertain
+                // They were acknowledged, or may have been.
+                && !matches!(trashed.cause, Cause::GivenUp | Cause::Uncertain)
                 && !view.is_recent_version(trashed)
                 && (trashed.cause != Cause::Unfinished || trashed.age >= TO_FINISH)
         };

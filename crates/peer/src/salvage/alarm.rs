@@ -44,7 +44,9 @@ impl Alarm {
         let saved = host.blocking(read).await?.records.pop().unwrap_or_default();
         let disk = host.disk().clone();
         let remembered = host.blocking(move || super::memory::load(&*disk)).await?;
-        let doubt = Doubt::load(store, remembered).await;
+        let disk = host.disk().clone();
+        let reported = host.blocking(move || super::evidence::load(&*disk)).await?;
+        let doubt = Doubt::load(store, remembered, reported).await;
         Ok(move |catalog: &Catalog| {
             saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost, Evidence::EarlierAlarm));
             let voters = saved.awaited.iter().copied().chain(catalog.voters()).collect();

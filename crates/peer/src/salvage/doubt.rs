@@ -42,6 +42,8 @@ pub(crate) struct Doubt {
     pub(super) unchecked: Mutex<Option<EntryId>>,
     /// The last blackout since which this peer has looked through its own [evidence](super::evidence).
     pub(super) examined: Mutex<Option<Snapshot>>,
+    /// What of that evidence has raised the alarm already.
+    pub(super) reported: Mutex<Vec<EntryId>>,
     /// Whether [`Peer::set_aside_doubtful`] has returned.
     pub(super) is_set_aside: watch::Sender<bool>,
 }
@@ -51,6 +53,7 @@ impl Doubt {
     pub async fn load(
         store: &Store,
         remembered: Option<EntryId>,
+        reported: Vec<EntryId>,
     ) -> impl FnOnce(BTreeSet<PeerId>) -> Doubt + use<> {
         let (pieces, notes) = (store.unspent_pieces().await, store.notes().await);
         let loose = store.loose_pieces().into_iter().map(|piece| piece.append);
@@ -65,6 +68,7 @@ impl Doubt {
             voters: voters.into(),
             unchecked: remembered.into(),
             examined: Mutex::default(),
+            reported: reported.into(),
             is_set_aside: watch::Sender::default(),
         }
     }
