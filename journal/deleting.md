@@ -2,6 +2,7 @@
 
 The rule: something is deleted only on a fact that cannot be taken back. That is a synced and checked copy on the same disk, or an entry that the catalog has committed. An error, a
 silence, a timeout and a view of another cell are not such facts. Whoever adds a deletion adds a line here.
+Since version 4 the store deletes on the catalog's word only with a [clearance](clearance.md).
 
 ## Pieces
 
@@ -9,7 +10,7 @@ A piece that leaves the store's index is *dead*, and its bytes go when the log i
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends. So is one that was found at the start, until the voters have vouched that they forgot nothing (`salvage::doubt`) |
+| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece. One that a lost entry may have committed is withheld until the salvage ends. So is one that was loose at the start or at a blackout, until the voters have vouched that they forgot nothing, or its table's rows of that time are purged (`recovery::Doubt`) |
 | `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index. Pieces beyond the sealed appends, which `recover` cut off, are staged again |
 | `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one. If it has one all the same, the other is handed over or kept in `displaced/` ([bug 1465](bugs/1465-a-copy-overwrote-an-only-fragment.md)) |
 | `Index::stage_synced`, `Log::rewrite` | an earlier copy of a record | The new copy has just been synced. A start, which cannot know that, keeps all copies ([bug 19](bugs/19-unsynced-copy.md)) |
@@ -39,7 +40,7 @@ Only the catalog deletes a stripe, and members follow as above.
 | --- | --- | --- |
 | `DROP TABLE ... PURGE` | all its stripes | An administrator asked for it. A plain `DROP TABLE` deletes only rollups' builds |
 | `PURGE` | a table in the trash, or the floor's distance to the horizon | An administrator asked for it. It spares what went into the trash after the snapshot at which it was asked for, and is refused if a recovery came in between |
-| `Purge`, by age | a table in the trash | Committed ticks have counted the whole period for this very stay in the trash, by monotonic clocks, and no recovery waits to be confirmed ([trash.md](trash.md)) |
+| `Purge`, by age | a table in the trash | It is not of given-up or uncertain rows. Committed ticks have counted the whole period for this very stay in the trash, by monotonic clocks, and no recovery waits to be confirmed ([trash.md](trash.md)) |
 | `Purge`, for room | the oldest dropped table with stripes in the cell | An administrator dropped it, and so many peers have just said that their disks are full that the cell can take no append. A failing or silent disk does not count |
 | `DeleteExpired` | stripes under a table's floor | When the entry is applied, the floor must be at or under the horizon, and each stripe wholly under the floor. No rows may have come back since it was decided. The floor passes only rows that have been in the trash for the whole period, or, for room, rows that expired because time passed. [retention.md](retention.md) says what may move a horizon |
 | `Fold` | nothing but details of a record | A view still has the stripe, with its group, its past and the last minute of its times ([volumes.md](volumes.md)) |

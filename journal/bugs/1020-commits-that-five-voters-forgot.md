@@ -12,14 +12,16 @@ The test of that found a third: pieces that were listed as spent were not kept, 
 
 Each peer also notes the last entry that it has heard of, beside its rows, once a second (`peer::salvage::memory`). It raises the alarm at its start if the catalog lacks that entry. So those who have the pieces need no voter to remember.
 
+In version 4 no time ends that wait, and a receipt or a fragment that the catalog lacks raises the alarm with no voter's help. See [clearance.md](../clearance.md).
+
 **Tried and undone.** Peers waited for the absent voters with no limit, until those had vouched or were removed. That saved the rows on real processes.
-But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks never became empty. Both pass without that change. The likely cause is a voter that never returns and is never removed, but that was not traced.
+But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks never became empty. Both pass without that change. The likely cause is a voter that never returns and is never removed, but that was not traced. Version 4 waits without a limit again, and lets a piece go with its table's rows.
 
-**Left to try.** An append is acknowledged before its members hear of the commit. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
-Two fixes remain, and neither has been built. After a blackout from which voters stay away, all whole appends without a commit could go to the trash, with no alarm. Or five members could sync the commit before each acknowledgement.
+**Left to try.** An append is acknowledged before any receipt of it is synced. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
+Two fixes remain, and neither has been built. After every blackout, all whole appends without a commit could go to the trash as uncertain, with no alarm. Or five members could sync the commit before each acknowledgement.
 
-**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay for the trash's period. An alarm holds expiry. One small write a second on each peer, and a sync on those whose stripes have changed.
+**Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay until it is back or removed, or until their table's rows of that time are purged. An alarm holds expiry. One small write a second on each peer, and a sync on those whose stripes have changed.
 
-**What is left.** If over four voters go back to older logs, and the rest stay away for a day, the appends of the last second before a blackout can be deleted though their pieces are sound. Until the upgrade to version 3 is finalized, it can be any that those logs lack. **Meanwhile.** After a blackout, start all voters. Never put back only `catalog/`.
+**What is left.** If all nine or more voters that had a commit lose it, and the machines lose power within a second or two of it, its append can be deleted though its pieces are sound. **Meanwhile.** Never put back only `catalog/`. After a blackout, start all voters before you remove or empty any.
 
-**Tests.** `recovery/test_commits_that_five_voters_forgot.py`, whose last two tests show what is left, and `simulate 40 --deletions`.
+**Tests.** `recovery/test_commits_that_five_voters_forgot.py`; `recovery/test_doubt_without_a_time_limit.py`, whose marked test shows what is left; `simulate 40 --deletions` and `simulate 45 --deletions`.
