@@ -32,7 +32,7 @@ impl Script {
         self.run(Command::Salvage(Box::new(Finds { cell, seen, tables: vec![], finds: vec![], remainder })));
         self.run(Command::ResumeExpiry);
         self.run(Command::Purge { what: Purged::Unsalvaged, seen: self.state.snapshot });
-        assert_eq!(self.followed.phase(), recovery::Phase::Normal);
+        assert_eq!(self.followed.phase(), ::recovery::Phase::Normal);
     }
 }
 
