@@ -99,6 +99,16 @@ impl Request for IsSure {
     const NAME: &'static str = "peer.is_sure";
 }
 
+/// The same from version 4, with the asker's offset of the snapshots' numbers. A peer that was paused through a blackout has a
+/// lower one, until it has found out whether its history is still the catalog's.
+#[derive(Serialize, Deserialize)]
+struct Vouch(u64);
+
+impl Request for Vouch {
+    type Reply = Option<bool>;
+    const NAME: &'static str = "peer.vouch";
+}
+
 #[derive(Serialize, Deserialize)]
 struct CountDoubtful;
 
@@ -156,10 +166,15 @@ impl Peer {
         let peer = self.clone();
         self.0.net.serve(move |_, CountDoubtful| peer.clone().count_doubtful());
         let peer = self.clone();
-        self.0.net.serve(move |_, IsSure| {
-            let is_vouched = peer.0.doubt.is_vouched(&peer.0.catalog.view());
-            std::future::ready(peer.has_reported_losses().then_some(is_vouched))
-        });
+        self.0.net.serve(move |_, IsSure| std::future::ready(peer.testify_since(0)));
+        let peer = self.clone();
+        self.0.net.serve(move |_, Vouch(offset)| std::future::ready(peer.testify_since(offset)));
+    }
+
+    fn testify_since(&self, offset: u64) -> Option<bool> {
+        let view = self.0.catalog.view();
+        let can_tell = view.common().lost.offset() >= offset && self.has_reported_losses();
+        can_tell.then(|| self.0.doubt.is_vouched(&view))
     }
 
     /// Asks after the start and after each blackout, for as long as it takes.
@@ -231,7 +246,11 @@ impl Peer {
         let net = &self.0.net;
         asked.retain(|&peer| view.peer(peer).is_some() && !view.access().is_revoked(peer));
         let mut heard = BTreeMap::from_iter(asked.iter().map(|&peer| (peer, Testimony::Silent)));
-        let ask = async |peer| (peer, net.within(timing::ANSWER, net.call(peer, IsSure)).await);
+        let call = async |peer| match net.gate().active >= format::V4 {
+            true => net.call(peer, Vouch(view.common().lost.offset())).await,
+            false => net.call(peer, IsSure).await,
+        };
+        let ask = async |peer| (peer, net.within(timing::ANSWER, call(peer)).await);
         let mut replies = FuturesUnordered::from_iter(asked.into_iter().map(ask));
         let so_far = |heard: &BTreeMap<_, _>| verdict(&Vec::from_iter(heard.values().copied()));
         while so_far(&heard) != Verdict::Vouched
