@@ -10,5 +10,6 @@ Nothing is inferred from a stripe's absence, so without such a list the rows are
 **Cost.** One more small file, with its syncs, for each stripe that is deleted while its list of spent pieces is kept.
 
 **The end of it.** That needed a member to see the purge. From version 4 each piece's [receipt](../receipts.md) names the entry that committed it. If the catalog has that entry, it has not forgotten the rows, and the search leaves them.
+A sealed file may outlast its receipts. But stripes' ids now [leap at each blackout](../clearance.md), so the catalog knows which ids it gave out itself, and seeks no file with one of those.
 
-**Tests.** `test_purged_rows_stay_purged` in `recovery/test_salvage_after_the_alarm.py`.
+**Tests.** `test_purged_rows_stay_purged` and the test after it, in `recovery/test_salvage_after_the_alarm.py`.

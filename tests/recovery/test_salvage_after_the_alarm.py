@@ -12,7 +12,7 @@ import pytest
 from cluster import Refused, eventually
 from known_issues import open_bug
 from recovery.lost_end import PATIENT, ask, await_sealed, await_search, by_every_route, files, given_up, status, voters_now
-from recovery.test_commits_that_five_voters_forgot import alarm, lose_commits
+from recovery.test_commits_that_five_voters_forgot import alarm, black_out, lose_commits
 
 
 def await_finds(cluster):
@@ -105,6 +105,26 @@ def test_purged_rows_stay_purged(start_cluster, tmp_path, stripe_rows, members_n
     lose_commits(cluster, tmp_path, notes_get=2)
     await_finds(cluster)
     assert given_up(cluster) == [("t", 1)]
+
+
+def test_so_do_those_whose_files_the_blackout_saved_long_after_their_receipts_went(start_cluster, tmp_path):
+    cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10])
+    ask(cluster, "CREATE TABLE secret (a INT, b VARCHAR)")
+    cluster.deliver("secret", "a,b\n" + "9,secret\n" * 10)
+    await_sealed(cluster)
+    fragments = {file: file.read_bytes() for file in cluster.directory.glob("*/fragments/[0-9]*")}
+    assert len(fragments) == 14
+    ask(cluster, "DROP TABLE secret PURGE")
+    eventually(lambda: not any(file.exists() for file in fragments), "the files to go")
+    for note in [*cluster.directory.glob("*/spent/*"), *cluster.directory.glob("*/receipts/*")]:
+        note.unlink()
+    black_out(cluster)
+    cluster.await_whole()
+    for file, content in fragments.items():
+        file.write_bytes(content)
+    lose_commits(cluster, tmp_path, notes_get=2)
+    await_finds(cluster)
+    assert [(entry["table"], entry["rows"]) for entry in status(cluster)["trash"]] == [("t", 1)]
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["purged_at_once", "restored_and_purged_later"])
