@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::Peer;
 
 /// The [`Receipt::heard`] of those. Each stands for all receipts of its leader, who writes no more.
-const FILE: Kind<EntryId> = Kind::first("recovery/reported", 1);
+const FILE: Kind<EntryId> = Kind::first("recovery/reported", 23);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub(super) fn load(disk: &dyn Disk) -> io::Result<Vec<EntryId>> {
