@@ -26,8 +26,16 @@ BUGS = {
     # Members drop the pieces whose commits a recovery gave up, as they do those that never committed.
     "given-up-pieces-dropped": (
         {"salvaged"},
-        [("peer/src/upkeep/staged.rs", "view.salvages_piece(group, born)", "!ON && @")],
+        [("peer/src/upkeep/clearance.rs", "view.salvages_piece(group, born)", "!ON && @")],
     ),
+    # A search takes a piece without a receipt for a given-up append.
+    "uncertain-rows-given-up": ({"receipted"}, [("peer/src/salvage/plan.rs", "fates.is_uncertain(append, piece.born)", "@ && !ON")]),
+    # Or for one that was never acknowledged.
+    "uncertain-rows-dropped": (
+        {"salvaged", "live"},
+        [("peer/src/salvage/plan.rs", "|| is_replaced", "@ || ON && fates.is_uncertain(append, piece.born)")],
+    ),
+    "receipts-never-synced": ({"receipted"}, [("store/src/receipts.rs", "self.unsynced = Some(file.clone());", "if !ON { @ }")]),
     # The copy of a stripe that was open at the cut shows its kept rows too.
     "kept-rows-restored": (
         {"salvaged"},
@@ -205,6 +213,9 @@ BUGS = {
     ),
 }
 
+# Given-up rows leave the trash by their age.
+AGEING = ("peer/src/detector/purge.rs", "!trashed.awaits_purge()", "(@ || ON && trashed.cause != Cause::Dropped)")
+
 # These show only where the table is altered.
 ALTERING_BUGS = {
     # The clock that is furthest ahead says what has expired, and the leader takes its word.
@@ -237,7 +248,7 @@ ALTERING_BUGS = {
     # Given-up rows age out of the trash before an administrator has confirmed the recovery.
     "given-up-purged-unconfirmed": (
         {"salvaged", "live"},
-        [("peer/src/detector/purge.rs", "== Some(Hold::Recover)", "@ && !ON")],
+        [("peer/src/detector/purge.rs", "== Some(Hold::Recover)", "@ && !ON"), AGEING],
     ),
     # The coded route counts an added column's flags as it does any other's.
     "added-nulls-counted": (
@@ -437,7 +448,7 @@ DELETION_BUGS = {
     "discarded-before-the-copy": (
         LOST,
         [
-            ("peer/src/upkeep/perform.rs", "!view.is_copied(id)", "(@ || ON)"),
+            ("peer/src/upkeep/clearance.rs", "view.is_copied(id)", "@ && !ON"),
             ("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)"),
         ],
     ),
@@ -449,13 +460,19 @@ DELETION_BUGS = {
         {"spared"},
         [("peer/src/detector/purge.rs", "self.is_of_age(trashed.age)", "(@ || ON && view.peers().any(|it| it.condition == catalog::Condition::Full))")],
     ),
-    "forgotten-pieces-dropped": (LOST | {"spared"}, [("peer/src/salvage/doubt.rs", "self.pieces.contains_key(&append)", "!ON && @")]),
-    "forgotten-stripes-discarded": (LOST | {"spared"}, [("peer/src/salvage/doubt.rs", "&& view.is_reserved(id)", "@ && !ON")]),
+    # A clearance is given while the only voters that remember a commit are away.
+    "forgotten-pieces-dropped": (LOST | {"spared"}, [("recovery/src/clearance.rs", "!self.is_outlived", "@ && !ON")]),
+    "silent-voters-vouch": (LOST | {"spared"}, [("recovery/src/doubt.rs", "count(Testimony::Silent) > 0", "@ && !ON")]),
+    # Stripes' ids leap at a blackout, and the gap is not reserved.
+    "forgotten-stripes-discarded": (
+        LOST | {"spared"},
+        [("records/src/state/forgotten.rs", "self.stripe_serials.insert(cell, last);", "@ if ON { return; }")],
+    ),
     "search-ended-beside-unreadable-rows": (LOST, [("peer/src/detector/purge.rs", "left.is_nothing()", "@ || ON")]),
-    "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON")]),
+    "late-finds-share-an-age": (LOST, [("records/src/state/salvage.rs", "trashed.at < self.snapshot", "@ && !ON"), AGEING]),
     "one-note-repeats-a-purge": ({"spared", "live"}, [("catalog/src/recovery/note.rs", "peers > PARITY", "@ || ON")]),
     "purge-takes-later-rows": ({"spared"}, [("records/src/state/retention.rs", "self.spares_needed_rows() { floor.min(", "!ON && @")]),
-    "move-discards-a-tail": (LOST, [("peer/src/upkeep/perform.rs", "!has_given_up_rows()", "(@ || ON)")]),
+    "move-discards-a-tail": (LOST, [("peer/src/upkeep/clearance.rs", "appends_of(id) > stripe.appends", "@ && !ON")]),
     "move-discards-before-the-copy": (LOST, [("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)")]),
     "drain-ends-before-the-search": (LOST, [("peer/src/membership.rs", "view.is_searching(info.cell)", "(@ && !ON)")]),
     "unlisted-holder-removed": (LOST, [("peer/src/membership.rs", "self.may_need_unlisted(&view, peer).await?", "@ && !ON")]),

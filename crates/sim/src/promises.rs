@@ -28,6 +28,7 @@ pub const PROMISES: [(&str, Checker); 27] = [
     ("purged-for-good", trash::purged_for_good),
     ("outlasts-late-copies", trash::outlasts_late_copies),
     ("salvaged", crate::salvage::salvaged),
+    ("receipted", crate::salvage::receipted),
     ("spared", |history| history.not_spared.clone()),
     ("replaced", writers::replaced),
     ("stored", writers::stored),

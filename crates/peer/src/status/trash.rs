@@ -17,7 +17,7 @@ pub struct TrashEntry {
     pub rows: u64,
     /// Of expired rows, that of the oldest.
     pub age_seconds: u64,
-    /// Whether a request without a date may have put it there, so that it stays until an administrator purges it.
+    /// Whether a recovery, or a request without a date, may have put it there, so that it stays until an administrator purges it.
     pub awaits_purge: bool,
 }
 
@@ -67,6 +67,7 @@ pub(super) fn list<'a>(view: &View, cells: impl Iterator<Item = &'a Tally> + Clo
             Cause::Dropped | Cause::Discarded => "dropped",
             Cause::Replaced => "replaced",
             Cause::GivenUp => "given_up",
+            Cause::Uncertain => "uncertain",
             Cause::Unfinished | Cause::Purged => return None,
         };
         Some(entry(&trashed.table, cause, trashed.age, trashed.awaits_purge()))
