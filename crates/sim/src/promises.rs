@@ -10,7 +10,7 @@ use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 27] = [
+pub const PROMISES: [(&str, Checker); 29] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
