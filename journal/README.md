@@ -48,6 +48,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Listeners, and what operators watch](listeners.md)
 - [The flows of real routers](flows-of-real-routers.md)
 - [What a listener keeps across a restart](listeners-across-restarts.md)
+- [A total counts when its flow ends, and no rate is presumed](flows-counted-once.md)
 
 ## The catalog
 
@@ -59,6 +60,11 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)
+- [Knowing which pieces were committed, at no cost to an append](receipts.md)
+- [One clearance for every deletion, and doubt without a timer](clearance.md)
+- [A restore is a command](incarnations.md)
+- [A founding is a request](foundings.md)
+- [A request without a date destroys nothing](undated-requests.md)
 - [Restores](restores.md)
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)

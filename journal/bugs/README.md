@@ -4,7 +4,9 @@ Each has a file that says how it showed, its cause, the fix and what that costs,
 1 to 19 lost acknowledged rows, 20 to 38 gave wrong answers, 39 to 57 were crashes, hangs and holes, and the rest outages, stalled repair and untrue reports.
 Numbers up to 999 were found while those were being fixed, and have gaps. Bugs 1001 to 1133 were found at commit 5a180357, and those from 1200 while they were being fixed.
 
-Those that are not fixed are the [known issues](../../README.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
+Bugs from 1700 were found at commit 80fad5c5, or while those of it were being ended.
+
+Those that are open or partly fixed are the [known issues](../../docs/known-issues.md). What is left of a *limit* is a case that [no program can tell](../../docs/limits.md#what-cannot-be-told-apart) from another. [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
 
 | | bug | state |
 | ---: | --- | --- |
@@ -266,7 +268,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1006](1006-five-bad-bits.md) | One bad bit on each of five peers loses a whole stripe | Fixed |
 | [1007](1007-two-fragments-on-one-machine.md) | An append was acknowledged with two fragments on one machine | Fixed |
 | [1008](1008-scrub-after-an-absence.md) | The scrub never makes up for the hours in which a peer was off | Fixed |
-| [1009](1009-late-purges.md) | A late purge or shorter retention destroyed later rows | Partly fixed |
+| [1009](1009-late-purges.md) | A late purge or shorter retention destroyed later rows | Limit |
 | [1010](1010-drop-purges-versions.md) | A drop purged the former versions of a look-up table | Fixed |
 | [1011](1011-changes-beside-a-replacement.md) | Changes beside a look-up table's replacement were confirmed and lost | Fixed |
 | [1012](1012-deleted-before-the-search.md) | Given-up rows were deleted before the search had found them | Fixed |
@@ -278,9 +280,9 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
 | [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Partly fixed |
-| [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Partly fixed |
+| [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Limit |
 | [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Fixed |
-| [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Partly fixed |
+| [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Fixed |
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
 | [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
@@ -302,14 +304,14 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
-| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Partly fixed |
+| [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
-| [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Partly fixed |
-| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Partly fixed |
+| [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Fixed |
+| [1053](1053-totals-counted-twice.md) | Running totals were counted twice, or merged | Fixed |
 | [1054](1054-duplicates-stored-twice.md) | A duplicated datagram was stored twice | Fixed |
 | [1055](1055-syslog-split-or-misnamed.md) | One syslog message became several rows, or got a wrong time or host | Fixed |
 | [1056](1056-sflow-fields-left-out.md) | sFlow rows lacked addresses, a VLAN or the frame's length | Fixed |
-| [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Partly fixed |
+| [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Limit |
 | [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Fixed |
 | [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Fixed |
 | [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Partly fixed |
@@ -346,7 +348,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1113](1113-added-column-before-a-replacement.md) | A look-up table's added column did not exist at snapshots from before a replacement | Fixed |
 | [1114](1114-retried-insert-of-a-changed-source.md) | The retry of a stored `INSERT` got an error once its source had changed | Fixed |
 | [1115](1115-lost-range-left-out.md) | A lost range in the middle of a table could not be left out | Fixed |
-| [1116](1116-sound-changes-refused-as-late.md) | Sound changes were refused as late | Partly fixed |
+| [1116](1116-sound-changes-refused-as-late.md) | Sound changes were refused as late | Fixed |
 | [1117](1117-offered-statements-refused.md) | Statements that the documents offer are refused | Fixed |
 | [1118](1118-chart-without-the-highest-series.md) | The console's chart left out the highest series | Fixed |
 | [1119](1119-totals-after-another-listener.md) | Totals were given up if a listener was added | Fixed |
@@ -375,7 +377,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
 | [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
 | [1218](1218-a-slow-machine-sets-the-p99.md) | A peer that is short of CPU slows every scan | Open |
-| [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Partly fixed |
+| [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
 | [1262](1262-stripe-lost-in-the-simulation.md) | The simulation lost a stripe to four destroyed disks | Fixed |
@@ -394,7 +396,7 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1361](1361-digits-of-a-float4.md) | Casts of a `float4` parameter show the digits of a double | Fixed |
 | [1362](1362-views-of-version-1-round.md) | Views of version 1 round their operands to 15 digits | Fixed |
 | [1380](1380-wide-decimals-guessed.md) | `load --create` made a decimal column that could not hold its file's values | Fixed |
-| [1400](1400-late-voter-of-an-undone-recovery.md) | One voter from an undone `recover` overthrows the restored catalog | Partly fixed |
+| [1400](1400-late-voter-of-an-undone-recovery.md) | One voter from an undone `recover` overthrows the restored catalog | Limit |
 | [1401](1401-old-machine-of-a-moved-peer.md) | The old machine of a moved peer takes its place again | Fixed |
 | [1402](1402-a-spare-set-aside.md) | A spare that is set aside uncovers the file that it stood for | Fixed |
 | [1403](1403-drain-before-the-alarm.md) | A drain ends though its peer has pieces of a forgotten commit | Fixed |
@@ -413,20 +415,20 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1481](1481-follows-across-a-recovery.md) | An append with `follows` was stored behind the gap of a recovery | Fixed |
 | [1520](1520-parameters-cast-to-real.md) | A parameter that is cast to `REAL` shows digits that it lacks | Fixed |
 | [1521](1521-script-with-a-byte-order-mark.md) | `shardcount sql` refuses a script that begins with a byte order mark | Fixed |
-| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Partly fixed |
-| [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Partly fixed |
+| [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
+| [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Fixed |
 | [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Partly fixed |
 | [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Fixed |
 | [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
 | [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
 | [1561](1561-appends-outrun-the-seals.md) | Appends outrun the seals, and the members' memory grows | Fixed |
 | [1580](1580-restored-table-lacks-rows.md) | After the alarm for lost commits, a restored table lacks rows that the trash listed | Fixed |
-| [1581](1581-search-before-the-ids-were-reserved.md) | After an early alarm, forgotten rows miss the trash or come twice | Partly fixed |
-| [1582](1582-append-cut-short-by-the-alarm.md) | An append that the alarm cut short is in its table and among the given-up rows | Partly fixed |
-| [1583](1583-purged-rows-return-after-the-alarm.md) | Purged rows return to the trash after the alarm for lost commits | Partly fixed |
-| [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Partly fixed |
+| [1581](1581-search-before-the-ids-were-reserved.md) | After an early alarm, forgotten rows miss the trash or come twice | Fixed |
+| [1582](1582-append-cut-short-by-the-alarm.md) | An append that the alarm cut short is in its table and among the given-up rows | Fixed |
+| [1583](1583-purged-rows-return-after-the-alarm.md) | Purged rows return to the trash after the alarm for lost commits | Fixed |
+| [1590](1590-retried-insert-counts-no-expired-rows.md) | The retry of an `INSERT` said that none of its rows had expired | Fixed |
 | [1591](1591-unanswered-retry-restored.md) | An acknowledged append was restored beside its unanswered retry | Fixed |
-| [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Partly fixed |
+| [1592](1592-numbers-of-an-undone-recovery.md) | After a restore that undoes a `recover`, numbers fell, and were used again | Limit |
 | [1593](1593-late-row-purged-by-full-disks.md) | Full disks purged a row that had just arrived already expired | Fixed |
 | [1600](1600-a-failed-append-given-up.md) | An append that a blackout cut short is listed among an earlier recovery's rows | Fixed |
 | [1601](1601-never-repaired-after-the-alarm.md) | After the alarm for lost commits, a live table's stripe is never repaired | Fixed |
@@ -444,20 +446,33 @@ Those that are not fixed are the [known issues](../../README.md#known-issues). [
 | [1631](1631-purged-stripes-count-as-unreadable.md) | After `recover`, purged stripes counted as unreadable while the search went on | Fixed |
 | [1632](1632-a-jump-counted-twice.md) | Two failure detectors counted one jump of the clocks twice | Fixed |
 | [1633](1633-a-tail-in-pieces-loses-its-stripe.md) | A former member deleted the fragment that its given-up pieces had to be joined to | Fixed |
-| [1640](1640-last-report-overtakes-the-first.md) | A running total was counted twice if a flow's last report overtook its first | Partly fixed |
-| [1641](1641-a-small-share-of-the-datagrams.md) | Two listeners both count running totals if the first keeps a small share | Open |
+| [1640](1640-last-report-overtakes-the-first.md) | A running total was counted twice if a flow's last report overtook its first | Fixed |
+| [1641](1641-a-small-share-of-the-datagrams.md) | Two listeners both count running totals if the first keeps a small share | Fixed |
 | [1642](1642-templates-end-a-silence.md) | A listener that heard only templates counted what another had counted | Fixed |
 | [1643](1643-records-overtake-templates.md) | Records that overtook repeated templates cost a report of every flow | Fixed |
 | [1644](1644-second-headers-set-aside.md) | `load --bad-rows` set aside some second headers of the table's own columns | Fixed |
-| [1645](1645-a-restart-ends-a-trial.md) | A listener that restarted early in an exporter's life counted what another had counted | Open |
-| [1646](1646-a-balancer-and-several-ports.md) | Two listeners both counted an exporter that sends from several ports | Open |
-| [1647](1647-a-rate-that-follows-at-once.md) | Some first flows stayed unsampled though their rate followed at once | Partly fixed |
+| [1645](1645-a-restart-ends-a-trial.md) | A listener that restarted early in an exporter's life counted what another had counted | Fixed |
+| [1646](1646-a-balancer-and-several-ports.md) | Two listeners both counted an exporter that sends from several ports | Fixed |
+| [1647](1647-a-rate-that-follows-at-once.md) | Some first flows stayed unsampled though their rate followed at once | Fixed |
 | [1650](1650-hold-ended-by-a-step-back.md) | A small step back ended a clock hold, if `init` had run on a clock that was ahead | Fixed |
 | [1651](1651-drain-advises-a-purge-in-vain.md) | A drain advised a purge that emptied the trash and did not end the wait | Fixed |
 | [1652](1652-purged-tail-returns.md) | Given-up rows that were purged came back at the next alarm | Fixed |
 | [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Partly fixed |
-| [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Open |
+| [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Fixed |
 | [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
 | [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
 | [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
 | [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Open |
+| [1700](1700-firewall-counted-twice.md) | A Cisco ASA's traffic was counted twice | Fixed |
+| [1701](1701-replies-lost.md) | Replies were lost, or given to the wrong end | Fixed |
+| [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
+| [1703](1703-microseconds-of-pmacct.md) | With pmacct's microseconds, flows got the time of their export | Fixed |
+| [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Open |
+| [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
+| [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
+| [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
+| [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
+| [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
+| [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
+| [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |
+| [1863](1863-billing-without-idle-intervals.md) | The billing examples left out idle intervals | Fixed |
