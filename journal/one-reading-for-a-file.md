@@ -5,7 +5,7 @@
 `load` now surveys each chunk, adds what the file's earlier chunks have shown, and puts the result in the chunk. Its halves and its new rows inherit that. A resumed load reads the file from its start, so it finds the same reading, and the note needs no new field.
 Evidence only grows. Once a file has shown both ways, its further unclear values are bad rows. If growth makes a stored row unclear, the digest differs and the resumption is refused.
 
-A peer sees one append. So the loader rewrites each unclear value in a form with one reading, after it has taken the digest and set the bad rows aside. That works with peers of version 2.
+A peer sees one append. So the loader rewrites each unclear value in a form with one reading, after it has taken the digest and set the bad rows aside. That works with peers of version 2. It has since been replaced by [sending Arrow](rules-for-csv.md#what-load-sends).
 
 Considered and not built:
 

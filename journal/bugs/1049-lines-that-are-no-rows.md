@@ -1,6 +1,6 @@
 # 1049. A line of totals, a repeated header or a title was stored as rows
 
-**Partly fixed.** An independent tester of the listeners and of `load`, and a review of the project's documents, found it.
+**Limit.** An independent tester of the listeners and of `load`, and a review of the project's documents, found it.
 
 **How it showed.** `Total,3` doubled a sum. A header in a table of text became a row. Under the title `Alarm`, whole lines were stored in the column `alarm`.
 
@@ -10,13 +10,13 @@
 The sum may be off by what the rounding of its terms explains.
 In `load`, a last line needs only a word such as `All` that no other row has. A tester broke a first form, which took such a word in any line: rows named `rx_packets_total` were refused. It needs no label at all if chance cannot explain its sum: three terms of one sign or more, and three digits that are not trailing zeros, in a series that does not double.
 A line such as `,,` is a spreadsheet's unused line, or a data frame's row of NULLs. So `load` stops at one, and takes `--empty-rows`. Skipping it by default was rejected, since that would lose the data frame's rows.
-A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends first a row that only seems to be its append's total.
+A tester of the fix found that the sum depended on which decimal mark had been seen so far, that one line of totals condemned every labelled row, and that a peer could refuse what the loader had passed. Both readings are now added up, each line is judged by its own sum, and the loader sends such rows as Arrow.
 A tester of the clients found that a footer hid the totals above it, and that the last row of each append was taken for the file's. A line with only a first field of text now does not count, and the loader looks ahead in a file.
 It does not wait for a pipe, where any append may therefore be the last.
 Over HTTP a second header in another order was a row, and swapped the rows below it. A line of nothing but different columns' names is now refused. `load` asks only for most of them, but a shipper cannot correct a refused row.
 
-Over HTTP an empty line is refused in a body that has a spreadsheet's marks (`front::body::csv::unused`): CRLF, and also a byte order mark, a title or semicolons. None of those three is RFC 4180.
-CRLF is asked for so that a data frame on Unix with `sep=";"` is still taken. `load --empty-rows store` ends its header with LF, which leaves the rows and their digest as they were.
+Over HTTP an empty line is refused in every body that is not plain RFC 4180 ([why](../rules-for-csv.md)). Until version 4 it was refused only in one that had a spreadsheet's marks: CRLF, and also a byte order mark, a title or semicolons. None of those three is RFC 4180.
+That missed tabs, and files that were saved on Unix.
 
 No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so there `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
 A second author sent 131 variants of two files through `load`, and 59 over HTTP, as people and spreadsheets save them. Only the lines of `,,` over HTTP were stored as rows that they are not.
@@ -24,9 +24,8 @@ Refusing those only at a body's end was weighed. But a data frame's last row may
 A count of such rows in the reply was weighed too. It would undo nothing, and a retry that is answered from the catalog would lack it.
 
 **Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
-A program that writes CRLF with a byte order mark, a title or semicolons gets `bad_rows` for a row of only NULLs. Blank lines above the header are no title. A line of tabs is one, which a tester showed that the first form of this missed.
-The `load` of version 2 fails on such a file, with advice to use `shardcount load`, which means the new one.
+A program that writes tabs, semicolons, a title or a byte order mark gets `bad_rows` for a row of only NULLs.
 
-**What is left.** Over HTTP, a spreadsheet's empty line of CSV, such as `,,`, is stored as a row of NULLs, unless the file has CRLF and also a byte order mark, a title or semicolons. So are totals under an unknown label stored as a row, and in `load` if their sum is small or round. **Meanwhile.** Send spreadsheets' files with `shardcount load`, and delete lines of totals.
+**The limit.** A line that fits the table is a row. `c,3` below `a,1` and `b,2` may be totals or a true row. `,,` in a body of plain RFC 4180 may be a spreadsheet's unused line, or the row of NULLs that the interface makes it. Both are stored. Send spreadsheets' files with `shardcount load`, and delete lines of totals.
 
 **Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py`, `test_unused_lines_over_http.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`, and the later one's in `test_files_misread.py`.

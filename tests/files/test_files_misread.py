@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from cluster import refused
-from known_issues import open_bug
 
 NUMBERS = itertools.count()
 
@@ -124,10 +123,12 @@ def test_a_title_with_commas_over_semicolons(cluster, tmp_path, padding):
     pytest.param(COUNTERS, "tx,site,rx\n1,z,3\n1,a,2drops,site,rx\n77,b,2\n", id="joined_with_another_first_name"),
     pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,sent,lost\nb,1,77\n", id="mostly_unknown_names"),
     pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,src,via\nb,x,hop\n", id="text"),
-    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,sent,lost\nb,1,77\n", id="only_unknown_names", marks=open_bug(1542)),
-    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,from,to\nb,x,hop\n", id="text_mostly_unknown", marks=open_bug(1542)),
-    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,tx,lost\nb,1,77\n", id="no_name_in_its_own_place", marks=open_bug(1542)),
-    pytest.param(COUNTERS, "site,rx,tx\na,1,2\n,tx,\nb,77,\n", id="one_name", marks=open_bug(1542)),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,sent,lost\nb,1,77\n", id="only_unknown_names"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nplace,tx,lost\nb,1,77\n", id="no_name_in_its_own_place"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\n,tx,\nb,77,\n", id="one_name"),
+    pytest.param(COUNTERS, "rx,tx,site\n1,2,a\nsum,count,name\n77,1,b\n", id="like_totals"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2site,tx,lost\nb,1,77\n", id="joined_with_an_unknown_name"),
+    pytest.param(COUNTERS, "rx,tx,site\n1,2,a\n2tx,rx,site\n77,1,b\n", id="joined_to_a_first_value"),
 ])
 def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, columns, text):
     table, _ = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -137,17 +138,16 @@ def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, co
 @pytest.mark.parametrize("columns, text", [
     pytest.param('"port #" INT, port VARCHAR, bytes INT', 2 * "port #,port,bytes\n1,ge0,5\n", id="hash_after_a_name"),
     pytest.param('"#port" INT, port VARCHAR, bytes INT', 2 * "#port,port,bytes\n1,ge0,5\n", id="hash_before_a_name"),
-    pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", id="surplus_word"),
+    pytest.param("host VARCHAR, msg VARCHAR", "host,msg\na,ok\nb,failed, retry\nc,ok\n", id="surplus_word"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\na,1,2site,rx,tx\nb,3,4\n", id="the_same_header_joined"),
-    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nc,failed,timeout\nsite,error,error\nsite,n/a,down\nsite,down,4\nb,3,4\n", id="bad_rows_of_words"),
-    pytest.param("host VARCHAR, up INT, down INT", "host,up,down\na,1,2\nb,down,unknown\nc,3,4\n", id="a_name_in_anothers_place"),
-    pytest.param("host VARCHAR, ms INT, loss INT, error VARCHAR", "host,ms,loss\na,1,2\nb,timeout,error\nc,3,4\n", id="a_name_that_the_header_lacks"),
-    pytest.param("host VARCHAR, kind VARCHAR, rx INT, tx INT", "host,kind,rx,tx\na,vm,1,2\nb,host,error,timeout\nc,vm,3,4\n", id="a_name_as_text"),
-    pytest.param("host VARCHAR, error VARCHAR, n INT", "host,error,n\nhost,error,5\nb,error,failed\nc,error,6\n", id="names_beside_a_number"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nsite,down,4\nc,10ms,20%\nExported by admin\nb,3,4\n", id="bad_rows_with_some_words"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nb,3,4\nc,failed,timeout", id="words_with_nothing_below"),
+    pytest.param("day DATE, site VARCHAR, n INT", "day,site,n\nJan 4 2027,a,1\nJan 5 2027,b,failed\nJan 6 2027,c,3\n", id="a_date_in_words"),
+    pytest.param("host VARCHAR, error VARCHAR, n INT", "host,error,n\nhost,error,5\nb,error,5x\nc,error,6\n", id="names_beside_a_number"),
     pytest.param(COUNTERS, '"site","rx","tx"\r\n"z","1","2"\r\n"a","1","2"\ufeff"site","rx","tx"\r\n"b","3","4"\r\n', id="the_same_joined_to_a_quote"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\nc,3site,rx,tx\nb,3,4\n", id="the_same_joined_to_a_torn_line"),
     pytest.param(COUNTERS, "site,rx,tx,drops\nz,1,2,0\nsite,rx,,\nb,3,,\n", id="the_same_but_narrower"),
-    pytest.param(COUNTERS, "rx\n1\nRX\nfailed\n2\n", id="the_same_of_one_column"),
+    pytest.param(COUNTERS, "rx\n1\nRX\n1x\n2\n", id="the_same_of_one_column"),
 ])
 def test_these_have_no_other_header(cluster, tmp_path, columns, text):
     table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -164,3 +164,27 @@ def test_these_have_no_other_header(cluster, tmp_path, columns, text):
 def test_a_second_header_of_the_tables_columns_ends_a_load(cluster, tmp_path, text):
     table, is_loaded = load(cluster, tmp_path, COUNTERS, text, "--bad-rows", tmp_path / "bad.csv")
     assert not is_loaded and cluster.rows(f"SELECT count(*) FROM {table} WHERE rx = 400") == [[0]]
+
+
+@pytest.mark.parametrize("columns, text, line", [
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nc,failed,timeout\nb,3,4\n", 3, id="no_name"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2\nx,1,2x\nsite,n/a,down\nb,3,4\n", 4, id="below_a_bad_row"),
+    pytest.param("host VARCHAR, up INT, down INT", "host,up,down\na,1,2\nb,down,unknown\nc,3,4\n", 3, id="a_name_in_anothers_place"),
+    pytest.param("host VARCHAR, ms INT, loss INT, error VARCHAR", "host,ms,loss\na,1,2\nb,timeout,error\nc,3,4\n", 3, id="a_name_that_the_header_lacks"),
+    pytest.param("host VARCHAR, kind VARCHAR, rx INT, tx INT", "host,kind,rx,tx\na,vm,1,2\nb,host,error,timeout\nc,vm,3,4\n", 3, id="a_name_as_text"),
+    pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", 3, id="a_surplus_name"),
+    pytest.param(COUNTERS, "rx\n1\nfailed\n2\n", 3, id="one_column"),
+])
+def test_a_bad_row_that_may_be_a_header_ends_a_load_and_is_named(cluster, tmp_path, capfd, columns, text, line):
+    table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
+    assert not is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
+    assert f"line {line}: this line may be a second header" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("columns, text", [
+    pytest.param("site VARCHAR, src VARCHAR, dst VARCHAR", "site,src,dst\na,x,y\nsite,from,to\nb,x,hop\n", id="like_a_header"),
+    pytest.param("site VARCHAR, n INT", "site,n\na,1\nb,2\nc,3\n", id="like_totals"),
+])
+def test_a_line_that_fits_is_a_row(cluster, tmp_path, columns, text):
+    table, is_loaded = load(cluster, tmp_path, columns, text)
+    assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[3]]

@@ -1,4 +1,4 @@
-"""Promises 9, 122 and 124 (bug 1049): a spreadsheet's unused line is refused over HTTP, and a program's row of NULLs is stored."""
+"""Promises 9, 122 and 124 (bug 1049): over HTTP an empty row is a row of NULLs in plain RFC 4180, and is refused in any other form."""
 import itertools
 
 import pytest
@@ -12,6 +12,11 @@ SAVED = {
     "semicolons": "site;bytes\r\nOslo;1\r\n;\r\nBergen;2\r\n",
     "title": "Traffic,\r\nsite,bytes\r\n,\r\nOslo,1\r\n,",
     "unused_columns": "site;bytes;;\r\nOslo;1;;\r\n;;;\r\nBergen;2;;\r\n",
+    "unused_columns_with_commas": "site,bytes,\nOslo,1,\n,,\nBergen,2,\n",
+    "tabs": "site\tbytes\r\nOslo\t1\r\n\t\r\nBergen\t2\r\n",
+    "saved_on_unix": "site;bytes\nOslo;1\n;\nBergen;2\n",
+    "a_blank_first_line": "\r\nsite,bytes\r\n,\r\nOslo,1\r\n,\r\n",
+    "empty_strings": 'site;bytes\nOslo;1\n"";""\nBergen;2\n',
 }
 
 
@@ -43,9 +48,7 @@ def test_load_stores_them_if_it_is_told_to(cluster, tmp_path, form, batch_rows):
 
 @pytest.mark.parametrize("columns, body, rows", [
     pytest.param(COLUMNS, "site,bytes\r\nOslo,1\r\n,\r\n", 2, id="rfc_4180"),
-    pytest.param(COLUMNS, "\r\nsite,bytes\r\nOslo,1\r\n,\r\n", 2, id="a_blank_first_line"),
-    pytest.param(COLUMNS, "site\tbytes\r\nOslo\t1\r\n\t\r\n", 2, id="tabs"),
-    pytest.param(COLUMNS, "\ufeffsite;bytes\nOslo;1\n;\n", 2, id="a_data_frame"),
+    pytest.param(COLUMNS, '"bytes","site"\nn/a,Oslo\n,\n', 2, id="rfc_4180_with_other_spellings"),
     pytest.param(COLUMNS, "\ufeffsite\r\nOslo\r\n\r\nBergen\r\n", 3, id="one_column"),
     pytest.param(COLUMNS, '\ufeffsite,bytes\r\n,1\r\n"",\r\n"a\r\n,\r\nb",\r\n\r\n', 3, id="no_empty_line"),
     pytest.param("site VARCHAR NOT NULL, bytes BIGINT", SAVED["byte_order_mark"], 1, id="skipped_for_not_null"),

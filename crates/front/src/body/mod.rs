@@ -63,7 +63,7 @@ impl fmt::Display for Place {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BodyError {
-    #[error("{place}, column {column}: {flaw}; correct it and send the append again")]
+    #[error("{place}, column {column}: {flaw}; {}", flaw.remedy())]
     Value { place: Place, column: String, flaw: Flaw },
     #[error("the body cannot be read as {format}: {reason}")]
     Unreadable { format: &'static str, reason: String },
@@ -105,10 +105,30 @@ pub enum Flaw {
     NoUnit,
     #[error("this empty row may be a spreadsheet's unused line, or a row of NULLs")]
     EmptyRow,
+    #[error("this line may be a second header, with other columns or another order")]
+    SecondHeader,
+    #[error("a quote or a backslash in this value may be part of its text, or not")]
+    QuotingUnsaid,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]
     Type(String),
+}
+
+impl Flaw {
+    /// For the sender of an append.
+    fn remedy(&self) -> &'static str {
+        match self {
+            Self::EmptyRow => {
+                "delete it, use `shardcount load`, or send a row of NULLs as plain CSV or as NDJSON"
+            }
+            Self::SecondHeader => "send each part by itself, or send such a row as NDJSON",
+            Self::QuotingUnsaid => {
+                "add `quoting=csv` for a spreadsheet's quotes, `quoting=backslash` for COPY's escapes, or `quoting=none`"
+            }
+            _ => "correct it and send the append again",
+        }
+    }
 }
 
 /// Hostile bytes make this fail, but never panic or exhaust memory.
@@ -125,11 +145,7 @@ pub fn decode_within(
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => {
-            let text = as_text(body)?;
-            let rows = csv::decode(text, reading, room)?;
-            csv::unused::check(text, text.len() < body.len(), reading, &rows).map(|()| rows)
-        }
+        Format::Csv => csv::decode(body, reading, room),
         Format::Ndjson => json::decode(as_text(body)?, reading, room),
         // The library asserts much of what it should check.
         Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, reading, room)))

@@ -1,10 +1,12 @@
-//! What a sender may say of how its body is to be read: the unit of its times, the names to pass over, and what an empty row is.
+//! What a sender may say of how its body is to be read: the unit of its times, the names to pass over, its quoting, and what
+//! an empty row is.
 
 use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
 
+use super::csv::Quoting;
 use super::text::Number;
 use super::{BodyError, Flaw};
 
@@ -21,6 +23,7 @@ pub struct Reading {
     pub schema: SchemaRef,
     pub epoch: Option<Epoch>,
     pub ignored: Ignored,
+    pub quoting: Quoting,
     pub empty_rows: EmptyRows,
 }
 
@@ -28,7 +31,7 @@ pub struct Reading {
 /// data frame its rows of NULLs.
 #[derive(Clone, Copy, PartialEq)]
 pub enum EmptyRows {
-    /// As the HTTP interface defines it.
+    /// As the HTTP interface defines it for RFC 4180.
     Store,
     Skip,
     Refuse,
@@ -45,7 +48,13 @@ impl Reading {
 
 impl From<SchemaRef> for Reading {
     fn from(schema: SchemaRef) -> Self {
-        Self { schema, epoch: None, ignored: Ignored::default(), empty_rows: EmptyRows::Store }
+        Self {
+            schema,
+            epoch: None,
+            ignored: Ignored::default(),
+            quoting: Quoting::Unsaid,
+            empty_rows: EmptyRows::Store,
+        }
     }
 }
 
@@ -92,7 +101,7 @@ pub struct Ignored {
 
 impl Ignored {
     #[inline]
-    pub(super) fn names(&self, name: &str) -> bool {
+    pub fn names(&self, name: &str) -> bool {
         self.names.iter().any(|ignored| ignored.eq_ignore_ascii_case(name))
     }
 }

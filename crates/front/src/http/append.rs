@@ -59,6 +59,7 @@ pub struct Parameters {
     recovered_at: Option<u64>,
     epoch: Option<String>,
     ignore: Option<String>,
+    quoting: Option<String>,
 }
 
 enum Content {
@@ -86,8 +87,9 @@ pub async fn append(
     let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
     let (epoch, ignored) =
         (parsed(&parameters.epoch)?, parsed::<Ignored>(&parameters.ignore)?.unwrap_or_default());
+    let quoting = parsed(&parameters.quoting)?.unwrap_or_default();
     // The same bytes are other rows if they are read otherwise.
-    let how_read = [&parameters.epoch, &parameters.ignore]
+    let how_read = [&parameters.epoch, &parameters.ignore, &parameters.quoting]
         .into_iter()
         .flatten()
         .fold(0, |sum: u64, it| sum.wrapping_add(xxh3_64(it.as_bytes())));
@@ -138,7 +140,7 @@ pub async fn append(
             sent_after: table_id.is_none().then_some(sent_after),
             ignores_unknown: ignored.all_unknown,
         };
-        Append { permit, format, epoch, ignored, bytes, envelope }
+        Append { permit, format, epoch, ignored, quoting, bytes, envelope }
             .deliver(&front, admission, table, sender)
             .await
     });
@@ -175,6 +177,7 @@ struct Append {
     format: Format,
     epoch: Option<Epoch>,
     ignored: Ignored,
+    quoting: body::csv::Quoting,
     bytes: Bytes,
     envelope: Envelope,
 }
@@ -244,9 +247,9 @@ impl Append {
     }
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, epoch, ignored, bytes, envelope } = self;
+        let Self { permit, format, epoch, ignored, quoting, bytes, envelope } = self;
         let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
-        let mut reading = Reading { epoch, ignored, ..table.schema.arrow().into() };
+        let mut reading = Reading { epoch, ignored, quoting, ..table.schema.arrow().into() };
         let (mut room, mut share, mut misfits) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None, Vec::new());
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {

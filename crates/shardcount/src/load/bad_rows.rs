@@ -9,10 +9,11 @@ use std::io::{BufReader, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use arrow::compute::{filter_record_batch, not};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use front::body::csv::part;
 use front::body::{self, BodyError, Flaw, Place};
 use indicatif::HumanCount;
 use ring::digest::Digest;
@@ -21,12 +22,16 @@ use super::check::Rules;
 use super::cut::{Chunk, Record};
 use super::digest;
 use super::earlier::Earlier;
+use super::lines::WHICH_QUOTING;
 
 /// So many rows' flaws are told.
 const EXPLAINED: u64 = 10;
+pub const EACH_PART: &str = "load each part by itself, or correct or delete that line";
 
 /// Those of one chunk.
 pub struct BadRows {
+    /// Those that have values which the rows lack.
+    folders: PathBuf,
     header: Vec<u8>,
     /// Each with its place and its flaw.
     rows: Vec<(Vec<u8>, String)>,
@@ -62,7 +67,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
-        match (chunk.decode(&body, &rules.reading).map(|(rows, _)| rules.first_closed(&rows)), some) {
+        match (chunk.decode(&body, &rules.reading).map(|decoded| rules.first_closed(&decoded.rows)), some) {
             (Ok(None), _) => {
                 fitting.extend_from_slice(&body[header.len()..]);
                 good.extend_from_slice(&body[header.len()..]);
@@ -72,12 +77,28 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
+                let of_the_file = chunk.constants.relax(&rules.reading);
+                ensure!(
+                    flaw != Flaw::SecondHeader
+                        && !(chunk.layout.is_some() && part::may_be_a_header(&body, &of_the_file)?),
+                    "bad_rows: {}, line {line}: {}; {EACH_PART}",
+                    chunk.file,
+                    Flaw::SecondHeader
+                );
                 unfit.push(*line);
                 // A log may end within a line, which is new once it is whole. An unknown column can fit with no edit.
                 let ends_in_quotes = flaw == Flaw::Expected("a closing quote")
                     && records.last().is_some_and(|last| last.line == *line);
                 is_torn = ends_in_quotes || !bytes.ends_with(b"\n") && flaw != Flaw::Unknown;
-                rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
+                let more = memchr::memchr_iter(b'\n', bytes.trim_ascii_end()).count();
+                let span =
+                    if more > 0 { format!(" (the row ends on line {})", line + more) } else { String::new() };
+                let advice =
+                    if flaw == Flaw::QuotingUnsaid { format!("; {WHICH_QUOTING}") } else { String::new() };
+                rows.push((
+                    bytes.clone(),
+                    format!("{}, line {line}, column {column}: {flaw}{span}{advice}", chunk.file),
+                ));
             }
             (Err(error), [] | [_]) => return Err(error).context(chunk.start()),
             _ => {
@@ -100,13 +121,13 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         unfit,
         is_only_torn: is_torn && records.len() == 1,
         taken_out,
-        bad_rows: BadRows { header, rows },
+        bad_rows: BadRows { folders: chunk.constants.folders(), header, rows },
     })
 }
 
 /// The header is a stream's schema, and each bad row is a batch.
 fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
-    let all = body::decode(chunk.format, &chunk.body, &rules.reading)?;
+    let all = chunk.decode(&chunk.body, &rules.reading)?.rows;
     let (closed, flaw) = rules.closed(&all).context("no time is closed")?;
     let start = || StreamWriter::try_new(Vec::new(), &all.schema());
     let (mut good, mut bad, mut rows) = (start()?, start()?, Vec::new());
@@ -124,13 +145,13 @@ fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         unfit: Vec::new(),
         is_only_torn: false,
         taken_out: Vec::new(),
-        bad_rows: BadRows { header, rows },
+        bad_rows: BadRows { folders: PathBuf::new(), header, rows },
     })
 }
 
-/// A file for each header, since a second header in one would be loaded as a row.
+/// A file for each header, since a second header in one would be loaded as a row. Lines of a partition go into its folders.
 pub struct BadRowsFiles {
-    /// The first has the name that was given. `bad.csv` is followed by `bad-2.csv`.
+    /// The first has the name that was given. `bad.csv` is followed by `bad-2.csv`, or by `bad-2/site=Oslo/bad.csv`.
     files: Vec<BadRowsFile>,
     resuming: bool,
     /// Whether files take their places as soon as they are made.
@@ -180,19 +201,28 @@ impl BadRowsFiles {
     pub fn write(&mut self, bad: BadRows, tell: impl Fn(&str)) -> anyhow::Result<()> {
         let untold = EXPLAINED.saturating_sub(self.files.iter().map(|file| file.rows).sum());
         bad.rows.iter().take(untold as usize).for_each(|(_, flaw)| tell(flaw));
-        let place = match self.files.iter().position(|file| file.rows == 0 || file.header == bad.header) {
+        let takes =
+            |file: &BadRowsFile| file.folders == bad.folders && (file.rows == 0 || file.header == bad.header);
+        let place = match self.files.iter().position(takes) {
             Some(place) => place,
-            None => self.add_file()?,
+            None => self.add_file(&bad.folders)?,
         };
         self.files[place].write(bad)
     }
 
-    fn add_file(&mut self) -> anyhow::Result<usize> {
+    fn add_file(&mut self, folders: &Path) -> anyhow::Result<usize> {
         let (first, place) = (&self.files[0].path, self.files.len());
         let mut name = first.file_stem().unwrap_or_default().to_owned();
         name.push(format!("-{}", place + 1));
-        let path = first.with_file_name(name).with_added_extension(first.extension().unwrap_or_default());
-        self.files.push(BadRowsFile::create(&path, self.resuming)?);
+        let path = if folders.as_os_str().is_empty() {
+            first.with_file_name(name).with_added_extension(first.extension().unwrap_or_default())
+        } else {
+            let inner = first.with_file_name(name).join(folders);
+            std::fs::create_dir_all(&inner).with_context(|| format!("cannot create {}", inner.display()))?;
+            inner.join(first.file_name().unwrap_or_default())
+        };
+        self.files
+            .push(BadRowsFile { folders: folders.into(), ..BadRowsFile::create(&path, self.resuming)? });
         if self.is_settled {
             self.replace_earlier()?;
         }
@@ -206,6 +236,7 @@ struct BadRowsFile {
     draft: Option<tempfile::TempPath>,
     earlier: Earlier,
     file: File,
+    folders: PathBuf,
     header: Vec<u8>,
     rows: u64,
 }
@@ -222,10 +253,18 @@ impl BadRowsFile {
         };
         let (file, draft) = create().with_context(|| format!("cannot create {}", path.display()))?;
         let earlier = Earlier::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { path: path.into(), draft, earlier, file, header: Vec::new(), rows: 0 })
+        Ok(Self {
+            path: path.into(),
+            draft,
+            earlier,
+            file,
+            folders: PathBuf::new(),
+            header: Vec::new(),
+            rows: 0,
+        })
     }
 
-    fn write(&mut self, BadRows { header, rows }: BadRows) -> anyhow::Result<()> {
+    fn write(&mut self, BadRows { header, rows, .. }: BadRows) -> anyhow::Result<()> {
         let mut bytes = if header == self.header { Vec::new() } else { header.clone() };
         self.header = header;
         for (row, _) in rows {

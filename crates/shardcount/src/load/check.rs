@@ -7,18 +7,19 @@ use anyhow::{Context, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
-use front::body::csv::{Remark, Remarks, part, unused};
-use front::body::{self, BodyError, EmptyRows, Flaw, Place, Reading};
+use front::body::csv::{Remark, Remarks};
+use front::body::{self, BodyError, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
 
-use super::bad_rows::{BadRows, Sifted, sift};
-use super::cut::Chunk;
+use super::bad_rows::{BadRows, EACH_PART, Sifted, sift};
+use super::cut::{Chunk, Decoded};
 use super::digest;
+use super::lines::WHICH_QUOTING;
 
 /// A chunk whose rows all fit the table.
 pub struct Checked {
-    /// As it is sent. None of its values has two readings.
+    /// As it is sent: plain text, or else the rows that the loader has read.
     pub chunk: Chunk,
     pub rows: u64,
     /// See [`digest::of_text`]. Closed times can change before a load is resumed, so they have no part in it.
@@ -71,10 +72,10 @@ pub fn schema(columns: &[TableColumn]) -> anyhow::Result<SchemaRef> {
 }
 
 /// With `set_aside`, a chunk of text loses its bad rows instead, and any chunk loses those with closed times.
-pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
+pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
     let title_lines = chunk.layout.as_ref().map_or(0, |layout| layout.title_lines);
     match chunk.decode(&chunk.body, &rules.reading) {
-        Ok((rows, mut remarks)) => {
+        Ok(Decoded { rows, mut remarks, is_plain }) => {
             remarks.values_mut().for_each(|line| *line += chunk.skipped);
             remarks.extend((title_lines > 0).then_some((Remark::Title, title_lines + 1)));
             let closed_row = match rules.first_closed(&rows) {
@@ -86,22 +87,10 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
             let closed = rules.closed(&rows).map_or(0, |(closed, _)| closed.true_count() as u64);
-            let (rows, digest) = (rows.num_rows() as u64, digest::of_chunk(&chunk)?);
-            if let Some(spelling) = chunk.spelling.filter(|_| remarks.contains_key(&Remark::TwoReadings)) {
-                chunk.body = part::spelt_out(&chunk.body, &rules.reading, spelling.settled)?.into();
-            }
-            if remarks.contains_key(&Remark::EmptySkipped) && rules.reading.empty_rows == EmptyRows::Skip {
-                chunk.body = without_empty_rows(&chunk, &rules.reading)?.into();
-            }
-            if remarks.contains_key(&Remark::TotalsStored) {
-                chunk.body = with_seeming_totals_first(&chunk, &rules.reading)?.into();
-            }
-            if chunk.format == body::Format::Csv && rules.reading.empty_rows == EmptyRows::Store {
-                chunk.body = unused::as_rows(&chunk.body).into();
-            }
+            let digest = digest::of_chunk(&chunk)?;
             Ok(Checked {
-                chunk,
-                rows,
+                chunk: if is_plain { chunk } else { chunk.with_rows(&rows)? },
+                rows: rows.num_rows() as u64,
                 digest,
                 unfit: Vec::new(),
                 is_only_torn: false,
@@ -129,29 +118,14 @@ pub fn check(mut chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result
                 Flaw::Expected("UTF-8") => "save the file as UTF-8",
                 Flaw::Unknown => "correct the name, add the column, or pass over it with --ignore",
                 Flaw::EmptyRow => "add `--empty-rows skip` or `--empty-rows store`",
+                Flaw::SecondHeader => EACH_PART,
+                Flaw::QuotingUnsaid => WHICH_QUOTING,
                 _ => advice,
             };
             Err(anyhow!("bad_rows: {}, {place}, column {column}: {flaw}; {advice}", chunk.file))
         }
         Err(error) => Err(error).context(chunk.start()),
     }
-}
-
-/// A row may happen to have the sum of those above it in its append. With none above it, the peer reads it as the loader has.
-fn with_seeming_totals_first(chunk: &Chunk, reading: &Reading) -> anyhow::Result<Vec<u8>> {
-    let (lines, (header, mut records)) = (part::seeming_totals(&chunk.body, reading)?, chunk.records()?);
-    records.sort_by_key(|record| lines.binary_search(&(record.line - chunk.skipped)).is_err());
-    Ok(records.into_iter().fold(header, |mut body, record| {
-        body.extend(record.bytes);
-        body.extend((!body.ends_with(b"\n")).then_some(b'\n'));
-        body
-    }))
-}
-
-fn without_empty_rows(chunk: &Chunk, reading: &Reading) -> anyhow::Result<Vec<u8>> {
-    let (lines, (header, mut records)) = (part::empty_rows(&chunk.body, reading)?, chunk.records()?);
-    records.retain(|record| lines.binary_search(&(record.line - chunk.skipped)).is_err());
-    Ok(header.into_iter().chain(records.into_iter().flat_map(|record| record.bytes)).collect())
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {

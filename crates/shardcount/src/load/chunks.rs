@@ -1,7 +1,6 @@
 //! The files' chunks in order. They are read and checked ahead, on other threads.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::pin::Pin;
 
 use anyhow::{Context, anyhow, ensure};
@@ -16,11 +15,11 @@ use tokio::task::spawn_blocking;
 
 use super::bad_rows::BadRowsFiles;
 use super::check::{Checked, Rules, check};
-use super::cut::{self, Chunk, Format};
+use super::cut::{self, Chunk, Input};
 use super::digest;
 use super::infer::Watch;
 use super::progress::Progress;
-use super::spelling::{self, Spelling};
+use super::spelling;
 use crate::shell::render::printable;
 
 /// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
@@ -52,21 +51,17 @@ pub struct Chunks {
 pub struct Ahead(Chunk, Checked);
 
 impl Unchecked {
-    pub fn read(
-        files: Vec<(PathBuf, Format)>,
-        table: Option<SchemaRef>,
-        batch_rows: usize,
-    ) -> anyhow::Result<Self> {
-        let size = files.iter().filter_map(|(path, _)| path.metadata().ok()).map(|file| file.len()).sum();
+    pub fn read(files: Vec<Input>, table: Option<SchemaRef>, batch_rows: usize) -> anyhow::Result<Self> {
+        let size = files.iter().filter_map(|file| file.path.metadata().ok()).map(|file| file.len()).sum();
         let style = "{bar:32.cyan/dim} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
         let style = ProgressStyle::with_template(style)?.progress_chars("━╸━");
         let bar = ProgressBar::new(size).with_style(style).with_finish(ProgressFinish::AndClear);
         let ((queue, mut queued), progress) = (mpsc::channel(CHECKED_AHEAD), bar.clone());
         let reader = spawn_blocking(move || {
             let mut enqueue = |chunk| queue.blocking_send(chunk).map_err(|_| anyhow!("the load has stopped"));
-            files.iter().try_for_each(|(path, format)| {
-                let cutting = cut::cut(path, *format, table.as_deref(), batch_rows, &progress, &mut enqueue);
-                cutting.with_context(|| format!("cannot read {}", path.display()))
+            files.iter().try_for_each(|file| {
+                let cutting = cut::cut(file, table.as_deref(), batch_rows, &progress, &mut enqueue);
+                cutting.with_context(|| format!("cannot read {}", file.path.display()))
             })
         });
         let failure = stream::once(async { reader.await? }).filter_map(async |end| end.err().map(Err));
@@ -88,8 +83,7 @@ impl Unchecked {
         let (reading, mut watch, mut latest) = (rules.reading.clone(), self.watch, None);
         let surveys = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
             let reading = reading.clone();
-            let survey = move |chunk| Chunk { spelling: Spelling::of(&chunk, &reading), ..chunk };
-            let surveying = spawn_blocking(move || chunk.map(survey));
+            let surveying = spawn_blocking(move || chunk?.surveyed(&reading));
             async { surveying.await? }
         });
         let settled = surveys.buffered(CHECKED_AHEAD).map(move |chunk: anyhow::Result<Chunk>| {
@@ -124,7 +118,8 @@ impl Chunks {
     pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
         while let Some(next) = self.checked.next().await.transpose()? {
             if !next.1.is_only_torn {
-                self.progress = (self.progress.1, self.progress.1.after(next.1.digest));
+                self.progress =
+                    (self.progress.1, self.progress.1.after(digest::in_folders(next.1.digest, &next.0)));
                 return Ok(Some(next));
             }
             self.settle(next, self.rules.closed_times.clone()).await?;
@@ -153,7 +148,9 @@ impl Chunks {
             return Ok(Some((whole, None)));
         }
         let digests = digest::after_each_row(&whole.0, &whole.1.unfit)?;
-        let Some(last) = digests.into_iter().position(|digest| self.progress.0.after(digest) == stored)
+        let Some(last) = digests
+            .into_iter()
+            .position(|digest| self.progress.0.after(digest::in_folders(digest, &whole.0)) == stored)
         else {
             return Ok(None);
         };

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -11,17 +11,19 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type, Schema};
+use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
-use front::body::csv::{Layout, Remarks, part};
+use front::body::csv::{Layout, Quoting, Remarks, part};
 use front::body::{self, BodyError, Compression, Reading};
 use indicatif::ProgressBar;
 
 use super::arrow_file::{self, ArrowFile};
 use super::arrow_stream::ArrowStream;
 use super::lines::{self, record};
+use super::partition::{Constants, Partition};
 use super::spelling::Spelling;
 
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
@@ -56,6 +58,14 @@ impl Format {
 }
 
 #[derive(Clone)]
+pub struct Input {
+    pub path: PathBuf,
+    pub format: Format,
+    pub quoting: Quoting,
+    pub partition: Partition,
+}
+
+#[derive(Clone)]
 pub struct Chunk {
     pub format: body::Format,
     pub body: Bytes,
@@ -64,6 +74,9 @@ pub struct Chunk {
     pub layout: Option<Layout>,
     /// Of a CSV file, once its table is known.
     pub spelling: Option<Spelling>,
+    pub partition: Partition,
+    /// What the partition gives, once the table is known.
+    pub constants: Constants,
     /// The body begins with so many lines of the file's header.
     pub header_lines: usize,
     /// The file's lines, or its rows if it has no lines, that come before the body's first row and are not the header.
@@ -78,7 +91,65 @@ pub struct Record {
     pub bytes: Vec<u8>,
 }
 
+pub struct Decoded {
+    pub rows: RecordBatch,
+    pub remarks: Remarks,
+    /// Whether a peer that is sent the body reads these rows from it.
+    pub is_plain: bool,
+}
+
 impl Chunk {
+    /// The start of a file that has no header.
+    pub fn new(format: body::Format, body: Bytes, file: &str) -> Self {
+        let (partition, constants) = Default::default();
+        let (layout, spelling, header_lines, skipped, goes_on) = (None, None, 0, 0, false);
+        Self {
+            format,
+            body,
+            file: file.into(),
+            layout,
+            spelling,
+            partition,
+            constants,
+            header_lines,
+            skipped,
+            goes_on,
+        }
+    }
+
+    /// Adds what depends on the table.
+    pub fn surveyed(mut self, reading: &Reading) -> Result<Self> {
+        if !self.partition.is_empty() {
+            let constants = self.partition.constants(&self.names()?, reading);
+            self.constants = constants.with_context(|| format!("bad_rows: {}", self.file))?;
+        }
+        Ok(Self { spelling: Spelling::of(&self, reading), ..self })
+    }
+
+    /// Of the file's columns. NDJSON has none.
+    fn names(&self) -> Result<Vec<String>> {
+        if self.format == body::Format::Arrow {
+            let schema = StreamReader::try_new(&self.body[..], None)?.schema();
+            return Ok(schema.fields().iter().map(|column| column.name().clone()).collect());
+        }
+        Ok(self.layout.as_ref().map_or_else(Vec::new, |layout| layout.names.clone()))
+    }
+
+    /// The same chunk as an Arrow stream of its `rows`, which leaves a peer nothing to decide.
+    pub fn with_rows(&self, rows: &RecordBatch) -> Result<Self> {
+        // Short numbers take several times the room of their text.
+        let compression = (rows.get_array_memory_size() > 2 * FULL_BODY).then_some(CompressionType::ZSTD);
+        let options = IpcWriteOptions::default().try_with_compression(compression)?;
+        let mut writer = StreamWriter::try_new_with_options(Vec::new(), &rows.schema(), options)?;
+        writer.write(rows)?;
+        let (header_lines, skipped) = (self.header_lines, self.skipped);
+        Ok(Self {
+            header_lines,
+            skipped,
+            ..Self::new(body::Format::Arrow, writer.into_inner()?.into(), &self.file)
+        })
+    }
+
     pub fn content_type(&self) -> &'static str {
         match self.format {
             body::Format::Csv => "text/csv",
@@ -88,11 +159,18 @@ impl Chunk {
     }
 
     /// Reads its own body, or one that has only some of its rows.
-    pub fn decode(&self, body: &Bytes, reading: &Reading) -> Result<(RecordBatch, Remarks), BodyError> {
-        match self.spelling {
-            Some(spelling) => part::decode(body, reading, spelling.settled),
-            None => body::decode(self.format, body, reading).map(|rows| (rows, Remarks::new())),
-        }
+    pub fn decode(&self, body: &Bytes, reading: &Reading) -> Result<Decoded, BodyError> {
+        let of_the_file = &self.constants.relax(reading);
+        let (rows, remarks) = match self.spelling {
+            Some(spelling) => part::decode(body, of_the_file, spelling.settled)?,
+            None => (body::decode(self.format, body, of_the_file)?, None),
+        };
+        let is_plain = remarks.is_none() && self.constants.is_empty();
+        Ok(Decoded {
+            rows: self.constants.fill(rows, &reading.schema),
+            remarks: remarks.unwrap_or_default(),
+            is_plain,
+        })
     }
 
     pub fn is_only_header(&self) -> bool {
@@ -155,7 +233,7 @@ impl Chunk {
 
     /// Explains a complaint about the whole of it.
     pub fn start(&self) -> String {
-        let unit = if self.format == body::Format::Arrow { "row" } else { "line" };
+        let unit = if self.format == body::Format::Arrow && self.header_lines == 0 { "row" } else { "line" };
         format!("the append that begins at {unit} {} of {}", self.header_lines + self.skipped + 1, self.file)
     }
 }
@@ -164,14 +242,14 @@ pub type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
 
 /// Gives `sink` the file's chunks in order, and moves `bar` on by the file's size.
 pub fn cut(
-    path: &Path,
-    format: Format,
+    &Input { ref path, format, quoting, ref partition }: &Input,
     table: Option<&Schema>,
     most_rows: usize,
     bar: &ProgressBar,
     sink: Sink,
 ) -> Result<()> {
     let (name, piped) = (path.display().to_string(), path == Path::new("-"));
+    let sink = &mut |chunk| sink(Chunk { partition: partition.clone(), ..chunk });
     if format == Format::Parquet {
         ensure!(!piped, "Parquet cannot be read from a pipe");
         let file = File::open(path)?;
@@ -197,7 +275,7 @@ pub fn cut(
     let is_file = input.metadata()?.is_file();
     let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(input, bar)?);
     match format {
-        Format::Csv => return lines::csv(&name, input, is_file, table, most_rows, sink),
+        Format::Csv => return lines::csv(&name, input, is_file, (table, quoting), most_rows, sink),
         Format::Ndjson => return lines::json(&name, input, most_rows, sink),
         Format::Arrow | Format::Parquet => {}
     }
@@ -241,18 +319,9 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
     let start = || StreamWriter::try_new(Vec::new(), &schema);
     let mut rows_before = 0;
     let mut finish = |writer: StreamWriter<Vec<u8>>, rows: usize| {
-        let (format, body, skipped) = (body::Format::Arrow, writer.into_inner()?.into(), rows_before);
+        let skipped = rows_before;
         rows_before += rows;
-        sink(Chunk {
-            format,
-            body,
-            file: name.into(),
-            layout: None,
-            spelling: None,
-            goes_on: false,
-            header_lines: 0,
-            skipped,
-        })
+        sink(Chunk { skipped, ..Chunk::new(body::Format::Arrow, writer.into_inner()?.into(), name) })
     };
     let (mut writer, mut rows, mut expanded) = (start()?, 0, 0);
     for batch in reader {

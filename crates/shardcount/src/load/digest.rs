@@ -19,6 +19,17 @@ pub fn of_chunk(chunk: &Chunk) -> Result<Digest> {
     }
 }
 
+/// The same lines are other rows in another partition.
+pub fn in_folders(digest: Digest, chunk: &Chunk) -> Digest {
+    if chunk.constants.is_empty() {
+        return digest;
+    }
+    ring::digest::digest(
+        &SHA256,
+        &[digest.as_ref(), chunk.constants.folders().as_os_str().as_encoded_bytes()].concat(),
+    )
+}
+
 /// Of the rows that fit the columns, and of how many others were set aside.
 pub fn of_text(fitting: &[u8], unfit: usize) -> Digest {
     let mut so_far = Context::new(&SHA256);

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::datatypes::Schema;
-use front::body::csv::{Layout, SUMMARY, SUMMARY_NAMES};
+use front::body::csv::{Layout, Quoting, SUMMARY, SUMMARY_NAMES, split_at_closing_quote};
 use front::body::json_array::{ArrayLines, is_array};
 use front::body::{self, BodyError, text};
 
@@ -14,6 +14,7 @@ use super::cut::{Chunk, FULL_BODY, Sink};
 const LONGEST_RECORD: usize = 32 << 20;
 /// A header is not searched for beyond so many bytes.
 const LONGEST_TITLE: usize = 1 << 20;
+pub const WHICH_QUOTING: &str = "add `--quoting csv` for a spreadsheet's quotes, `--quoting backslash` for COPY's escapes, or `--quoting none`";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// `table` helps to find the header.
@@ -21,7 +22,7 @@ pub fn csv(
     name: &str,
     mut input: impl BufRead,
     is_file: bool,
-    table: Option<&Schema>,
+    (table, quoting): (Option<&Schema>, Quoting),
     most_rows: usize,
     sink: Sink,
 ) -> Result<()> {
@@ -39,10 +40,11 @@ pub fn csv(
     if start.is_empty() {
         return Ok(());
     }
-    let layout = Layout::of(&String::from_utf8_lossy(&start), table).map_err(|error| match error {
-        BodyError::Value { place, column, flaw } => anyhow!("bad_rows: {place}, column {column}: {flaw}"),
-        other => other.into(),
-    })?;
+    let layout =
+        Layout::of(&String::from_utf8_lossy(&start), table, quoting).map_err(|error| match error {
+            BodyError::Value { place, column, flaw } => anyhow!("bad_rows: {place}, column {column}: {flaw}"),
+            other => other.into(),
+        })?;
     let mut input = Cursor::new(start).chain(input);
     (0..layout.title_lines).try_for_each(|_| input.skip_until(b'\n').map(drop))?;
     cut(name, input, is_file, Some(&layout), most_rows, sink)
@@ -74,27 +76,57 @@ fn cut(
     let format = if csv.is_some() { body::Format::Csv } else { body::Format::Ndjson };
     let (mut header, title_lines) = (Vec::new(), csv.map_or(0, |layout| layout.title_lines));
     let header_lines = if csv.is_some() { record(&mut input, csv, &mut header)? } else { 0 };
-    let mut lines_read = title_lines + header_lines;
+    let (mut lines_read, mut open_quote) = (title_lines + header_lines, OpenQuote::default());
     loop {
         let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
         while rows < most_rows && body.len() < FULL_BODY {
+            let start = body.len();
             let lines =
                 record(&mut input, csv, &mut body).with_context(|| format!("line {}", lines_read + 1))?;
             if lines == 0 {
                 break;
             }
+            if let Some(layout) = csv.filter(|layout| layout.quoting == Quoting::Unsaid) {
+                open_quote.follow(&body[start..], lines_read + 1, layout)?;
+            }
             (lines_read, rows) = (lines_read + lines, rows + 1);
         }
         // A header without rows is checked too, since it may be rows that were taken for one.
         if rows > 0 || skipped == title_lines && header_lines > 0 {
-            let (body, file, layout) = (body.into(), name.into(), csv.cloned());
             // A pipe is not waited for.
             let goes_on = is_file && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
-            sink(Chunk { format, body, file, layout, spelling: None, header_lines, skipped, goes_on })?;
+            sink(Chunk {
+                layout: csv.cloned(),
+                header_lines,
+                skipped,
+                goes_on,
+                ..Chunk::new(format, body.into(), name)
+            })?;
         }
         if rows == 0 {
             return Ok(());
         }
+    }
+}
+
+/// The line on which a value began with a quote that nothing has closed, in a file whose quoting is not known. That line is
+/// a bad row. But if it is set aside, the rest of a value of several lines must not pass for rows.
+#[derive(Default)]
+struct OpenQuote(Option<usize>);
+
+impl OpenQuote {
+    fn follow(&mut self, line: &[u8], number: usize, layout: &Layout) -> Result<()> {
+        if let Some(first) = self.0 {
+            let Some((_, rest)) = split_at_closing_quote(line) else { return Ok(()) };
+            ensure!(
+                rest.iter()
+                    .find(|&&byte| byte != b' ')
+                    .is_some_and(|it| ![layout.separator, b'\r', b'\n'].contains(it)),
+                "bad_rows: lines {first} to {number} may be rows, or one row with a value in quotes; {WHICH_QUOTING}"
+            );
+        }
+        self.0 = ends_quoted(line, layout, false).then_some(number);
+        Ok(())
     }
 }
 
@@ -125,7 +157,7 @@ pub fn record(input: &mut impl BufRead, csv: Option<&Layout>, out: &mut Vec<u8>)
         ensure!(out.len() - start < LONGEST_RECORD, "a record is over 32 MiB long; is a quote left open?");
         lines += usize::from(read > 0);
         let (Some(layout), line) = (csv, &out[out.len() - read..]) else { return Ok(lines) };
-        quoted = ends_quoted(line, layout, quoted);
+        quoted = layout.quoting == Quoting::Csv && ends_quoted(line, layout, quoted);
         is_summary = match lines {
             1 => layout.names.len() > 1 && line.trim_ascii() == SUMMARY.as_bytes(),
             2 => is_summary && line.starts_with(SUMMARY_NAMES.as_bytes()),
@@ -163,7 +195,8 @@ mod tests {
             chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
             Ok(())
         };
-        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, None, 2, &mut sink).unwrap();
+        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, (None, Quoting::Unsaid), 2, &mut sink)
+            .unwrap();
         let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
         assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
     }

@@ -13,6 +13,7 @@ mod digest;
 mod earlier;
 mod infer;
 mod lines;
+mod partition;
 mod progress;
 mod replace;
 mod send;
@@ -22,15 +23,17 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use client::{Client, Table};
+use front::body::csv::Quoting;
 use front::body::{EmptyRows, Reading};
 use indicatif::HumanCount;
 
 use crate::connect::Connect;
-use crate::shell::render::printable_lines;
+use crate::shell::render::{printable, printable_lines};
 use bad_rows::BadRowsFiles;
 use check::Rules;
 use chunks::{Chunks, Unchecked};
-use cut::Format;
+use cut::{Format, Input};
+use partition::Partition;
 use progress::Run;
 use send::{Sender, Tally, Target, is_one_table, is_unknown_table, voids_tally};
 
@@ -70,6 +73,10 @@ pub struct Args {
     /// Whether a line of CSV such as `,,` is a spreadsheet's unused line, or a row of NULLs [default: stop at one that the table could hold]
     #[arg(long, value_enum, value_name = "WHAT")]
     empty_rows: Option<Empty>,
+    /// How CSV's values are written: csv, with quotes; backslash, as by COPY; or none [default: csv, but between tabs or bars stop at a
+    /// text that these would read differently]
+    #[arg(long, value_name = "HOW")]
+    quoting: Option<Quoting>,
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then
     #[arg(long, value_name = "NAME")]
     resume: Option<String>,
@@ -179,6 +186,7 @@ async fn open(
 ) -> anyhow::Result<(Sender, Chunks)> {
     let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
     let ignored = args.ignore.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+    let quoting = args.quoting.unwrap_or_default();
     // A resumed load replaces that file.
     let bad_rows = args.bad_rows.as_ref().and_then(|path| path.canonicalize().ok());
     ensure!(bad_rows.as_ref().is_none_or(|path| path.is_file()), "give --bad-rows a plain file");
@@ -186,18 +194,26 @@ async fn open(
         let is_replaced = bad_rows.is_some() && path.canonicalize().ok() == bad_rows;
         ensure!(!is_replaced, "{} is an input; give --bad-rows another file", path.display());
         let format = args.format.or_else(|| Format::of(path));
-        Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
+        let format = format.with_context(|| format!("give the --format of {}", path.display()))?;
+        Ok(Input { path: path.clone(), format, quoting, partition: Partition::of(path)? })
     });
-    let files = files.collect::<anyhow::Result<_>>()?;
+    let files = files.collect::<anyhow::Result<Vec<_>>>()?;
     let (Table { id, columns, closed_times, recovered_at }, unchecked) =
-        table(args, &client, to.0, files).await?;
+        table(args, &client, to.0, &files).await?;
     ensure!(to.1.is_none_or(|wanted| is_one_table(wanted, id)), "another replacement has begun");
     let reading = Reading {
         schema: check::schema(&columns)?,
         epoch,
         ignored: ignored.unwrap_or_default(),
+        quoting,
         empty_rows: args.empty_rows(),
     };
+    for unknown in partition::unknown_names(files.iter().map(|file| &file.partition), &reading) {
+        eprintln!(
+            "Note: the table has no column {}, so the folders of that name are passed over.",
+            printable(unknown)
+        );
+    }
     let rules = Rules { reading: reading.clone(), closed_times };
     let parameters = [("epoch", &args.epoch), ("ignore", &args.ignore)];
     let parameters =
@@ -221,14 +237,14 @@ async fn table(
     args: &Args,
     client: &Client,
     name: &str,
-    files: Vec<(PathBuf, Format)>,
+    files: &[Input],
 ) -> anyhow::Result<(Table, Unchecked)> {
-    let read = |schema| Unchecked::read(files, schema, args.batch_rows as usize);
+    let read = |schema| Unchecked::read(files.to_vec(), schema, args.batch_rows as usize);
     match client.table(name).await {
         Err(failure) if is_unknown_table(&failure) && args.create && args.resume.is_none() => {
             let mut chunks = read(None)?;
             let first = chunks.first().await?;
-            let create = infer::create_table(name, first, args.bad_rows.is_some(), args.empty_rows())
+            let create = infer::create_table(name, first, files, args.bad_rows.is_some(), args.empty_rows())
                 .with_context(|| format!("cannot guess a table from {}", first.file))?;
             eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;

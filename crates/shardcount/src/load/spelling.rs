@@ -23,7 +23,8 @@ impl Spelling {
         // A header that does not fit is reported when the chunk is checked.
         Some(Self {
             before,
-            settled: part::conventions(&chunk.body, reading, chunk.goes_on).unwrap_or(before),
+            settled: part::conventions(&chunk.body, &chunk.constants.relax(reading), chunk.goes_on)
+                .unwrap_or(before),
         })
     }
 

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 
 use super::TOO_MANY;
+use super::quoting::{self, Quoting};
 use crate::body::{Flaw, newlines};
 
 /// Far more than a table has columns. It bounds the memory that a line of separators takes.
@@ -18,14 +19,16 @@ pub struct Reader<'a> {
     pub line: usize,
     /// Whether the last field read was the last of its line.
     pub line_ended: bool,
+    /// Of whole records.
+    pub quoting: Quoting,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { rest: text, line: 1, line_ended: false }
+        Self { rest: text, line: 1, line_ended: false, quoting: Quoting::Csv }
     }
 
-    /// Reads a field and what ends it. If it `is_padded`, the spaces around it are no part of it.
+    /// Reads a field of RFC 4180 and what ends it. If it `is_padded`, the spaces around it are no part of it.
     #[inline(always)]
     pub fn field(&mut self, separator: u8, is_padded: bool) -> Result<Field<'a>, Flaw> {
         if is_padded {
@@ -40,6 +43,32 @@ impl<'a> Reader<'a> {
             let field = if is_padded { field.trim() } else { field };
             (!field.is_empty()).then_some(Cow::Borrowed(field))
         };
+        self.end_field(separator).map(|()| field)
+    }
+
+    /// In any other quoting, no field goes on past its line.
+    fn field_within_line(&mut self, separator: u8, is_padded: bool) -> Result<Field<'a>, Flaw> {
+        let (has_escapes, mut is_escaped) = (self.quoting == Quoting::Backslash, false);
+        let end = self.rest.bytes().position(|byte| {
+            let ends = byte == separator && !is_escaped || matches!(byte, b'\n' | b'\r');
+            is_escaped = has_escapes && byte == b'\\' && !is_escaped;
+            ends
+        });
+        let (written, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+        let written = if is_padded { written.trim() } else { written };
+        let field = match self.quoting {
+            Quoting::Backslash => quoting::unescaped(written, separator)?,
+            _ if written.is_empty() => None,
+            // A number or a date may be in quotes. Such text is refused later, when its column is known.
+            Quoting::Unsaid => quoting::unquoted(written).or(Some(written.into())),
+            _ => Some(written.into()),
+        };
+        self.rest = rest;
+        self.end_field(separator).map(|()| field)
+    }
+
+    #[inline(always)]
+    fn end_field(&mut self, separator: u8) -> Result<(), Flaw> {
         if let Some(rest) = self.rest.strip_prefix(char::from(separator)) {
             (self.rest, self.line_ended) = (rest, false);
         } else if self.rest.is_empty() || self.end_line() {
@@ -49,7 +78,7 @@ impl<'a> Reader<'a> {
         } else {
             return Err(Flaw::Expected("a comma or the end of the line after the value"));
         }
-        Ok(field)
+        Ok(())
     }
 
     /// Reads a whole record. After a flaw, `fields` has those before it, and reading goes on with the next line.
@@ -61,7 +90,11 @@ impl<'a> Reader<'a> {
     ) -> Result<(), Flaw> {
         fields.clear();
         let flaw = loop {
-            match self.field(separator, is_padded(fields.len())) {
+            let field = match self.quoting {
+                Quoting::Csv => self.field(separator, is_padded(fields.len())),
+                _ => self.field_within_line(separator, is_padded(fields.len())),
+            };
+            match field {
                 Ok(field) => fields.push(field),
                 Err(flaw) => break flaw,
             }
@@ -83,18 +116,11 @@ impl<'a> Reader<'a> {
 
     fn quoted(&mut self) -> Result<Cow<'a, str>, Flaw> {
         let inside = &self.rest[1..];
-        let (mut end, mut doubled) = (0, false);
-        loop {
-            end += inside[end..].find('"').ok_or(Flaw::Expected("a closing quote"))?;
-            if !inside[end + 1..].starts_with('"') {
-                break;
-            }
-            (end, doubled) = (end + 2, true);
-        }
-        let field = &inside[..end];
-        self.rest = inside[end + 1..].trim_start_matches(' ');
-        self.line += newlines(field.as_bytes());
-        Ok(if doubled { field.replace("\"\"", "\"").into() } else { field.into() })
+        let (field, _) =
+            quoting::split_at_closing_quote(inside.as_bytes()).ok_or(Flaw::Expected("a closing quote"))?;
+        self.rest = inside[field.len() + 1..].trim_start_matches(' ');
+        self.line += newlines(field);
+        Ok(quoting::without_doubled_quotes(&inside[..field.len()]))
     }
 
     pub fn end_line(&mut self) -> bool {

@@ -6,7 +6,7 @@
 use arrow::datatypes::Schema;
 
 use super::fields::{Field, Reader, filled};
-use super::{UNNAMED, blame_position};
+use super::{Quoting, UNNAMED, blame_position};
 use crate::body::{BodyError, Flaw, text};
 
 /// In the order of preference.
@@ -22,6 +22,8 @@ pub struct Layout {
     /// The lines above the header.
     pub title_lines: usize,
     pub separator: u8,
+    /// Of the lines below the header.
+    pub quoting: Quoting,
     pub names: Vec<String>,
     /// For each field of the header, whether it has spaces around it. The values below it are then padded too. A header
     /// that ends in separators has more fields than names.
@@ -50,7 +52,7 @@ impl Layout {
     }
 
     /// Without a table, the header is the first line of several fields that has as many as the next line.
-    pub fn of(text: &str, table: Option<&Schema>) -> Result<Self, BodyError> {
+    pub fn of(text: &str, table: Option<&Schema>, said: Quoting) -> Result<Self, BodyError> {
         let widest = || best_separator(|separator| fields(&mut Reader::new(text), separator).len());
         let (title_lines, separator) = find(text, table).unwrap_or_else(|| (0, widest()));
         let blame = |position, flaw| blame_position(title_lines + 1, position, flaw);
@@ -65,8 +67,9 @@ impl Layout {
 
         let mut names = Vec::new();
         reader.clone().record(separator, |_| true, &mut names).map_err(|flaw| blame(names.len(), flaw))?;
-        let mut padded = Vec::new();
+        let (mut padded, mut has_quotes) = (Vec::new(), false);
         for name in &mut names {
+            has_quotes |= reader.rest.trim_start_matches(' ').starts_with('"');
             let whole = reader.clone().field(separator, false).unwrap_or_default();
             reader.field(separator, true).map_err(|flaw| blame(padded.len(), flaw))?;
             // A column's own name may have spaces around it.
@@ -83,7 +86,18 @@ impl Layout {
         if table.is_some() && !names.iter().any(|name| is_column(table, name)) {
             return Err(blame(0, Flaw::NoHeader));
         }
-        Ok(Self { title_lines, separator, names, padded })
+        let quoting = if said == Quoting::Unsaid { Quoting::of_header(separator, has_quotes) } else { said };
+        // One name shows no separator. Those who write no quotes leave a comma as it is.
+        let is_alone = padded.len() == 1 && quoting != Quoting::Csv;
+        let separator = if is_alone { b'\t' } else { separator };
+        Ok(Self { title_lines, separator, quoting, names, padded })
+    }
+
+    /// Whether it is RFC 4180's: a first line of nothing but names and the commas between them.
+    pub(super) fn is_plain(&self) -> bool {
+        (self.title_lines, self.separator, self.quoting) == (0, b',', Quoting::Csv)
+            && self.padded.len() == self.names.len()
+            && !self.padded.contains(&true)
     }
 
     pub fn is_padded(&self, position: usize) -> bool {

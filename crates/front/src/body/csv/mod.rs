@@ -8,39 +8,50 @@ mod fields;
 mod layout;
 mod names;
 pub mod part;
+mod quoting;
 mod records;
 mod saved;
 mod spelling;
 mod sums;
-pub mod unused;
 
 use arrow::array::RecordBatch;
 use fields::Reader;
 pub use layout::Layout;
 use names::Names;
+pub use quoting::{Quoting, split_at_closing_quote};
 pub use records::{Record, Records, SUMMARY, SUMMARY_NAMES, Shape};
 pub use saved::{Remark, Remarks};
 pub use spelling::{Conventions, Kind, is_missing};
 
 use super::column::Value;
 use super::rows::Rows;
-use super::{BodyError, Flaw, Place, Reading, newlines};
+use super::{BodyError, EmptyRows, Flaw, Place, Reading, as_text, newlines};
 
 const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
-const ANOTHER_HEADER: Flaw =
-    Flaw::Expected("a row, but this line is a header with other columns or another order");
 
-pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    if records::may_end_with_totals(text) {
-        return Ok(saved::decode(text, reading, None, room)?.0);
+pub(super) fn decode(body: &[u8], reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    let text = as_text(body)?;
+    let has_byte_order_mark = text.len() < body.len();
+    if may_be_plain(reading) && !records::may_end_with_totals(text) {
+        match plain(text, reading, room) {
+            Err(BodyError::Value { .. }) => {}
+            Ok(rows) if has_byte_order_mark && rows.columns().iter().all(|it| it.null_count() > 0) => {}
+            outcome => return outcome,
+        }
     }
-    match plain(text, reading, room) {
-        Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, None, room)?.0),
-        outcome => outcome,
-    }
+    let body = saved::Body::of(text, reading)?;
+    // RFC 4180 makes `,,` a row of NULLs. Spreadsheets write the other forms, and there it may be an unused line.
+    // With one column, programs have no other way to write a NULL.
+    let is_a_row = !has_byte_order_mark && body.layout.is_plain() || body.layout.names.len() == 1;
+    let empty_rows = if is_a_row { reading.empty_rows } else { EmptyRows::Refuse };
+    Ok(saved::decode(&body, &Reading { empty_rows, ..reading.clone() }, None, room)?.0)
+}
+
+fn may_be_plain(reading: &Reading) -> bool {
+    matches!(reading.quoting, Quoting::Unsaid | Quoting::Csv)
 }
 
 fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
@@ -53,7 +64,9 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
     let mut written = Vec::new();
     let header = rows.header(names.inspect(|name| written.extend(name.iter().cloned())), Place::Line(1))?;
     let last = header.given.len() - 1;
-    if last == 0 && Layout::of(text, Some(&reading.schema)).is_ok_and(|layout| layout.title_lines > 0) {
+    if last == 0
+        && Layout::of(text, Some(&reading.schema), reading.quoting).is_ok_and(|layout| layout.title_lines > 0)
+    {
         return Err(blame_position(1, 0, Flaw::NoHeader));
     }
 
@@ -79,7 +92,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             }
         }
         if names.are_another_header(&named) {
-            return Err(rows.blame(place, header.given[0], ANOTHER_HEADER));
+            return Err(rows.blame(place, header.given[0], Flaw::SecondHeader));
         }
         if is_header {
             return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));

@@ -4,6 +4,9 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::Schema;
 
+use super::Kind;
+use super::fields::{Field, filled};
+
 pub struct Names {
     /// Each with its place, in order of name. The columns that the header lacks have places past its end.
     places: Vec<(Vec<u8>, usize)>,
@@ -17,10 +20,6 @@ fn is_wrapping(it: char) -> bool {
 
 fn folded(text: &str) -> impl Iterator<Item = u8> + Clone {
     text.trim_matches(is_wrapping).bytes().map(|byte| byte.to_ascii_lowercase())
-}
-
-fn is_word(text: &str) -> bool {
-    text.trim_start_matches(['#', '@', '_']).starts_with(char::is_alphabetic)
 }
 
 impl Names {
@@ -61,72 +60,36 @@ impl Names {
             && BTreeSet::from_iter(places).len() == self.width
     }
 
-    /// Whether most of the values at these places are names, and not all in their own.
-    pub fn are_rearranged_in<'a>(&self, values: impl Iterator<Item = (usize, &'a str)>) -> bool {
-        let named = Vec::from_iter(values.filter_map(|(at, text)| Some((at, self.place_of(text)?))));
-        named.iter().any(|(at, place)| at != place)
-            && 2 * BTreeSet::from_iter(named.iter().map(|(_, place)| place)).len() > self.width
-    }
-
-    /// Whether most of the values are names, but not all, and one of the names `is_misfit` at its place.
-    pub fn are_among_others_in<'a>(
-        &self,
-        values: impl Iterator<Item = (usize, &'a str)>,
-        is_misfit: impl Fn(usize, &str) -> bool,
-    ) -> bool {
-        let mut all = 0;
-        let named =
-            Vec::from_iter(values.inspect(|_| all += 1).filter(|(_, text)| self.place_of(text).is_some()));
-        2 * named.len() > self.width
-            && named.len() < all
-            && named.iter().any(|&(at, text)| is_misfit(at, text))
-    }
-
-    /// Whether a line of different words, of which some are names, has a header's form. Either most of them are names in
-    /// their own places, or one is and two or more words are misfits at theirs.
-    pub fn are_beside_words_in<'a>(
-        &self,
-        values: impl Iterator<Item = (usize, &'a str)>,
-        is_misfit: impl Fn(usize, &str) -> bool,
-    ) -> bool {
-        let words = Vec::from_iter(values.take_while(|(_, text)| is_word(text)));
-        if words.len() < self.width {
-            return false;
-        }
-        let places = Vec::from_iter(words.iter().map(|&(at, text)| (at, self.place_of(text))));
-        let in_own = places.iter().filter(|&&(at, place)| place == Some(at)).count();
-        let misfits = words.iter().filter(|&&(at, text)| is_misfit(at, text)).count();
-        (1..self.width).contains(&places.iter().filter(|(_, place)| place.is_some()).count())
-            && (2 * in_own > self.width || in_own > 0 && misfits > 1)
-            && BTreeSet::from_iter(words.iter().map(|(_, text)| text)).len() == self.width
-    }
-
-    /// Whether all the values, two or more, are names, and one `is_misfit` in another's place.
-    pub fn are_a_narrower_header_in<'a>(
-        &self,
-        values: impl Iterator<Item = (usize, &'a str)>,
-        is_misfit: impl Fn(usize, &str) -> bool,
-    ) -> bool {
-        let named: Option<Vec<_>> = values.map(|(at, text)| Some((at, text, self.place_of(text)?))).collect();
-        named.is_some_and(|named| {
-            named.len() > 1
-                && BTreeSet::from_iter(named.iter().map(|(.., place)| place)).len() == named.len()
-                && named.iter().any(|&(at, text, place)| at != place && is_misfit(at, text))
-        })
-    }
-
-    /// Whether a line that cannot be read ends in another header, which was joined to a quote or to a torn line.
-    pub fn are_at_the_end_of(&self, line: &str, separator: u8) -> bool {
-        let pieces = line.rsplit(char::from(separator)).skip_while(|piece| piece.trim().is_empty());
-        let mut places = Vec::from_iter(pieces.clone().map_while(|piece| self.place_of(piece)));
-        let Some(first) = pieces.clone().nth(places.len()).and_then(|piece| self.ending(piece)) else {
-            return false;
+    /// Whether a line of the header's width has nothing but words.
+    pub fn are_words_in(&self, fields: &[Field], kinds: &[Kind]) -> bool {
+        let is_word = |(at, text): (usize, &str)| {
+            text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic)
+                && !(kinds[at] == Kind::Time && kinds[at].reads(text))
+                || self.place_of(text).is_some()
         };
-        let is_most = 2 * places.len() >= self.width;
-        places.push(first);
-        is_most
-            && BTreeSet::from_iter(&places).len() == places.len()
-            && !places.into_iter().rev().eq(0..self.width)
+        filled(fields).all(is_word)
+    }
+
+    /// Whether a line has nothing but the header's names in their own places. The rows below it are read rightly.
+    pub fn are_repeated_in(&self, fields: &[Field]) -> bool {
+        filled(fields).all(|(at, text)| self.place_of(text) == Some(at))
+    }
+
+    /// Whether over half of a line's fields are different names.
+    pub fn are_most_of(&self, fields: &[Field]) -> bool {
+        2 * BTreeSet::from_iter(filled(fields).filter_map(|(_, text)| self.place_of(text))).len() > self.width
+    }
+
+    /// Whether a line has a name between its separators, and does not simply end in the header. A header that `cat` has
+    /// joined to an unfinished line has that form.
+    pub fn are_pieces_of(&self, line: &str, separator: u8) -> bool {
+        let pieces = line.rsplit([char::from(separator), '\n']).skip_while(|piece| piece.trim().is_empty());
+        let is_in_place = |(piece, place): (&str, usize)| match place {
+            0 => self.ending(piece) == Some(0),
+            _ => self.place_of(piece) == Some(place),
+        };
+        pieces.clone().any(|piece| self.place_of(piece).is_some())
+            && pieces.zip((0..self.width).rev()).filter(|&it| is_in_place(it)).count() < self.width
     }
 
     /// The place of the longest name that ends this text.
@@ -134,14 +97,5 @@ impl Names {
         let text = Vec::from_iter(folded(text));
         let endings = self.places.iter().filter(|(name, _)| text.ends_with(name));
         endings.max_by_key(|(name, _)| name.len()).map(|&(_, place)| place)
-    }
-
-    /// Whether a row's `last` value and those past it hold another header, which was joined to a file without a last line end.
-    pub fn are_joined_in<'a>(&self, last: &str, surplus: impl Iterator<Item = (usize, &'a str)>) -> bool {
-        let rest: Option<Vec<_>> = surplus.map(|(_, text)| self.place_of(text)).collect();
-        let Some(rest) = rest.filter(|rest| 2 * rest.len() >= self.width) else { return false };
-        let first = self.ending(last);
-        let is_a_mere_word = first.is_none() && matches!(rest[..], [place] if place > 0);
-        !is_a_mere_word && (first != Some(0) || !rest.into_iter().eq(1..self.width))
     }
 }

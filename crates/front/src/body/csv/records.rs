@@ -5,7 +5,7 @@ use arrow::datatypes::Schema;
 use super::fields::{Field, Reader, filled};
 use super::layout::Layout;
 use super::names::Names;
-use super::{TOO_FEW, TOO_MANY};
+use super::{Quoting, TOO_FEW, TOO_MANY};
 use crate::body::Flaw;
 
 /// nfdump ends with this line, a line that begins with [`SUMMARY_NAMES`], and a line of totals.
@@ -47,8 +47,6 @@ pub struct Record<'a> {
     pub line: usize,
     /// One for each name of the header, unless it is a summary or broken. `None` is an empty field without quotes.
     pub fields: Vec<Field<'a>>,
-    /// The fields past the header's last name.
-    pub surplus: Vec<Field<'a>>,
     pub shape: Shape,
     /// Its text, also past a flaw.
     pub written: &'a str,
@@ -74,6 +72,7 @@ impl<'a> Records<'a> {
         let mut reader = Reader::new(text);
         (0..layout.title_lines).for_each(|_| reader.skip_line());
         reader.record(layout.separator, |_| true, &mut Vec::new()).expect("the layout has read this header");
+        reader.quoting = layout.quoting;
         Self { reader, layout }
     }
 
@@ -85,6 +84,8 @@ impl<'a> Records<'a> {
             text.trim_matches('"').eq_ignore_ascii_case(name.trim())
         };
         Some(match first {
+            // No spreadsheet writes this form, in which NULLs are spelt out.
+            None if self.layout.quoting == Quoting::Backslash && fields.len() == width => Shape::Row,
             None => return (names.len()..=width).contains(&fields.len()).then_some(Shape::Empty),
             Some((0, SUMMARY))
                 if fields.len() < names.len() && self.reader.rest.starts_with(SUMMARY_NAMES) =>
@@ -119,9 +120,9 @@ impl<'a> Iterator for Records<'a> {
                 Err(flaw) => Some(Shape::Broken(fields.len().min(layout.names.len() - 1), flaw)),
             };
             if let Some(shape) = shape {
-                let surplus = fields.split_off(layout.names.len().min(fields.len()));
+                fields.truncate(layout.names.len());
                 let written = &start[..start.len() - self.reader.rest.len()];
-                return Some(Record { line, fields, surplus, shape, written });
+                return Some(Record { line, fields, shape, written });
             }
         }
         None

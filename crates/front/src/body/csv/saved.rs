@@ -13,7 +13,7 @@ use super::fields::filled;
 use super::names::Names;
 use super::sums::{Sums, is_labelled};
 use super::{
-    ANOTHER_HEADER, Conventions, HEADER_OR_ROW, Kind, Layout, Record, Records, Shape, is_missing, repeats,
+    Conventions, HEADER_OR_ROW, Kind, Layout, Quoting, Record, Records, Shape, is_missing, quoting, repeats,
 };
 use crate::body::column::Value;
 use crate::body::rows::{Header, Rows};
@@ -55,20 +55,52 @@ impl fmt::Display for Remark {
 /// A body whose header has been matched with the table.
 pub struct Body<'a> {
     text: &'a str,
-    layout: Layout,
+    pub layout: Layout,
     header: Header,
+    names: Names,
     /// For each name of the header.
     pub kinds: Vec<Kind>,
 }
 
 impl<'a> Body<'a> {
     pub fn of(text: &'a str, reading: &Reading) -> Result<Self, BodyError> {
-        let layout = Layout::of(text, Some(&reading.schema))?;
+        let layout = Layout::of(text, Some(&reading.schema), reading.quoting)?;
         let place = Place::Line(layout.title_lines + 1);
         let header = Rows::new(reading, 0, 0).header(layout.names.iter().map(Ok), place)?;
         let columns = header.given.iter().map(|&column| reading.schema.fields().get(column));
         let kinds = columns.map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
-        Ok(Self { text, layout, header, kinds })
+        let names = Names::new(layout.names.iter().map(String::as_str), &reading.schema);
+        Ok(Self { text, layout, header, names, kinds })
+    }
+
+    /// Whether a record that does not fit the table may be a second header, or end in one. The rows below it might then fit,
+    /// and go into the wrong columns. So it must not be set aside.
+    pub fn may_be_a_header(&self, Record { fields, shape, written, .. }: &Record) -> bool {
+        let Self { names, kinds, layout, .. } = self;
+        let is_misfit = |(at, text): (usize, &str)| !kinds[at].reads(text) && !is_missing(text);
+        let has_pieces = || names.are_pieces_of(written, layout.separator);
+        // Nothing is below a line that has no end.
+        written.ends_with('\n')
+            && match shape {
+                Shape::Broken(..) => has_pieces(),
+                Shape::Summary => false,
+                _ if names.are_repeated_in(fields) => false,
+                _ if names.are_words_in(fields, kinds) => filled(fields).any(is_misfit),
+                _ => filled(fields).any(|it| is_misfit(it) && names.place_of(it.1).is_some()) && has_pieces(),
+            }
+    }
+
+    /// The place of a text that the sender may have quoted or escaped, or not.
+    fn unclear_text(&self, written: &str) -> Option<usize> {
+        let Self { layout, kinds, .. } = self;
+        if layout.quoting != Quoting::Unsaid || memchr::memchr2(b'"', b'\\', written.as_bytes()).is_none() {
+            return None;
+        }
+        let fields = written.trim_end_matches(['\r', '\n']).split(char::from(layout.separator));
+        fields.take(kinds.len()).enumerate().position(|(at, field)| {
+            let field = if layout.is_padded(at) { field.trim() } else { field };
+            kinds[at] == Kind::Text && quoting::has_two_readings(field, layout.separator)
+        })
     }
 
     pub fn records(&self) -> Records<'_> {
@@ -90,13 +122,12 @@ impl<'a> Body<'a> {
 
 /// Without the conventions of a `file`, the text is read by its own.
 pub fn decode(
-    text: &str,
+    body: &Body,
     reading: &Reading,
     file: Option<Conventions>,
     room: usize,
 ) -> Result<(RecordBatch, Remarks), BodyError> {
-    let body = Body::of(text, reading)?;
-    let Body { layout, header, kinds, .. } = &body;
+    let Body { text, layout, header, names, kinds } = body;
     let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
     let columns: Vec<_> = header.given.iter().map(|&column| reading.schema.fields().get(column)).collect();
     let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
@@ -106,45 +137,32 @@ pub fn decode(
     // It takes a pass over the body, which only a value with two readings or a label of totals needs.
     let conventions = LazyCell::new(|| file.unwrap_or_else(|| body.conventions()));
     let has_totals = file.is_some_and(|file| file.sums.has_totals());
-    let names = Names::new(layout.names.iter().map(String::as_str), &reading.schema);
     let first_unclear = Cell::new(None);
     for record in body.records() {
         let has_label = is_labelled(&record, kinds);
         let is_totals = (has_label || has_totals) && conventions.sums.are_in(&record, kinds);
         let may_be_unused = record.may_be_unused();
-        let Record { line, fields, surplus, shape, written } = record;
+        // `sum,count` is no line of totals.
+        let is_words = matches!(record.shape, Shape::Totals(_))
+            && filled(&record.fields).count() > 1
+            && names.are_words_in(&record.fields, kinds);
+        let Record { line, fields, shape, written } = record;
         let place = Place::Line(line);
-        let last = fields.last().and_then(|it| it.as_deref()).unwrap_or_default();
-        let is_misfit = |at: usize, name: &str| {
-            !matches!(shape, Shape::Summary | Shape::Totals(_))
-                && name.contains(char::is_alphabetic)
-                && !is_missing(name)
-                && !kinds[at].reads(name)
-        };
-        let is_broken = matches!(shape, Shape::Broken(..));
-        let is_another_column = |(at, name): (usize, &str)| {
-            shape != Shape::Header
-                && is_misfit(at, name)
-                && reading.schema.fields().iter().any(|column| column.name().eq_ignore_ascii_case(name))
-        };
-        // It is no bad row that could be set aside, since the rows below it would be misread.
-        if file.is_some()
-            && (names.are_rearranged_in(filled(&fields))
-                || names.are_among_others_in(filled(&fields), is_misfit)
-                || !is_broken && names.are_beside_words_in(filled(&fields), is_misfit)
-                || is_broken && names.are_at_the_end_of(written, layout.separator)
-                || names.are_a_narrower_header_in(filled(&fields), is_misfit)
-                || kinds.len() == 1 && !is_broken && filled(&fields).any(is_another_column)
-                || names.are_joined_in(last, filled(&surplus)))
-        {
-            let reason =
-                "it has a second header with other columns or another order; load each part by itself".into();
-            return Err(BodyError::Unreadable { format: "CSV", reason });
+        if let Some(position) = body.unclear_text(written) {
+            return Err(rows.blame(place, header.given[position], Flaw::QuotingUnsaid));
         }
-        if names
-            .are_another_header(&Vec::from_iter(filled(&fields).map_while(|(_, text)| names.place_of(text))))
-        {
-            return Err(rows.blame(place, header.given[0], ANOTHER_HEADER));
+        // A shipper cannot correct a row, so a peer asks for a whole header.
+        let is_second_header = match file {
+            Some(_) => {
+                names.are_words_in(&fields, kinds)
+                    && names.are_most_of(&fields)
+                    && !names.are_repeated_in(&fields)
+            }
+            None => names
+                .are_another_header(&Vec::from_iter(filled(&fields).map_while(|it| names.place_of(it.1)))),
+        };
+        if is_second_header {
+            return Err(rows.blame(place, header.given[0], Flaw::SecondHeader));
         }
         let is_null = |at: usize| fields[at].is_none() || kinds[at] != Kind::Text;
         let skipped = match shape {
@@ -160,7 +178,9 @@ pub fn decode(
                 return Err(rows.blame(place, header.given[position], flaw));
             }
             Shape::Summary => Some(Remark::TotalsSkipped),
-            Shape::Totals(position) if kinds[position] != Kind::Text => Some(Remark::TotalsSkipped),
+            Shape::Totals(position) if kinds[position] != Kind::Text && !is_words => {
+                Some(Remark::TotalsSkipped)
+            }
             Shape::Header if !header_fits => Some(Remark::HeaderSkipped),
             _ if fields.len() > 1
                 && fields.iter().zip(&layout.names).all(|(it, name)| repeats(it.as_deref(), name)) =>
@@ -172,6 +192,13 @@ pub fn decode(
                     .any(|at| is_null(at) && columns[at].is_some_and(|it| !it.is_nullable())) =>
             {
                 Some(Remark::EmptySkipped)
+            }
+            // A sender that writes both `""` and nothing means the empty string and NULL.
+            _ if file.is_none()
+                && fields.iter().any(Option::is_some)
+                && fields.iter().any(Option::is_none) =>
+            {
+                None
             }
             _ if may_be_unused => match reading.empty_rows {
                 EmptyRows::Store => None,

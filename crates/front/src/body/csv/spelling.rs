@@ -53,10 +53,6 @@ impl Kind {
         self.readings(value).iter().flatten().any(|plain| plain != value)
     }
 
-    pub(super) fn has_two_readings(self, value: &str) -> bool {
-        matches!(self.readings(value), [Some(first), Some(second)] if first != second)
-    }
-
     /// The plain form of a value. One that has no reading stays as it is.
     pub fn respell(self, value: &str, conventions: impl Fn() -> Conventions) -> Result<Cow<'_, str>, Flaw> {
         Ok(match self.readings(value) {

@@ -23,14 +23,20 @@ use itertools::Itertools;
 use serde_json::value::RawValue;
 pub use watch::Watch;
 
-use super::cut::Chunk;
+use super::cut::{Chunk, Input};
 
 /// Each column's name and type, in the file's order.
 type Columns = Vec<(String, String)>;
 
 /// Rows that cannot be read have no say. They are found again when the chunk is checked.
-pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool, empty_rows: EmptyRows) -> Result<String> {
-    let (columns, advice) = match (&chunk.layout, chunk.format) {
+pub fn create_table(
+    table: &str,
+    chunk: &Chunk,
+    files: &[Input],
+    set_aside: bool,
+    empty_rows: EmptyRows,
+) -> Result<String> {
+    let (mut columns, advice) = match (&chunk.layout, chunk.format) {
         (Some(layout), _) => (
             csv::columns(chunk, layout, set_aside, empty_rows)?,
             "begin with a header, and separate its names by commas, semicolons, tabs or bars",
@@ -40,6 +46,7 @@ pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool, empty_rows: Emp
             (from_json(chunk, set_aside)?, "give each row an object, alone on a line or in a bare array")
         }
     };
+    columns.extend(from_folders(files, &columns));
     ensure!(columns.len() > 1, "a table needs two columns or more; {advice}");
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     // A name in lower case needs no quotes in queries, and still matches the file's.
@@ -52,6 +59,24 @@ pub fn create_table(table: &str, chunk: &Chunk, set_aside: bool, empty_rows: Emp
         quoted(table),
         columns.iter().map(define).join(",\n")
     ))
+}
+
+/// Those that are not among the `own` columns of the first file. The values of all files are known.
+fn from_folders(files: &[Input], own: &Columns) -> Columns {
+    let own = own.iter().map(|(name, _)| name.clone()).collect_vec();
+    let folders = files.iter().flat_map(|file| file.partition.lacking_in(&own)).collect_vec();
+    let column = |name: &String| {
+        let alike = folders.iter().filter(|it| it.name.eq_ignore_ascii_case(name) && !it.may_be_null());
+        let guess = alike.filter_map(|it| it.value.as_deref()).map(Guess::of_bare).reduce(Guess::widened);
+        // `1.1` and `1.10` are two folders.
+        (name.clone(), guess.filter(|&it| it != Guess::Double).unwrap_or(Guess::Text).name().into())
+    };
+    folders
+        .iter()
+        .map(|folder| &folder.name)
+        .unique_by(|name| name.to_ascii_lowercase())
+        .map(column)
+        .collect()
 }
 
 fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {

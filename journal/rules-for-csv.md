@@ -1,0 +1,43 @@
+# Fixed rules for CSV
+
+## The problem
+
+Three rounds of testers each found a narrower case of bugs [1049](bugs/1049-lines-that-are-no-rows.md) and [1542](bugs/1542-second-header-with-other-columns.md), and each case got a predicate.
+`load` had seven for second headers, and a peer weighed a byte order mark, a title, semicolons and CRLF to judge an empty row. Then [tab-separated text](bugs/1824-quotes-between-tabs.md) and [partitioned files](bugs/1825-partitioned-files.md) were found to lose rows and columns.
+
+## Empty rows over HTTP
+
+| option | |
+| --- | --- |
+| Refuse every empty row of two fields or more | It was the first design, and it ends the bug whole. But the interface promises RFC 4180 in which an empty field is NULL. A program that sends a row of NULLs would be refused, and a shipper cannot correct its rows |
+| Store every one | It is as simple, and stores the unused lines of spreadsheets that were refused before |
+| **Store it in plain RFC 4180, and refuse it in every other form** | Chosen. The interface defines that one form, so its grammar decides, and no sender is guessed |
+
+A spreadsheet that saves commas, with no byte order mark and no title, sends the same bytes as a program. That is the limit.
+
+## Second headers
+
+A misfit can be set aside only if it cannot be a header, since the rows below a header would be misread. So a misfit of nothing but words ends the load, whatever the words are.
+Two narrowings cost nothing in safety. A line of another width is set aside, since the rows under such a header are too. So is a last line without an end, since nothing is below it.
+
+Two rules remain beside that one. A line of words that fits is a header if most are columns' names. Without this rule, `site,src,via` under `site,src,dst` would have become a row again.
+And a bad line with a name among its pieces ends the load, since `cat` joins a header to a line that has numbers.
+
+The sums that find lines of totals stay as they were. They only refuse, with the line, and without them `All sites,7035` would double a sum.
+
+## Quoting between tabs and bars
+
+| option | |
+| --- | --- |
+| By the file's extension or content type | Spreadsheets, `COPY` and logs all use `.tsv` |
+| By the file's first evidence | A guess again, and a peer sees only one append |
+| Unquote what is well formed, and take the rest as it is | `"up"` in a log, or from `COPY`, would silently lose its quotes |
+| **Store what all writers agree on, and ask for the rest** | Chosen. Text with no leading quote and no possible escape needs nothing, and neither does any number or date |
+
+One disagreement is not refused: an empty field is NULL, though `COPY` means the empty string by it. Refusing it would refuse most files between tabs.
+
+## What `load` sends
+
+`load` rewrote its text in four ways so that a peer would read it as the loader had: it spelt out unclear numbers, deleted empty rows, moved seeming totals to the top, and changed the header's line end.
+It now sends the text only if that is plain, and otherwise the rows that it has read, as Arrow. That also carries a quoting and a partition's values to peers of any version.
+Arrow had been [rejected](one-reading-for-a-file.md) because short numbers outgrow the largest body. Rows of over 32 MiB are therefore compressed. Digests are still of the file's text, so earlier loads can be resumed.
