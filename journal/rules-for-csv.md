@@ -9,11 +9,11 @@ Three rounds of testers each found a narrower case of bugs [1049](bugs/1049-line
 
 | option | |
 | --- | --- |
-| Refuse every empty row of two fields or more | It was the first design, and it ends the bug whole. But the interface promises RFC 4180 in which an empty field is NULL. A program that sends a row of NULLs would be refused, and a shipper cannot correct its rows |
-| Store every one | It is as simple, and stores the unused lines of spreadsheets that were refused before |
-| **Store it in plain RFC 4180, and refuse it in every other form** | Chosen. The interface defines that one form, so its grammar decides, and no sender is guessed |
+| Store every one | It is the letter of the interface, and stores a spreadsheet's unused lines as rows |
+| Store it in plain RFC 4180, and refuse it in every other form | It was built first. Of 74 variants of a file, the one with empty rows was then still stored wrongly: a spreadsheet's plain export is just the unclear case |
+| **Refuse every empty row of two fields or more that fits** | Chosen. No sender is guessed. It breaks programs that send a row of only NULLs as CSV, which get the line and what to send |
 
-A spreadsheet that saves commas, with no byte order mark and no title, sends the same bytes as a program. That is the limit.
+A table with a `NOT NULL` column cannot hold such a row, so there it is skipped. With one column a blank line stays a NULL, since programs have no other way to write one.
 
 ## Second headers
 

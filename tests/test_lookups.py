@@ -208,7 +208,7 @@ def test_one_holds_40_mib_and_no_more(cluster, both):
     assert refused(cluster.append, "notes", rows([-1, -2])).code == "too_large"
     last = cluster.append("notes", rows([most]), producer="p", sequence=1)
     assert cluster.append("notes", rows([most]), producer="p", sequence=1) == last
-    assert refused(cluster.append, "notes", "id,note\n,\n").code == "too_large"
+    assert refused(cluster.append, "notes", "id\n\n").code == "too_large"
     assert cluster.rows("SELECT count(*), min(id), count(DISTINCT note) FROM notes") == [[most, 0, most]]
     joined = "SELECT right(note, 1), count(*) FROM flows JOIN notes ON id = bytes * 100 + port GROUP BY 1 ORDER BY 1"
     assert cluster.rows(joined) == cluster.rows("SELECT port::text, count(*) FROM flows GROUP BY 1 ORDER BY 1")

@@ -15,17 +15,15 @@ A tester of the clients found that a footer hid the totals above it, and that th
 It does not wait for a pipe, where any append may therefore be the last.
 Over HTTP a second header in another order was a row, and swapped the rows below it. A line of nothing but different columns' names is now refused. `load` asks only for most of them, but a shipper cannot correct a refused row.
 
-Over HTTP an empty line is refused in every body that is not plain RFC 4180 ([why](../rules-for-csv.md)). Until version 4 it was refused only in one that had a spreadsheet's marks: CRLF, and also a byte order mark, a title or semicolons. None of those three is RFC 4180.
-That missed tabs, and files that were saved on Unix.
+Over HTTP an empty line is refused in every body ([why](../rules-for-csv.md)). Until version 4 it was refused only in one that had a spreadsheet's marks: CRLF, and also a byte order mark, a title or semicolons. None of those three is RFC 4180.
+That missed plain exports, tabs, and files that were saved on Unix.
 
-No more is possible. The interface says that in a body of RFC 4180 an empty field is NULL, so there `,,` is a row that must be stored, and a spreadsheet's has the same bytes. Likewise `a,1`, `b,2`, `c,3` is a sound file, and is also one whose totals have the label `c`.
 A second author sent 131 variants of two files through `load`, and 59 over HTTP, as people and spreadsheets save them. Only the lines of `,,` over HTTP were stored as rows that they are not.
-Refusing those only at a body's end was weighed. But a data frame's last row may be all NULL too, and the interface gives its sender no way to say so.
-A count of such rows in the reply was weighed too. It would undo nothing, and a retry that is answered from the catalog would lack it.
+Refusing those only at a body's end was weighed, and so was a count of them in the reply. Neither ends the case.
 
 **Cost.** A true row that looks like totals or a header needs NDJSON or Arrow. A load of rows of NULLs needs `--empty-rows store`.
-A program that writes tabs, semicolons, a title or a byte order mark gets `bad_rows` for a row of only NULLs.
+A program gets `bad_rows` for a row of only NULLs in CSV. So does `load --empty-rows store` of an earlier version.
 
-**The limit.** A line that fits the table is a row. `c,3` below `a,1` and `b,2` may be totals or a true row. `,,` in a body of plain RFC 4180 may be a spreadsheet's unused line, or the row of NULLs that the interface makes it. Both are stored. Send spreadsheets' files with `shardcount load`, and delete lines of totals.
+**The limit.** A line that fits the table is a row. `c,3` below `a,1` and `b,2` may be totals or a true row. It is stored, as are totals under an unknown label over HTTP, and in `load` if their sum is small or round. Delete lines of totals.
 
 **Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py`, `test_unused_lines_over_http.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`, and the later one's in `test_files_misread.py`.

@@ -1,9 +1,9 @@
-"""Promises 9, 122 and 124 (bug 1049): over HTTP an empty row is a row of NULLs in plain RFC 4180, and is refused in any other form."""
+"""Promises 9, 122 and 124 (bug 1049): over HTTP an empty row may be a spreadsheet's unused line, and is refused."""
 import itertools
 
 import pytest
 
-from cluster import refused
+from cluster import NDJSON, refused
 
 NUMBERS = itertools.count()
 COLUMNS = "site VARCHAR, bytes BIGINT"
@@ -16,7 +16,8 @@ SAVED = {
     "tabs": "site\tbytes\r\nOslo\t1\r\n\t\r\nBergen\t2\r\n",
     "saved_on_unix": "site;bytes\nOslo;1\n;\nBergen;2\n",
     "a_blank_first_line": "\r\nsite,bytes\r\n,\r\nOslo,1\r\n,\r\n",
-    "empty_strings": 'site;bytes\nOslo;1\n"";""\nBergen;2\n',
+    "rfc_4180": "site,bytes\r\nOslo,1\r\n,\r\nBergen,2\r\n",
+    "plain_and_last": "site,bytes\nOslo,1\n,\n,",
 }
 
 
@@ -47,11 +48,17 @@ def test_load_stores_them_if_it_is_told_to(cluster, tmp_path, form, batch_rows):
 
 
 @pytest.mark.parametrize("columns, body, rows", [
-    pytest.param(COLUMNS, "site,bytes\r\nOslo,1\r\n,\r\n", 2, id="rfc_4180"),
-    pytest.param(COLUMNS, '"bytes","site"\nn/a,Oslo\n,\n', 2, id="rfc_4180_with_other_spellings"),
+    pytest.param("site VARCHAR, app VARCHAR", 'site,app\n"",""\n', 1, id="empty_strings"),
     pytest.param(COLUMNS, "\ufeffsite\r\nOslo\r\n\r\nBergen\r\n", 3, id="one_column"),
     pytest.param(COLUMNS, '\ufeffsite,bytes\r\n,1\r\n"",\r\n"a\r\n,\r\nb",\r\n\r\n', 3, id="no_empty_line"),
     pytest.param("site VARCHAR NOT NULL, bytes BIGINT", SAVED["byte_order_mark"], 1, id="skipped_for_not_null"),
 ])
 def test_other_bodies_are_taken(cluster, columns, body, rows):
     assert cluster.append(new_table(cluster, columns), body)["rows"] == rows
+
+
+def test_a_row_of_nulls_is_sent_as_the_refusal_says(cluster):
+    table = new_table(cluster)
+    assert "`{}` in NDJSON" in str(refused(cluster.append, table, "site,bytes\n,\n"))
+    cluster.append(table, "{}\n", NDJSON)
+    assert cluster.rows(f"SELECT count(*), count(site), count(bytes) FROM {table}") == [[1, 0, 0]]

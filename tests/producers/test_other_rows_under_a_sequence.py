@@ -10,7 +10,8 @@ import pytest
 from cluster import ARROW, CSV, NDJSON, PARQUET, Refused, eventually, refused
 
 TABLE = "CREATE TABLE {} (ts TIMESTAMP, v INT, s VARCHAR, b BOOLEAN)"
-ROWS = "v,s,b\n1,ab,true\n,,\n0,c,false\n"
+# A line of only commas is refused, so the row of NULLs spells one of them out.
+ROWS = "v,s,b\n1,ab,true\nNULL,,\n0,c,false\n"
 
 
 def test_other_rows_under_the_latest_sequence_are_refused(cluster):
@@ -27,8 +28,9 @@ def test_other_rows_under_the_latest_sequence_are_refused(cluster):
 def test_the_smallest_difference_makes_them_other_rows(cluster):
     cluster.ask(TABLE.format("near"))
     cluster.append("near", ROWS, producer="p", sequence=1)
-    changes = [(",,\n", "0,,\n"), (",,\n", ',"",\n'), (",,\n", ",,false\n"), (",,\n", ""), ("false\n", "false\n,,\n"), ("true", "false")]
-    others = [ROWS.replace(*change) for change in changes] + ["v,s,b\n", "v,s,b\n0,c,false\n,,\n1,ab,true\n", "v,s,b\n1,a,true\n,,\n0,bc,false\n"]
+    changes = [("NULL,,\n", it) for it in ("0,,\n", ',"",\n', ",,false\n", "")] + [("false\n", "false\nNULL,,\n"), ("true", "false")]
+    others = [ROWS.replace(*change) for change in changes]
+    others += ["v,s,b\n", "v,s,b\n0,c,false\nNULL,,\n1,ab,true\n", "v,s,b\n1,a,true\nNULL,,\n0,bc,false\n"]
     for body in others:
         assert refused(cluster.append, "near", body, producer="p", sequence=1).code == "stale_sequence", body
     cluster.append("near", "v\n", producer="p", sequence=2)
@@ -44,7 +46,7 @@ def test_the_same_rows_are_a_retry_in_any_format_at_any_peer_and_after_a_new_col
     with pa.ipc.new_stream(arrow, rows.schema) as stream:
         stream.write_table(rows, max_chunksize=2)
     pq.write_table(rows, parquet)
-    bodies = [(ROWS, CSV), ('b,ts,s,v\r\nT,,"ab",1.0\r\n,,,\r\n0,,c,0\r\n', CSV), (arrow.getvalue(), ARROW), (parquet.getvalue(), PARQUET),
+    bodies = [(ROWS, CSV), ('b,ts,s,v\r\nT,,"ab",1.0\r\n,NULL,,\r\n0,,c,0\r\n', CSV), (arrow.getvalue(), ARROW), (parquet.getvalue(), PARQUET),
               ('{"v": 1, "s": "ab", "b": true}\n{}\n{"v": 0, "s": "c", "b": false}\n', NDJSON)]
     for column in "added", "also_added":
         for peer in range(len(cluster.peers)):

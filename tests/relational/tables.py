@@ -5,7 +5,7 @@ import math
 from datetime import date
 from decimal import Decimal
 
-from cluster import eventually
+from cluster import NDJSON, eventually
 from reference import Mismatch, decode, sort_key
 
 # A column's first letter is its kind, in a table and in every query on it. So columns of one name can be joined.
@@ -30,6 +30,11 @@ def random_rows(rng):
     return [[None if rng.random() < nulls[name] else rng.choice(values[name[0]]) for name in COLUMNS] for _ in range(count)]
 
 
+def as_csv(rows):
+    csv.writer(text := io.StringIO()).writerows(rows)
+    return text.getvalue()
+
+
 class Twins:
     """A cluster and a PostgreSQL that hold the same tables."""
 
@@ -39,14 +44,16 @@ class Twins:
     def create(self, table, columns, rows, sort="TABLE"):
         """`columns` maps names to types."""
         ddl = f"CREATE TABLE {table} ({', '.join(f'{name} {kind}' for name, kind in columns.items())})"
-        text = io.StringIO()
-        csv.writer(text).writerows([columns, *rows])
         self.cluster.ask(ddl.replace("TABLE", sort, 1))
-        if rows:
-            self.cluster.deliver(table, text.getvalue())
+        # A peer takes a row of only NULLs as NDJSON, and not as CSV.
+        filled = [row for row in rows if len(row) == 1 or any(value not in (None, "") for value in row)]
+        if filled:
+            self.cluster.deliver(table, as_csv([columns, *filled]))
+        if len(filled) < len(rows):
+            self.cluster.deliver(table, "{}\n" * (len(rows) - len(filled)), NDJSON)
         self.postgres.execute(ddl)
         with self.postgres.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)") as copy:
-            copy.write(text.getvalue())
+            copy.write(as_csv([columns, *rows]))
 
     def drop(self, table):
         self.cluster.ask(f"DROP TABLE {table} CASCADE")

@@ -120,7 +120,7 @@ impl Flaw {
     fn remedy(&self) -> &'static str {
         match self {
             Self::EmptyRow => {
-                "delete it, use `shardcount load`, or send a row of NULLs as plain CSV or as NDJSON"
+                "delete it, use `shardcount load`, or send a row of NULLs as `{}` in NDJSON or as Arrow"
             }
             Self::SecondHeader => "send each part by itself, or send such a row as NDJSON",
             Self::QuotingUnsaid => {
@@ -145,7 +145,7 @@ pub fn decode_within(
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => csv::decode(body, reading, room),
+        Format::Csv => csv::decode(as_text(body)?, reading, room),
         Format::Ndjson => json::decode(as_text(body)?, reading, room),
         // The library asserts much of what it should check.
         Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, reading, room)))

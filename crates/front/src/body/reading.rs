@@ -31,9 +31,9 @@ pub struct Reading {
 /// data frame its rows of NULLs.
 #[derive(Clone, Copy, PartialEq)]
 pub enum EmptyRows {
-    /// As the HTTP interface defines it for RFC 4180.
     Store,
     Skip,
+    /// As a peer does.
     Refuse,
 }
 
@@ -53,7 +53,7 @@ impl From<SchemaRef> for Reading {
             epoch: None,
             ignored: Ignored::default(),
             quoting: Quoting::Unsaid,
-            empty_rows: EmptyRows::Store,
+            empty_rows: EmptyRows::Refuse,
         }
     }
 }

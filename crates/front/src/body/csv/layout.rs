@@ -93,13 +93,6 @@ impl Layout {
         Ok(Self { title_lines, separator, quoting, names, padded })
     }
 
-    /// Whether it is RFC 4180's: a first line of nothing but names and the commas between them.
-    pub(super) fn is_plain(&self) -> bool {
-        (self.title_lines, self.separator, self.quoting) == (0, b',', Quoting::Csv)
-            && self.padded.len() == self.names.len()
-            && !self.padded.contains(&true)
-    }
-
     pub fn is_padded(&self, position: usize) -> bool {
         self.padded.get(position) == Some(&true)
     }

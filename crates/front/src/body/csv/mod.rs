@@ -25,29 +25,21 @@ pub use spelling::{Conventions, Kind, is_missing};
 
 use super::column::Value;
 use super::rows::Rows;
-use super::{BodyError, EmptyRows, Flaw, Place, Reading, as_text, newlines};
+use super::{BodyError, Flaw, Place, Reading, newlines};
 
 const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
 
-pub(super) fn decode(body: &[u8], reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    let text = as_text(body)?;
-    let has_byte_order_mark = text.len() < body.len();
+pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
     if may_be_plain(reading) && !records::may_end_with_totals(text) {
         match plain(text, reading, room) {
             Err(BodyError::Value { .. }) => {}
-            Ok(rows) if has_byte_order_mark && rows.columns().iter().all(|it| it.null_count() > 0) => {}
             outcome => return outcome,
         }
     }
-    let body = saved::Body::of(text, reading)?;
-    // RFC 4180 makes `,,` a row of NULLs. Spreadsheets write the other forms, and there it may be an unused line.
-    // With one column, programs have no other way to write a NULL.
-    let is_a_row = !has_byte_order_mark && body.layout.is_plain() || body.layout.names.len() == 1;
-    let empty_rows = if is_a_row { reading.empty_rows } else { EmptyRows::Refuse };
-    Ok(saved::decode(&body, &Reading { empty_rows, ..reading.clone() }, None, room)?.0)
+    Ok(saved::decode(&saved::Body::of(text, reading)?, reading, None, room)?.0)
 }
 
 fn may_be_plain(reading: &Reading) -> bool {
@@ -77,7 +69,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             continue;
         }
         let place = Place::Line(reader.line);
-        let mut is_header = last > 0;
+        let (mut is_header, mut is_empty) = (last > 0, last > 0);
         named.clear();
         rows.admit(1)?;
         for (position, &column) in header.given.iter().enumerate() {
@@ -86,6 +78,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
                 return Err(rows.blame(place, column, if reader.line_ended { TOO_FEW } else { TOO_MANY }));
             }
             rows.push(place, column, field.as_deref().map_or(Value::Null, Value::Text))?;
+            is_empty &= field.is_none();
             is_header = is_header && repeats(field.as_deref(), &written[position]);
             if named.len() == position {
                 named.extend(field.as_deref().and_then(|text| names.place_of(text)));
@@ -93,6 +86,9 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
         }
         if names.are_another_header(&named) {
             return Err(rows.blame(place, header.given[0], Flaw::SecondHeader));
+        }
+        if is_empty {
+            return Err(rows.blame(place, header.given[0], Flaw::EmptyRow));
         }
         if is_header {
             return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));

@@ -55,7 +55,7 @@ impl fmt::Display for Remark {
 /// A body whose header has been matched with the table.
 pub struct Body<'a> {
     text: &'a str,
-    pub layout: Layout,
+    layout: Layout,
     header: Header,
     names: Names,
     /// For each name of the header.
@@ -193,13 +193,8 @@ pub fn decode(
             {
                 Some(Remark::EmptySkipped)
             }
-            // A sender that writes both `""` and nothing means the empty string and NULL.
-            _ if file.is_none()
-                && fields.iter().any(Option::is_some)
-                && fields.iter().any(Option::is_none) =>
-            {
-                None
-            }
+            // A peer takes `""` for the empty string. With one column, programs have no other way to write a NULL.
+            _ if file.is_none() && (fields.len() == 1 || fields.iter().any(Option::is_some)) => None,
             _ if may_be_unused => match reading.empty_rows {
                 EmptyRows::Store => None,
                 EmptyRows::Skip => Some(Remark::EmptySkipped),
