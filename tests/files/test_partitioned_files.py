@@ -66,7 +66,8 @@ def test_a_folder_without_a_column_is_named(cluster, tmp_path, table, load):
     assert cluster.rows(BY_SITE.format(table)) == [["Oslo", 1], [None, 1]]
 
 
-@pytest.mark.parametrize(("folder", "cause"), [("rack=top", "expected a number"), ("day=__HIVE_DEFAULT_PARTITION__", "NOT NULL"), ("site=NULL", "NULL or for that text")])
+@pytest.mark.parametrize(("folder", "cause"), [
+    ("rack=top", "expected a number"), ("day=__HIVE_DEFAULT_PARTITION__", "NOT NULL"), ("site=NULL", "NULL or for that text")])
 def test_a_folder_that_does_not_fit_ends_the_load(cluster, tmp_path, table, load, folder, cause):
     done = load(write(tmp_path / "day=2027-01-04" / folder / "a.csv", "bytes,port\n1,80\n"), "--bad-rows", "bad.csv")
     assert done.returncode == 1 and folder in done.stderr and cause in done.stderr, done.stderr
