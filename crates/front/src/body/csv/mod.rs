@@ -8,16 +8,17 @@ mod fields;
 mod layout;
 mod names;
 pub mod part;
+mod quoting;
 mod records;
 mod saved;
 mod spelling;
 mod sums;
-pub mod unused;
 
 use arrow::array::RecordBatch;
 use fields::Reader;
 pub use layout::Layout;
 use names::Names;
+pub use quoting::{Quoting, split_at_closing_quote};
 pub use records::{Record, Records, SUMMARY, SUMMARY_NAMES, Shape};
 pub use saved::{Remark, Remarks};
 pub use spelling::{Conventions, Kind, is_missing};
@@ -30,17 +31,19 @@ const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
-const ANOTHER_HEADER: Flaw =
-    Flaw::Expected("a row, but this line is a header with other columns or another order");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    if records::may_end_with_totals(text) {
-        return Ok(saved::decode(text, reading, None, room)?.0);
+    if may_be_plain(reading) && !records::may_end_with_totals(text) {
+        match plain(text, reading, room) {
+            Err(BodyError::Value { .. }) => {}
+            outcome => return outcome,
+        }
     }
-    match plain(text, reading, room) {
-        Err(BodyError::Value { .. }) => Ok(saved::decode(text, reading, None, room)?.0),
-        outcome => outcome,
-    }
+    Ok(saved::decode(&saved::Body::of(text, reading)?, reading, None, room)?.0)
+}
+
+fn may_be_plain(reading: &Reading) -> bool {
+    matches!(reading.quoting, Quoting::Unsaid | Quoting::Csv)
 }
 
 fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
@@ -53,7 +56,9 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
     let mut written = Vec::new();
     let header = rows.header(names.inspect(|name| written.extend(name.iter().cloned())), Place::Line(1))?;
     let last = header.given.len() - 1;
-    if last == 0 && Layout::of(text, Some(&reading.schema)).is_ok_and(|layout| layout.title_lines > 0) {
+    if last == 0
+        && Layout::of(text, Some(&reading.schema), reading.quoting).is_ok_and(|layout| layout.title_lines > 0)
+    {
         return Err(blame_position(1, 0, Flaw::NoHeader));
     }
 
@@ -64,7 +69,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             continue;
         }
         let place = Place::Line(reader.line);
-        let mut is_header = last > 0;
+        let (mut is_header, mut is_empty) = (last > 0, last > 0);
         named.clear();
         rows.admit(1)?;
         for (position, &column) in header.given.iter().enumerate() {
@@ -73,13 +78,17 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
                 return Err(rows.blame(place, column, if reader.line_ended { TOO_FEW } else { TOO_MANY }));
             }
             rows.push(place, column, field.as_deref().map_or(Value::Null, Value::Text))?;
+            is_empty &= field.is_none();
             is_header = is_header && repeats(field.as_deref(), &written[position]);
             if named.len() == position {
                 named.extend(field.as_deref().and_then(|text| names.place_of(text)));
             }
         }
         if names.are_another_header(&named) {
-            return Err(rows.blame(place, header.given[0], ANOTHER_HEADER));
+            return Err(rows.blame(place, header.given[0], Flaw::SecondHeader));
+        }
+        if is_empty {
+            return Err(rows.blame(place, header.given[0], Flaw::EmptyRow));
         }
         if is_header {
             return Err(rows.blame(place, header.given[0], HEADER_OR_ROW));
