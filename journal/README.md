@@ -10,6 +10,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What the fixes of version 3 cost](costs-of-version-3.md)
 - [Freeing rows in one place](freeing-rows.md)
 - [One reading for a file](one-reading-for-a-file.md)
+- [Fixed rules for CSV](rules-for-csv.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the trash, salvage and the other fixes cost](costs-of-the-trash-and-salvage.md)
 

@@ -303,7 +303,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Partly fixed |
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
-| [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Partly fixed |
+| [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Limit |
 | [1050](1050-rate-of-another.md) | A flow got the rate of another sampler, interface, line card or router | Fixed |
 | [1051](1051-restart-on-the-same-port.md) | An exporter's restart went unnoticed on the same port | Fixed |
 | [1052](1052-sampled-flows-as-unsampled.md) | Sampled flows were stored as unsampled before their rate had come | Fixed |
@@ -417,7 +417,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1521](1521-script-with-a-byte-order-mark.md) | `shardcount sql` refuses a script that begins with a byte order mark | Fixed |
 | [1540](1540-templates-take-no-number.md) | Two listeners both counted an IPFIX exporter that began with its templates | Fixed |
 | [1541](1541-ended-flows-during-a-trial.md) | A listener on trial counted part of an ended flow twice | Fixed |
-| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Partly fixed |
+| [1542](1542-second-header-with-other-columns.md) | Rows under a second header went into the wrong column | Limit |
 | [1543](1543-title-with-commas.md) | `load --create` takes a title with commas for the header | Fixed |
 | [1544](1544-missed-on-another-port.md) | Records that came from another port were counted as missed | Fixed |
 | [1560](1560-a-drain-that-does-not-say-why.md) | A drain waits for ever, and gives a wrong reason | Fixed |
@@ -472,6 +472,8 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
 | [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
 | [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
+| [1824](1824-quotes-between-tabs.md) | In tab-separated text, a quote swallowed rows | Fixed |
+| [1825](1825-partitioned-files.md) | Partitioned files lost a column | Fixed |
 | [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |
