@@ -47,12 +47,12 @@ pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
     Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panel, Panels, PeerInfo,
     Purpose, ROOT_TOKEN, Rechain, Refusal, Retention, Role, Rollup, RollupId, Settings, SheetSize, Stripe,
-    Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority,
+    Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority, unconfirmed,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
+pub use records::{Behind, Fenced, Generation, Note};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
-pub use records::{Fenced, Generation, Note};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
 pub use stored_copy::StoredCopy;

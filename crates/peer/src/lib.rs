@@ -14,12 +14,10 @@ mod explain;
 mod found;
 mod guard;
 mod incarnation;
-mod late;
 mod membership;
 mod metrics;
 mod names;
 mod numbers;
-mod pauses;
 mod producers;
 mod replace;
 mod running;
@@ -29,6 +27,7 @@ mod show;
 mod statement;
 mod status;
 mod trash;
+mod undated;
 mod upgrade;
 mod upkeep;
 
@@ -47,7 +46,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Order, Permit, fingerprint, root_fingerprint};
+pub use access::{Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
@@ -58,9 +57,7 @@ pub use escrow::Escrow;
 pub use format::Version;
 pub use found::ask_to_found;
 pub use incarnation::{Declared, RestoreError, declare_restore};
-pub use late::Sent;
 pub use membership::Seats;
-pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
 pub use replace::id_from_client;
 pub use running::Brake;
@@ -87,8 +84,6 @@ struct Parts {
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     ticks: status::Ticks,
-    pauses: pauses::Pauses,
-    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     usher: crowding::Usher,
@@ -165,8 +160,6 @@ impl Peer {
             claims: Default::default(),
             looks: Default::default(),
             ticks: Default::default(),
-            heard: Default::default(),
-            pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             usher: Default::default(),
@@ -193,7 +186,7 @@ impl Peer {
         peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
-        tokio::spawn(host::vital(peer.clone().keep_ticking()));
+        tokio::spawn(host::vital(peer.clone().time_ticks()));
         Ok(peer)
     }
 

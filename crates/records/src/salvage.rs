@@ -14,9 +14,10 @@ use imbl::OrdMap;
 use layout::log::EntryId;
 use layout::{AppendId, Entry, GroupId, Slot, Snapshot, StripeId, StripeName, Summary, Table, TableId};
 use net::PeerId;
+use recovery::{Loss, Phase};
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Common, Floor, Members, Stripe, View};
+use crate::{Cause, CellId, Common, Floor, Members, Stripe, View};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
@@ -74,8 +75,29 @@ pub enum Found {
     Stripe { name: StripeName, summary: Summary, entries: Vec<Entry> },
     /// A kept stripe that was sealed with more appends. Its members copy it: see [`Tail`].
     Tail { name: StripeName, summary: Summary, entries: Vec<Entry> },
-    /// Pieces that were in no sealed stripe. No disk says whether they were committed.
+    /// Pieces that were in no sealed stripe. Each has a receipt of its commit, or is from before there were receipts.
     Appends(Vec<(AppendId, Summary)>),
+    /// Such pieces without a receipt. They are kept apart, as [`crate::Cause::Uncertain`].
+    Uncertain(Vec<(AppendId, Summary)>),
+    /// A stripe that an earlier search made of those, whose report has been lost too.
+    UncertainStripe { name: StripeName, summary: Summary, entries: Vec<Entry> },
+}
+
+impl Found {
+    pub(crate) fn cause(&self) -> Cause {
+        match self {
+            Found::Stripe { .. } | Found::Tail { .. } | Found::Appends(_) => Cause::GivenUp,
+            Found::Uncertain(_) | Found::UncertainStripe { .. } => Cause::Uncertain,
+        }
+    }
+
+    /// The id that the rows keep. Others get a new one.
+    pub fn kept_id(&self) -> Option<StripeId> {
+        match self {
+            Found::Stripe { name, .. } | Found::UncertainStripe { name, .. } => Some(name.id),
+            Found::Tail { .. } | Found::Appends(_) | Found::Uncertain(_) => None,
+        }
+    }
 }
 
 /// What a salvaged stripe is a copy of: a kept stripe, which is hidden in the copy, and the appends that followed it.
@@ -121,10 +143,6 @@ impl Cuts {
 }
 
 impl Salvage {
-    pub(crate) fn follows_a_recovery(&self) -> bool {
-        !self.serials.is_empty()
-    }
-
     /// A search by an older view may miss what has been found since.
     pub fn last_report(&self, cell: CellId) -> Snapshot {
         self.cells.get(&cell).map_or(self.since, |&(at, _)| at)
@@ -157,13 +175,18 @@ impl Remainder {
 }
 
 impl Common {
-    /// Whether the open salvage also looks for commits that the voters forgot. Those have no snapshots of their own.
-    pub fn salvages_forgotten(&self) -> bool {
-        self.salvage.as_ref().map(|salvage| salvage.since) > self.lost.last().map(|lost| lost.end)
-    }
-
-    pub fn has_unconfirmed_loss(&self) -> bool {
-        self.salvages_forgotten() && self.clock.is_recovered
+    pub fn phase(&self) -> Phase {
+        let is_confirmed = !self.clock.is_recovered;
+        let Some(salvage) = &self.salvage else {
+            return if is_confirmed { Phase::Normal } else { Phase::Held };
+        };
+        // `recover` opens its salvage at the snapshot where it resumes, and the alarm opens one later.
+        let cause = match self.lost.last() {
+            Some(lost) if salvage.since <= lost.end => Loss::GivenUp,
+            _ if salvage.serials.is_empty() => Loss::Forgotten,
+            _ => Loss::Both,
+        };
+        Phase::Searching { cause, is_confirmed }
     }
 
     /// What the open salvage has left, in each cell that has peers.
@@ -176,6 +199,10 @@ impl Common {
 }
 
 impl View {
+    pub fn phase(&self) -> Phase {
+        self.common.phase()
+    }
+
     pub fn salvage(&self) -> Option<&Salvage> {
         self.common.salvage.as_ref()
     }
@@ -185,7 +212,7 @@ impl View {
         let salvage = self.salvage().filter(|_| CellId::of_stripe(id) == self.cell)?;
         let kept = match self.stripe(id) {
             Some(stripe) => {
-                let is_sought = salvage.follows_a_recovery() && self.was_cut(&stripe);
+                let is_sought = self.phase().follows_recover() && self.was_cut(&stripe);
                 (is_sought || self.may_have_a_forgotten_tail(&stripe)).then_some(stripe.appends)
             }
             None => {
@@ -231,7 +258,7 @@ impl View {
         let was_undecided = self.holdings.floors_at_cut.get(&group).is_some_and(|&floor| floor <= born);
         self.salvage().is_some_and(|salvage| born < salvage.since)
             && CellId::of_group(group) == self.cell
-            && (was_undecided || self.has_lost(born) || self.common.salvages_forgotten())
+            && (was_undecided || self.has_lost(born) || self.phase().seeks_forgotten())
     }
 
     /// Whether the open salvage has taken what was given up of this stripe, or one since the last recovery has taken its tail.
@@ -256,6 +283,12 @@ impl View {
             entries: self.common.cuts.iter().copied().collect(),
             stripes: self.holdings.cut.iter().copied().collect(),
         }
+    }
+
+    /// The table's rows before this time have been purged as expired.
+    pub fn purged_before(&self, table: TableId) -> i64 {
+        let trashed = || self.common.trash.get(&table)?.retention.as_ref();
+        self.retention(table).or_else(trashed).map_or(i64::MIN, |it| it.floor)
     }
 
     /// Of the tables from which anything may have been deleted.

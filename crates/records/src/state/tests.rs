@@ -11,6 +11,7 @@ mod balance;
 mod batches;
 mod churn;
 mod domains;
+mod forks;
 mod gate;
 mod late;
 mod log;
@@ -19,6 +20,7 @@ mod producers;
 mod retention;
 mod salvage;
 mod trash;
+mod undated;
 mod volumes;
 mod zones;
 
