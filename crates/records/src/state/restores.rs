@@ -25,7 +25,9 @@ impl State {
             let offset = numbers.next_offset(time, chance);
             self.change_common(CommonChange::Leap { at: first, offset });
         }
-        self.leap(self.snapshot, self.snapshot, time, 0);
+        let offset = self.common.lost.next_offset(time, 0);
+        self.change_common(CommonChange::Leap { at: self.snapshot, offset });
+        self.leap_stripe_ids(chance);
     }
 }
 
