@@ -2,6 +2,7 @@
 import contextlib
 import ctypes
 import json
+import os
 import re
 import shutil
 import socket
@@ -23,6 +24,16 @@ CAPTURE_NETWORK = "127.255.255"
 STAMP = 24
 # It has no trash, volumes, zones, replaced tables or listeners' files, and its rollups round their quotients.
 FIRST_RELEASE = Path(__file__).parent / "f03f0682"
+SECOND_RELEASE, THIRD_RELEASE = Path(__file__).parent / "5a180357", Path(__file__).parent / "80fad5c5"
+# Their clusters are migrated to the newest version before they serve.
+MIGRATED = [FIRST_RELEASE, SECOND_RELEASE]
+PREVIOUS, NEWEST = 3, 4
+# Each release's cluster as it opens, and after the steps of an upgrade if it needs those.
+STAGES = [pytest.param((release, steps), id="-".join([release.name, *steps[-1:]]))
+          for release in RELEASES for steps in ([], ["activate", "finalize"]) if not steps or release not in MIGRATED]
+# As long as version 3 is not final, the binary of 80fad5c5 behaves as version 2.
+PREVIOUS_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
+needs_previous_binary = pytest.mark.skipif(not PREVIOUS_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
 FLOWS_PORT = 4739
 
 
@@ -138,6 +149,29 @@ class Golden(PeersOnDisk):
             stem = xxh3(f"flows {self.host(peer)}:{FLOWS_PORT}".encode())
             for file in list(self.peers[peer]["dir"].glob("listeners/*")):
                 file.rename(file.with_stem(f"{stem:016x}"))
+
+    def serve(self, *steps: str) -> None:
+        """Starts the peers that were running, and takes these steps of an upgrade."""
+        for peer in self.peers:
+            peer["argv"] = [self.binary, "peer", "--config", peer["file"]]
+        self.launch(*self.members)
+        self.await_serving()
+        self.take(*steps)
+
+    def take(self, *steps: str) -> None:
+        for step in steps:
+            eventually(lambda step=step: self.request(f"/v1/upgrade/{step}", json.dumps({"version": NEWEST})), step)
+
+    def gate(self) -> tuple[int, int]:
+        """The active version, and the final one."""
+        versions = eventually(lambda: self.request("/v1/upgrade"), "the versions")
+        return versions["active"], versions["floor"]
+
+    def switch_to(self, binary: Path | str) -> None:
+        """With one stop of all peers."""
+        self.stop()
+        self.binary = binary
+        self.serve()
 
     def check_answers(self, **keys: Any) -> None:
         """Asks all that was asked before the kill, each at its snapshot."""

@@ -1,11 +1,10 @@
 """f03f0682 stored no definition with its rows. If `recover` gives them up, they come back with their values, or not at all."""
 import csv
-import json
 import shutil
 
 import pytest
 from capture_cluster import events
-from golden_cluster import FIRST_RELEASE, Golden, tended
+from golden_cluster import FIRST_RELEASE, NEWEST, Golden, tended
 
 from cluster import eventually
 from installation import within
@@ -25,12 +24,6 @@ def golden(binary, tmp_path_factory):
         yield golden
 
 
-def upgrade(golden, *steps):
-    for step in steps:
-        body = json.dumps({"version": 3} | ({"without_absent": True} if step == "activate" else {}))
-        eventually(lambda step=step, body=body: golden.request(f"/v1/upgrade/{step}", body), step)
-
-
 def lose_the_end(golden, cut, meanwhile=lambda: None):
     catalogs = [golden.peers[peer]["dir"] / "catalog" for peer in golden.facts["voters"]]
     old = {file: file.read_bytes() for catalog in catalogs[:4] for file in catalog.iterdir()}
@@ -43,12 +36,7 @@ def lose_the_end(golden, cut, meanwhile=lambda: None):
     golden.launch(*golden.members)
     eventually(lambda: golden.request("/v1/catalog/recover", "", peer=golden.facts["voters"][0]), "a recovery")
     await_search(golden)
-
-
-def decode(golden):
-    before = golden.status()["salvage"]["undecodable_rows"]
-    upgrade(golden, "activate")
-    eventually(lambda: golden.status()["salvage"]["undecodable_rows"] < before, "another search")
+    assert golden.gate() == (NEWEST, NEWEST)
 
 
 def events_of(golden, *tables):
@@ -61,7 +49,6 @@ def events_of(golden, *tables):
 
 def test_rows_without_strings_need_no_note(golden):
     lose_the_end(golden, NEAR_THE_END)
-    decode(golden)
     eventually(lambda: golden.status()["salvage"]["undecodable_rows"] == 0, "the rows to be decoded")
     ask(golden, "UNDROP TABLE in_flight AS lost")
     last = golden.facts["acknowledged"]
@@ -75,13 +62,11 @@ def test_upgraded_peers_note_the_labels_and_the_tables_of_their_stripes(golden):
     def serve_for_a_while():
         golden.launch(*golden.members)
         golden.await_serving()
-        upgrade(golden, "activate", "finalize")
         before.update(events_of(golden, "events_logged"))
         eventually(lambda: all((golden.peers[peer]["dir"] / "unmarked/tables").exists() for peer in golden.members), "the notes")
         golden.stop()
 
     lose_the_end(golden, BEFORE_THE_LABELS, serve_for_a_while)
-    # The recovery has kept version 3.
     eventually(lambda: dict(given_up(golden)).get("events_logged") == sum(count for count, *_ in before.values()), "the rows to be decoded")
     ask(golden, "UNDROP TABLE events_logged AS lost")
     assert events_of(golden, "events_logged", "lost") == before
@@ -89,7 +74,6 @@ def test_upgraded_peers_note_the_labels_and_the_tables_of_their_stripes(golden):
 
 def test_the_kept_labels_decode_rows_that_have_no_others(golden):
     lose_the_end(golden, AFTER_THE_COLUMNS)
-    decode(golden)
     eventually(lambda: "events_logged" in dict(given_up(golden)), "the rows to be decoded")
     ask(golden, "UNDROP TABLE events_logged AS lost")
     sent = [[row["site"], int(row["bytes"] or 0), 1] for seed in range(100) for row in csv.DictReader(events(seed, 40).splitlines())]
@@ -101,7 +85,9 @@ def test_no_lost_label_gets_the_text_of_a_later_one(golden):
     lose_the_end(golden, BEFORE_THE_LABELS)
     golden.deliver("events_logged", "site,note\n" + "".join(f"later {n},later {n}\n" * 20 for n in range(50)))
     golden.deliver("events_logged", "site,note\nlater 1,later 1\n")
-    upgrade(golden, "activate")
+    # Each cell searches again when its peers start.
+    golden.stop()
+    golden.serve()
     has_searched = lambda peer: 'request="peer.examine_unmarked"' in golden.request("/metrics", peer=peer)
     eventually(lambda: sum(map(has_searched, golden.healthy())), "a search that looks at the unmarked rows")
     assert not within(8, lambda: "events_logged" in dict(given_up(golden)))
@@ -109,8 +95,24 @@ def test_no_lost_label_gets_the_text_of_a_later_one(golden):
     assert golden.status()["salvage"]["undecodable_rows"] > 0
 
 
-@open_bug(1016)
-def test_rows_come_back_whose_table_only_the_lost_entries_had(golden):
+def test_rows_whose_table_only_the_lost_entries_had_are_kept_and_counted(golden):
+    """No disk says what their columns were, so none is guessed."""
     lose_the_end(golden, BEFORE_THE_LABELS)
-    upgrade(golden, "activate")
-    assert within(8, lambda: "in_flight" in dict(given_up(golden)))
+    counted = golden.status()["salvage"]["undecodable_rows"]
+    assert counted >= golden.facts["acknowledged"]
+    golden.stop()
+    golden.serve()
+    await_search(golden)
+    assert not within(8, lambda: "in_flight" in dict(given_up(golden)) or golden.status()["salvage"]["undecodable_rows"] != counted)
+
+
+@open_bug(1016)
+def test_the_kept_labels_decode_rows_of_which_some_fragments_are_gone(golden):
+    def lose_four_slots():
+        for cell in golden.facts["cells"]:
+            for peer in sorted(cell, key=lambda peer: -len(golden.fragments(peer)))[:4]:
+                golden.empty(peer, part="fragments")
+                golden.empty(peer, part="log")
+
+    lose_the_end(golden, AFTER_THE_COLUMNS, lose_four_slots)
+    assert within(8, lambda: "events_logged" in dict(given_up(golden)))

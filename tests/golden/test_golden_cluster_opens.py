@@ -1,15 +1,16 @@
 """This build, started on the directories of a released one that was killed at work, carries on where that stopped."""
 import pytest
-from golden_cluster import RELEASES, Golden, alike, tended, version_of
+from golden_cluster import MIGRATED, NEWEST, PREVIOUS, STAGES, Golden, alike, tended, version_of
 
 from cluster import eventually, refused
 
 
-@pytest.fixture(scope="module", params=RELEASES, ids=lambda release: release.name)
+@pytest.fixture(scope="module", params=STAGES)
 def golden(request, binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), request.param)) as cluster:
-        cluster.launch(*cluster.members)
-        cluster.await_serving()
+    release, steps = request.param
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as cluster:
+        cluster.serve(*steps)
+        assert cluster.gate() == (NEWEST if steps or release in MIGRATED else PREVIOUS,) * 2
         yield cluster
 
 

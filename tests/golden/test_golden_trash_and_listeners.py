@@ -3,7 +3,7 @@ import json
 import time
 
 import pytest
-from golden_cluster import FIRST_RELEASE, RELEASES, Golden, running_total, tended
+from golden_cluster import NEWEST, SECOND_RELEASE, THIRD_RELEASE, Golden, running_total, tended
 
 from cluster import eventually
 from listeners.datagrams import data
@@ -11,7 +11,7 @@ from trash.trash_helpers import FAKETIME
 
 pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
 STEPS = {"opened": [], "activated": ["activate"], "finalized": ["activate", "finalize"]}
-CASES = [(release, stage) for release in RELEASES if release != FIRST_RELEASE for stage in STEPS]
+CASES = [(SECOND_RELEASE, "opened"), *((THIRD_RELEASE, stage) for stage in STEPS)]
 ERAS = ["checkpointed", "logged"]
 
 
@@ -25,15 +25,12 @@ def golden(request, binary, tmp_path_factory):
                  "FAKETIME_FORCE_MONOTONIC_FIX=0")
         cluster.launch(*cluster.members, under=clock)
         cluster.await_serving()
-        newest = max(it["version"] for it in eventually(lambda: cluster.request("/v1/upgrade"), "the versions")["binaries"])
-        for step in STEPS[stage]:
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": newest})), step)
+        cluster.take(*STEPS[stage])
         if STEPS[stage]:
             cluster.stop()
             cluster.launch(*cluster.members, under=clock)
             cluster.await_serving()
-        gate = eventually(lambda: cluster.request("/v1/upgrade"), "the versions")
-        assert (gate["active"] == newest, gate["floor"] == newest) == ("activate" in STEPS[stage], "finalize" in STEPS[stage])
+        assert [it == NEWEST for it in cluster.gate()] == [release == SECOND_RELEASE or step in STEPS[stage] for step in STEPS["finalized"]]
         yield cluster
 
 
@@ -45,11 +42,10 @@ def test_old_snapshots_give_their_old_answers(golden, keys):
 def test_the_trash_the_zones_and_the_volumes_are_as_they_were_left(golden):
     eventually(lambda: golden.trash() == golden.facts["trash"], "both cells to report their trash")
     assert golden.zones() == golden.facts["zones"]
-    # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again once the upgrade is final.
+    # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again.
     [calm] = [cell for cell in golden.facts["cells"] if golden.facts["draining"] not in cell]
     assert all(golden.metric(peer, "folded_stripes") >= golden.facts["folded"][str(peer)] > 0 for peer in calm)
-    if golden.request("/v1/upgrade")["floor"] >= 3:
-        eventually(lambda: all(golden.metric(peer, "folded_stripes") for peer in golden.members), "both cells to have folded stripes")
+    eventually(lambda: all(golden.metric(peer, "folded_stripes") for peer in golden.members), "both cells to have folded stripes")
 
 
 def test_the_append_that_was_in_flight_is_stored_once(golden):

@@ -1,32 +1,28 @@
 """A stripe that was open at the upgrade has pieces of both versions. The new ones must come back if `recover` gives them up."""
 import json
-import os
 
 import pytest
-from golden_cluster import RELEASES, Golden, tended
+from golden_cluster import FIRST_RELEASE, PREVIOUS_BINARY, STAGES, Golden, needs_previous_binary, tended
 
 from cluster import eventually, refused
-from known_issues import open_bug
 from operator_tools import outcome
-from recovery.lost_end import PATIENT, LostEnd, ask, by_every_route
+from recovery.lost_end import LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, in_trash, keep
 
 STRIPE_ROWS = 3000
 
 
-def serve(golden):
-    for peer in golden.peers:
-        peer["argv"] = [golden.binary, "peer", "--config", peer["file"]]
-    golden.launch(*golden.members)
-    golden.await_serving()
+def under_version_2(*cases):
+    return [pytest.param(case, marks=needs_previous_binary) for case in cases]
 
 
-@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
-def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
+@pytest.mark.parametrize("stage", STAGES)
+def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, stage):
+    release, steps = stage
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as golden:
         # The command would find that the certificates name the addresses of the capture.
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
-        serve(golden)
+        golden.serve(*steps)
         golden.check_last_appends()
         end, cells = LostEnd(golden), golden.facts["cells"]
         sealed = lambda: {file.name for peer in golden.members for file in golden.fragments(peer)}
@@ -42,16 +38,16 @@ def test_new_rows_of_an_old_stripe_come_back(binary, tmp_path_factory, release):
         assert by_every_route(golden, census) == [[-1, STRIPE_ROWS * len(cells)]]
 
 
-def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_final(binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
-        serve(golden)
+@needs_previous_binary
+def test_a_retention_knows_of_rows_that_were_given_up_under_version_2(binary, tmp_path_factory):
+    with tended(Golden(PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
         ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
         end = LostEnd(golden)
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
         golden.deliver("timed", aged(40, 1))
         end.recover()
-        for step in ("activate", "finalize"):
-            eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
+        golden.switch_to(binary)
         ask(golden, "UNDROP TABLE timed AS back")
         first = ask(golden, "SELECT count(*) FROM back")
         keep(golden, "back", "30 days")
@@ -62,8 +58,8 @@ def test_a_retention_knows_of_rows_that_were_given_up_before_the_upgrade_was_fin
 
 @pytest.mark.parametrize("has_outage", [False, True], ids=["calm", "after_an_outage"])
 def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery(binary, tmp_path_factory, has_outage):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
-        serve(golden)
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
         send = lambda n: eventually(lambda: golden.append("t", "k,v\n" + f"{n},1\n" * 10, producer="p", sequence=n, peer=golden.members[-1]), "a reply")
         ask(golden, "CREATE TABLE t (k INT, v INT)")
@@ -85,17 +81,17 @@ def test_an_answered_retry_of_a_kept_append_is_not_given_up_by_the_next_recovery
         assert by_every_route(golden, "SELECT k, count(*) FROM lost GROUP BY 1") == [[3, 10]]
 
 
-@pytest.mark.parametrize("finalized", ["before_the_purge", "after_it", pytest.param("never", marks=open_bug(1655))])
-def test_an_old_snapshot_does_not_lose_restored_rows_that_expired_before_the_upgrade_was_final(binary, tmp_path_factory, finalized):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
-        serve(golden)
+@pytest.mark.parametrize("upgraded", ["at_first", *under_version_2("before_the_purge", "after_it")])
+def test_an_old_snapshot_does_not_lose_restored_rows_that_have_expired(binary, tmp_path_factory, upgraded):
+    with tended(Golden(binary if upgraded == "at_first" else PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
         ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
         end = LostEnd(golden)
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
 
-        def finalize_if(when):
-            for step in ("activate", "finalize") if when == finalized else ():
-                eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
+        def upgrade_if(when):
+            if when == upgraded:
+                golden.switch_to(binary)
 
         golden.deliver("timed", aged(40, 1))
         end.recover()
@@ -104,18 +100,18 @@ def test_an_old_snapshot_does_not_lose_restored_rows_that_expired_before_the_upg
         keep(golden, "back", "30 days")
         eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "back") == 1, "the old row to expire")
         later = ask(golden, "SELECT count(*) FROM back")
-        finalize_if("before_the_purge")
+        upgrade_if("before_the_purge")
         assert count(golden, "back", snapshot=first["snapshot"]) == 2
         ask(golden, "PURGE EXPIRED FROM back")
-        finalize_if("after_it")
+        upgrade_if("after_it")
         assert count(golden, "back") == count(golden, "back", snapshot=later["snapshot"]) == 1
         assert outcome(golden, "SELECT count(*) FROM back", snapshot=first["snapshot"]) in ([[2]], "range_unavailable")
 
 
-@pytest.mark.parametrize("why", ["expired", pytest.param("overtaken_at_another_peer", marks=open_bug(1653))])
-def test_an_append_that_was_refused_before_the_activation_is_not_given_up(binary, tmp_path_factory, why):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
-        serve(golden)
+@pytest.mark.parametrize("why", ["expired", "overtaken_at_another_peer"])
+def test_an_append_that_was_refused_is_not_given_up(binary, tmp_path_factory, why):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
         other, writer = golden.facts["cells"][0][-2:]
         ask(golden, "CREATE TABLE timed (ts TIMESTAMP, k INT, v INT)")
@@ -136,44 +132,23 @@ def test_an_append_that_was_refused_before_the_activation_is_not_given_up(binary
         assert count(golden, "lost") == (1 if why == "expired" else 2)
 
 
-@pytest.mark.parametrize("finalized", ["in_use", "in_the_trash", pytest.param("never", marks=open_bug(1608))])
-def test_an_append_that_repeats_one_whose_producer_version_2_forgot_comes_back(binary, tmp_path_factory, finalized):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), RELEASES[1])) as golden:
-        serve(golden)
+@pytest.mark.parametrize("upgraded", ["at_first", *under_version_2("in_use", "in_the_trash")])
+def test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back(binary, tmp_path_factory, upgraded):
+    with tended(Golden(binary if upgraded == "at_first" else PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
         golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
         send = lambda: eventually(lambda: golden.append("t", "k,v\n1,1\n", producer="p", sequence=1, peer=golden.members[-1]), "a reply")
         ask(golden, "CREATE TABLE t (k INT, v INT)")
         forget = json.dumps({"prefix": "p", "as_of": send()["snapshot"]})
         eventually(lambda: golden.request("/v1/tables/t/producers/forget", forget), "the producer to be forgotten")
-        if finalized == "in_the_trash":
+        if upgraded == "in_the_trash":
             ask(golden, "DROP TABLE IF EXISTS t")
-        for step in ("activate", "finalize") if finalized != "never" else ():
-            eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
-        if finalized == "in_the_trash":
+        if upgraded != "at_first":
+            golden.switch_to(binary)
+        if upgraded == "in_the_trash":
             ask(golden, "UNDROP TABLE t")
         end = LostEnd(golden)
         assert count(golden, "t", peer=golden.members[-1]) == 1
         send()
         end.recover()
         assert [entry["rows"] for entry in in_trash(golden, "t")] == [1]
-
-
-@pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
-def test_nor_is_a_stale_one_in_a_cluster_that_was_never_recovered(start_cluster, binary):
-    """The golden cluster has been, so its writers ask the catalog first in any case."""
-    cluster = start_cluster(binary=os.environ["SHARDCOUNT_VERSION_2"], flags=PATIENT)
-    ask(cluster, "CREATE TABLE t (k INT, v INT)")
-    cluster.kill(*(everyone := cluster.healthy()))
-    cluster.binary = str(binary)
-    for peer in cluster.peers:
-        peer["argv"][0] = cluster.binary
-    cluster.restart(*everyone)
-    eventually(lambda: cluster.status()["catalog"]["robust"], "all voters")
-    end = LostEnd(cluster)
-    send = lambda k, sequence: cluster.append("t", f"k,v\n{k},1\n", producer="p", sequence=sequence, peer=0)
-    first = eventually(lambda: send(1, 5), "a reply")
-    assert [refused(send, 2, sequence).code for sequence in (4, 5)] == ["stale_sequence"] * 2
-    assert send(1, 5) == first
-    end.recover()
-    ask(cluster, "UNDROP TABLE t AS lost")
-    assert by_every_route(cluster, "SELECT k, count(*) FROM lost GROUP BY 1") == [[1, 1]]

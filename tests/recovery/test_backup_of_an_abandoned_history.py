@@ -12,7 +12,6 @@ import pytest
 
 from cluster import Cluster, eventually
 from installation import within
-from known_issues import open_bug
 from operator_tools import PATIENT, await_calm, copy_out, put_back, run
 from recovery.lost_end import files, voters_now
 
@@ -81,7 +80,7 @@ def test_one_peer_was_off_during_the_restore(start_in_memory, tmp_path, emptied)
     check(cluster)
 
 
-@pytest.mark.parametrize("when", ["before_the_upgrade", "after_it", pytest.param("never_finalized", marks=open_bug(1032, every_time=False))])
+@pytest.mark.parametrize("when", ["before_the_upgrade", "after_it"])
 @pytest.mark.skipif("SHARDCOUNT_VERSION_2" not in os.environ, reason="it needs the binary of 5a180357")
 def test_one_disk_is_put_back_to_a_history_that_was_abandoned_before_the_upgrade(binary, tmp_path, capfd, when):
     with Cluster(os.environ["SHARDCOUNT_VERSION_2"], tmp_path / "cluster", flags=FLAGS) as cluster:
@@ -97,11 +96,8 @@ def test_one_disk_is_put_back_to_a_history_that_was_abandoned_before_the_upgrade
         for peer in cluster.peers:
             peer["argv"][0] = str(binary)
         cluster.restart(*peers)
-        if when != "never_finalized":
-            for step in "activate", "finalize":
-                eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", '{"version": 3}'), step)
-            eventually(lambda: re.search("wider names.* left=0", capfd.readouterr().err), "the names to be widened")
         if when == "after_it":
+            eventually(lambda: re.search("wider names.* left=0", capfd.readouterr().err), "the names to be widened")
             cluster.kill(3)
             put_back(cluster, tmp_path / "tuesday", [3])
             cluster.restart(3)

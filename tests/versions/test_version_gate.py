@@ -9,7 +9,7 @@ import pytest
 
 from cluster import PATIENCE, eventually, refused
 
-NEWEST = 3
+NEWEST = 4
 
 
 def step(cluster, name, version, **options):

@@ -13,7 +13,6 @@ from restoring import scenario
 from scenarios import SCENARIOS
 
 from audit.cluster import request
-from audit.history import outcome
 
 SETTINGS = {"loose_stripes": 0, "post_from_appends_s": 0}
 FOLDED, POSTED, CARRIED = "folded_stripes", 'peer_calls_total{request="peer.post"}', 'peer_calls_total{request="peer.put_letters"}'
@@ -24,7 +23,7 @@ QUERIES = [
     "SELECT who, sum({x}) FROM {t} WHERE {w} GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5",
     "SELECT count(*), sum(bytes), max(ts) FROM {t} WHERE {w} AND who = 17",
 ]
-NEW = 3  # the version under test
+NEW = 4  # the version under test
 REPEATED = """cuts splits cells time-server drags storm storm-in-cells drain recover recover-a-column recover-in-cells nine five-wiped caps rot
     swapped-disks old-voters silent-voters read-errors write-errors storm-of-disks dead-disks reset-retention removed-peers twins
     recover-past-the-living slips given-up-rows given-up-rows-in-cells power recover-after-rollbacks recover-with-a-twin drains-and-deaths
@@ -48,15 +47,6 @@ def check_forcing(n: Nemesis) -> None:
     n.log("note", folded=folded, posted=n.run.require(judge.UNTESTED, "an append to be posted", lambda: metric(n, POSTED).total()))
 
 
-def finalize(n: Nemesis) -> None:
-    """No stripe is folded until then."""
-    def is_taken(step: str) -> bool:
-        return bool(outcome(n.settle(f"/v1/upgrade/{step}", {"version": NEW})) == "ok")
-
-    n.mend()
-    n.each(["activate", "finalize"], judge.UNTESTED, "to be taken", is_taken)
-
-
 def with_control(play: Callable[[Nemesis], Callable[[], None]], is_upgraded: bool) -> Callable[[Nemesis], None]:
     """An upgrade returns its last faults and checks, which are repeated once stripes have been folded."""
     def forced(n: Nemesis) -> None:
@@ -64,7 +54,7 @@ def with_control(play: Callable[[Nemesis], Callable[[], None]], is_upgraded: boo
             check_forcing(n)
         after_folding = play(n)
         if is_upgraded:
-            finalize(n)
+            n.mend()
             check_forcing(n)
             n.kill(n.everyone())
             n.mend(repaired=True)

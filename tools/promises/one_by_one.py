@@ -102,7 +102,7 @@ def one_by_one(n: Nemesis) -> None:
 
     take_step(n, "activate", NEW)
     n.must_serve()
-    expect_old_binary_to_change_nothing(n, "has activated version 3")
+    expect_old_binary_to_change_nothing(n, f"has activated version {NEW}")
     take_step(n, "revert", OLD)
     replace(n, voters := n.voters()[:5], old)
     expect_only_released_messages(n)
@@ -114,10 +114,10 @@ def one_by_one(n: Nemesis) -> None:
     n.must_serve()
     n.expect(ONE_BY_ONE, "a new message, such as that for a refused append, is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
     expect_refusal(n, "revert", OLD)
-    expect_old_binary_to_change_nothing(n, "has finalized version 3")
+    expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):
         n.wipe(copied, old=is_old_disk)
-        start_old_binary(n, copied[0], "has finalized version 3")
+        start_old_binary(n, copied[0], f"has finalized version {NEW}")
         n.mend(copied, repaired=True)
 
 
@@ -128,7 +128,7 @@ def one_by_one_in_cells(n: Nemesis) -> None:
 
 
 @scenario(20, "--trash-seconds", DAY, previous=True)
-def keepsakes_of_version_2(n: Nemesis) -> None:
+def keepsakes_of_version_3(n: Nemesis) -> None:
     """What the previous release stored, its trash included, is read after the upgrade and the loss of four disks."""
     keepsakes = Keepsakes(n, version=OLD)
     n.quorum_and_rest()
