@@ -1,6 +1,6 @@
 # 1032. A fragment of an abandoned history passes for a folded stripe
 
-**Partly fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
+**Fixed.** Found by an independent tester of the operator's tools. After a restore, one peer with a later disk made answers wrong.
 
 **Cause.** A restored catalog gives out its ids again, and a folded stripe kept one byte of its digest.
 
@@ -11,6 +11,6 @@ A second reader saw that this version still made such folds itself until then. I
 
 **Cost.** Until then each stripe that is new, or has been moved, takes 360 bytes of the catalog. Four more bytes for each folded stripe, which about doubles their memory. After each start, the first peer of a cell reads through its view's volumes once, some 50,000 stripes a second.
 
-**What is left.** Until the upgrade to version 3 is finalized, and each cell has logged that no stripe is left to get a wider name, a disk from a history that a restore abandoned can pass for a stripe that version 2 folded. **Meanwhile.** Finalize, or empty the directory of every peer that a restore leaves out.
+**The rest.** Until the upgrade was final and the names were wide, such a disk could still pass. Now an older cluster is [migrated](../migration.md) before it serves, and no query or rollup reads a stripe by one byte (`query::relay::narrow`). A query waits for the name, or fails with the range.
 
-**Tests.** `golden/test_folding_old_stripes.py`, `golden/test_restored_backup_of_version_2.py`, `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.
+**Tests.** `golden/test_migration.py`, `golden/test_folding_old_stripes.py`, `golden/test_restored_backup_of_version_2.py`, `recovery/test_backup_of_an_abandoned_history.py`, and `no_other_version_passes_for_a_stripe_that_was_folded_under_version_3` in `records`.

@@ -1,6 +1,6 @@
 # 1211. After a restore, a snapshot has another answer, and a table's id names another table
 
-**Partly fixed.** Found by an independent tester who recorded clients while the operator worked. A snapshot that had answered 20 answered 18,000, and an append with a former table's id was stored in the new one.
+**Fixed.** Found by an independent tester who recorded clients while the operator worked. A snapshot that had answered 20 answered 18,000, and an append with a former table's id was stored in the new one.
 
 **Cause.** Only `recover` made snapshots and ids leap. A restored cluster went on counting where its backup ended.
 
@@ -22,6 +22,7 @@ For numbers that version 2 gave out, and then gives out again, no fix is possibl
 So only the log itself could leap, and only where our program leads the restored cluster. Version 2 follows one kind of leap, that of `recover`. A restore looks like a blackout, so each blackout would have to fail all loads and hold expiry.
 That has not been built. [A leap of our own](../restores.md) destroyed the catalog.
 
-**What is left.** Snapshots and tables' ids that were given out before the upgrade to version 3 was finalized are used again after a restore, for other rows, until it is finalized. **Meanwhile.** Finalize the restored cluster before clients return.
+**The rest.** Numbers that version 2 had given out were used again after a restore, until the upgrade was finalized. All of the above assumed that the way back to version 2 stays open. It no longer does: such a backup is [migrated](../migration.md) before it serves,
+and the numbers leap from the first place after its log. A backup that is started with an older binary is still served by that binary's rules.
 
 **Tests.** `recovery/test_ids_after_a_restore.py`, `golden/test_restored_backup_of_version_2.py`, and those of `records::numbering`.

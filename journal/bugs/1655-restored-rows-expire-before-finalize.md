@@ -1,6 +1,6 @@
 # 1655. An old snapshot of a restored table lost rows that expired before the upgrade was final
 
-**Partly fixed.** An independent tester of the operator's tools restored given-up rows in a cluster of version 2, let one expire and purged it. An earlier snapshot then counted one row less, with no error.
+**Fixed.** An independent tester of the operator's tools restored given-up rows in a cluster of version 2, let one expire and purged it. An earlier snapshot then counted one row less, with no error.
 
 **Cause.** Version 2 notes no times for what a search finds, so a horizon seems to pass no row, and no snapshot is marked as having lost one. The fix of [bug 1019](1019-retention-of-given-up-rows.md) had finalizing note only the rows that had not expired yet.
 
@@ -11,6 +11,6 @@ Until then the effects of version 2 are frozen, so a query would have to tell by
 
 **Cost.** Such a table's snapshots from before the upgrade was final may be refused though they lost no row. If one is refused, the error names the times from the year 1 on. It changes an effect of version 3.
 
-**What is left.** Until the upgrade to version 3 is finalized, an old snapshot of a table of restored given-up rows silently lacks those that have expired and been purged since. **Meanwhile.** Finalize before you give such a table a retention.
+**The rest.** Until the upgrade was finalized, those snapshots silently lacked the rows. Now an older cluster is [migrated](../migration.md) before it answers any query, and that marks them.
 
-**Tests.** `test_an_old_snapshot_does_not_lose_restored_rows_that_expired_before_the_upgrade_was_final` in `golden/test_recover_soon_after_an_upgrade.py`, whose last case shows what is left.
+**Tests.** `test_an_old_snapshot_does_not_lose_restored_rows_that_have_expired` in `golden/test_recover_soon_after_an_upgrade.py`.

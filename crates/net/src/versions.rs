@@ -165,6 +165,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_older_program_is_refused_until_either_knows_of_a_floor_that_both_serve() {
+        let net = Net::loopback(&Host::real("unused"), 1).await.unwrap().remove(0);
+        let (own, old) = (Program { newest: Version(4), oldest: Version(3), ..NEXT }, Version(2));
+        let meets = |floor, newest| net.meet(PeerId(1), Speaks { gate: Gate::at(floor), newest }).is_ok();
+        for noted in [None, Some(old)] {
+            net.run_as(own, noted);
+            assert!(!meets(old, NEXT.newest) && meets(own.oldest, NEXT.newest) && meets(old, own.newest));
+        }
+        net.run_as(own, Some(own.oldest));
+        assert!(meets(old, NEXT.newest) && !meets(old, old));
+        net.keep_out_older_programs();
+        assert!(!meets(old, NEXT.newest) && meets(old, own.newest));
+    }
+
+    #[tokio::test]
     async fn only_five_peers_can_end_one_and_only_before_it_knows_the_gate() {
         let nets = Net::loopback(&Host::real("unused"), 2).await.unwrap();
         nets[1].set_gate(Gate::default());

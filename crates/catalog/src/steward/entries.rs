@@ -94,13 +94,13 @@ impl Steward {
         last_confirmed: &Mutex<Option<Instant>>,
         copies: &Mutex<Copies>,
     ) -> Option<()> {
+        self.migrate(voter).await.then_some(())?;
         // Too few voters acknowledge nothing. But more are enlisted only from the cells, so until there are any, joins are written.
         let is_short = self.link.roster()?.voters.len() < FEWEST_VOTERS;
         if is_short && voter.replica.read(|state| !state.common.peers.is_empty()) {
             return None;
         }
         let follows = last_confirmed.lock().is_some_and(|when| when.elapsed() < FOLLOWING)
-            && !self.awaits_migration(voter)
             && self.leap_due_after(voter).is_none();
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let goes_ahead = |it: &Proposal| is_join(it) || follows && matches!(it.command, Command::Commit(_));

@@ -1,11 +1,13 @@
 //! Bringing a log that is older than this program serves to its newest version, in one entry.
 //!
-//! Until then no peer takes a view (see `feed`), so no client is served, and the leader writes nothing but peers' addresses.
+//! Until then no peer takes a view (see `feed`), so no client is served. The leader writes nothing else first, since the next one
+//! could not tell that from the old log. So it does not wait for the arbiters, who may have to join. The entry changes no row.
 //! Older programs could not decode the entry. They are kept out before it by `net::versions`, and after it by the floor.
 
 use std::time::UNIX_EPOCH;
 
 use layout::Snapshot;
+use net::timing;
 use records::{Command, Proposal};
 
 use super::Steward;
@@ -13,18 +15,23 @@ use crate::machine::Voter;
 
 impl Steward {
     /// By the entries that this voter has applied so far.
-    pub(super) fn awaits_migration(&self, voter: &Voter) -> bool {
+    fn awaits_migration(&self, voter: &Voter) -> bool {
         !self.link.net.program().serves(voter.replica.read(|state| state.common.gate))
     }
 
     /// Whether no migration is due any longer.
     pub(super) async fn migrate(&self, voter: &Voter) -> bool {
-        // A new leader may have yet to apply the entry that raised the floor, and older programs may then be among its voters.
-        if self.awaits_migration(voter) && voter.write(&[]).await.is_none() {
-            return false;
-        }
         if !self.awaits_migration(voter) {
             return true;
+        }
+        if !voter.leads() {
+            return false;
+        }
+        // A new leader may have yet to apply the entry that raised the floor, and older programs may then be among its voters.
+        let applied =
+            self.link.within(timing::DECISION, voter.replica.reaches(Snapshot(voter.log_end()))).await;
+        if applied.is_err() || !self.awaits_migration(voter) {
+            return applied.is_ok();
         }
         let (host, net) = (&self.link.host, &self.link.net);
         net.keep_out_older_programs();

@@ -40,7 +40,7 @@ impl Owner<Replicated> for Steward {
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {
-        self.arbiters.may_decide(voter).await && self.migrate(voter).await && self.leap(voter).await
+        self.migrate(voter).await && self.arbiters.may_decide(voter).await && self.leap(voter).await
     }
 
     async fn look_for_voters(&self) {

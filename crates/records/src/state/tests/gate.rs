@@ -80,3 +80,33 @@ fn a_late_activation_does_not_undo_a_revert() {
     assert_eq!(script.deliver(late), Some(Outcome::Refused(Refusal::Overtaken)));
     assert_eq!(script.followed.gate(), Gate::at(OLD));
 }
+
+#[test]
+fn a_migration_asks_no_peer_and_no_number_after_the_old_log_names_anything() {
+    let mut script = Script::small(15);
+    let old_end = script.state.snapshot;
+    (0..3).for_each(|id| _ = restart(&mut script, id, format::V4));
+    let since_1970 = Duration::from_secs(1_800_000_000);
+    let migrate = Command::Migrate { to: format::V4, old_end, since_1970, chance: 0 };
+    assert_eq!(script.run(migrate.clone()), Outcome::Done);
+    assert_eq!(script.followed.gate(), Gate::at(format::V4));
+    let numbers = script.followed.common().lost.clone();
+    assert_eq!(numbers.numbered(old_end.0), Some(old_end));
+    assert!((1..1000).all(|later| numbers.numbered(old_end.0 + later).is_none()));
+
+    script.run(migrate);
+    assert_eq!(script.followed.common().lost.offset(), numbers.offset(), "a second one does nothing");
+}
+
+#[test]
+fn a_recovery_migrates_only_what_its_program_does_not_serve() {
+    let program = Program { newest: format::V4, oldest: NEW, ..Program::default() };
+    for (noted, floor) in
+        [(None, format::V4), (Some(OLD), format::V4), (Some(NEW), NEW), (Some(format::V4), format::V4)]
+    {
+        let mut script = upgraded(0..15);
+        script.run(activate(false));
+        script.state.keep_gate(noted, program);
+        assert_eq!(script.state.common.gate, Gate::at(floor));
+    }
+}
