@@ -21,6 +21,8 @@ The same holds for the table of a stripe that began and was sealed in the lost e
 **Cost.** The first append with a new label or column waits for those five to have a view and the note. One small file on each upgraded peer, and a request that waits for version 3.
 A retry that f03f0682 encoded with other labels than its first attempt has other symbols, and comes back as one more append that got no answer.
 
-**What is left.** If the log's end is lost before an upgrade from f03f0682 is final, `recover` cannot restore those rows of that version whose table, columns or labels only that end had, nor those with strings while one of their holders is away. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
+**Since then.** An older cluster is [migrated](../migration.md) before it serves, also by `recover`. So the notes are made at the first start, and the search needs no `activate`. The case without a fix is a limit: those rows are kept, and counted as `undecodable_rows`.
 
-**Tests.** `test_an_append_is_acknowledged_only_once_its_labels_are_noted`, and `tests/golden/test_given_up_rows_of_the_first_release.py`, whose last test shows what is left.
+**What is left.** If f03f0682 wrote the lost end, `recover` does not decode its rows with strings while a holder of one of their slices is away or has lost them. Status counts them. **Meanwhile.** Back up the peers before that upgrade.
+
+**Tests.** `test_an_append_is_acknowledged_only_once_its_labels_are_noted`, and `tests/golden/test_given_up_rows_of_the_first_release.py`, whose last two tests show the limit and what is left.

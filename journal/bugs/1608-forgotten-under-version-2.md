@@ -10,6 +10,8 @@ No mark can be made sooner: the effects of version 2 are frozen, and its views s
 
 **Cost.** In those tables, an unanswered attempt whose retry comes after the finalizing can be restored beside it, as in 1219.
 
-**What is left.** Until the upgrade to version 3 is finalized, `recover` does not restore a given-up append that repeats the producer, sequence and rows of one from before a `forget-producers`. **Meanwhile.** Finalize before you forget producers whose names will be used again.
+**Since then.** An older cluster is [migrated](../migration.md) before it takes an append, so this binary never writes without the mark.
 
-**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_version_2_forgot_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`.
+**What is left.** If a binary that acted as version 2 wrote the lost end, `recover` takes an append that repeats the producer, sequence and rows of one from before a `forget-producers` for its retry, and does not restore it. The two have the same bytes, but such rows should be kept apart. **Meanwhile.** Upgrade before you forget producers whose names will be used again.
+
+**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`, whose last test shows what is left.

@@ -1,16 +1,17 @@
 # 1653. Before an upgrade is activated, refused appends are among the given-up rows
 
-**Partly fixed.** An independent tester of the operator's tools found it with `bad_rows` in a run of random faults, and repeated it with `stale_sequence`.
+**Limit.** An independent tester of the operator's tools found it with `bad_rows` in a run of random faults, and repeated it with `stale_sequence`.
 
 **Cause.** A writer stores the pieces first, and the catalog refuses them afterwards. It then disowns them ([bug 1058](1058-refused-appends-restored.md)), but version 2 has no message for that. A search takes every loose piece.
 
-**Fix.** Until version 3 is active, a writer asks the catalog before it stores anything if it foresees a refusal: a row is behind the horizon that it knows, or it has seen the producer reach that sequence.
+**First fix.** Until version 3 was active, a writer asked the catalog before it stores anything if it foresees a refusal: a row is behind the horizon that it knows, or it has seen the producer reach that sequence.
 
 Three ways to mend the rest were considered, and none was built. Disowning needs a message that version 2 must not send. Answering `no_quorum` would have clients repeat a refused append for ever.
 Asking first for every append would double the commits during an upgrade, and still leave a race.
 
-**Cost.** In that state a writer remembers up to 4,096 producers' sequences, and a refusal for a row's time takes one more read of the catalog.
+**Fix.** An older cluster is now [migrated](../migration.md) before it takes an append, so every writer disowns what is refused. The foreseeing is deleted.
 
-**What is left.** Before `upgrade activate`, an append that got a 4xx can be among the rows that a `recover` gives up, if its peer could not foresee the refusal, as when its producer had gone on at another peer. **Meanwhile.** Activate soon after the restarts, also after a `recover`. Compare the given-up rows with what was acknowledged.
+**The limit.** If a binary that acted as version 2 wrote the lost end, an append that it refused is among the rows that `recover` keeps. Let one history refuse sequence 6 because 7 came first, and another commit 6 and then 7.
+The pieces are stored before the verdict, and only the lost entries had that. So the disks are the same, and to drop the pieces would lose an acknowledged append in the second history. They are kept.
 
-**Tests.** The last two in `golden/test_recover_soon_after_an_upgrade.py`. One case of the first shows what is left. The second runs only if `SHARDCOUNT_VERSION_2` names the old program.
+**Tests.** `test_an_append_that_was_refused_is_not_given_up`, and for the limit `test_an_append_that_version_2_stored_is_kept_since_no_disk_says_that_it_was_refused`, in `golden/test_recover_soon_after_an_upgrade.py`. The second runs only if `SHARDCOUNT_VERSION_3` names the binary of 80fad5c5.

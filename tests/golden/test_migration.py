@@ -10,7 +10,7 @@ from cluster import PATIENCE, eventually
 
 HEAD = 12
 LEAPT = 10**13
-EVENTS = "SELECT count(*), sum(user_id) FROM events_checkpointed"
+EVENTS = "SELECT count(*), sum(user_id) FROM events_logged"
 
 
 @pytest.fixture
@@ -60,7 +60,6 @@ def test_a_stripe_that_version_2_folded_is_read_only_if_ten_members_agree_on_its
     [calm] = [cell for cell in golden.facts["cells"] if golden.facts["draining"] not in cell]
     largest = max((file for peer in calm for file in golden.fragments(peer)[:20]), key=lambda file: file.stat().st_size)
     copies = [file for peer in calm for file in golden.fragments(peer) if file.name == largest.name]
-    print(largest, len(copies))
     for number, file in enumerate(copies[:len(copies) - 14 + strangers]):
         rename(file, number + 1)
     golden.launch(*golden.members)

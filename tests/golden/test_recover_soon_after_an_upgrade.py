@@ -2,9 +2,10 @@
 import json
 
 import pytest
-from golden_cluster import FIRST_RELEASE, PREVIOUS_BINARY, STAGES, Golden, needs_previous_binary, tended
+from golden_cluster import FIRST_RELEASE, NEWEST, PREVIOUS_BINARY, STAGES, Golden, needs_previous_binary, tended
 
 from cluster import eventually, refused
+from known_issues import open_bug
 from operator_tools import outcome
 from recovery.lost_end import LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, in_trash, keep
@@ -118,6 +119,7 @@ def test_an_append_that_was_refused_is_not_given_up(binary, tmp_path_factory, wh
         golden.deliver("timed", aged(40, 1), peer=writer)
         keep(golden, "timed", "30 days")
         eventually(lambda: ask(golden, "RESUME EXPIRY") and count(golden, "timed", peer=writer) == 1, "the old row to expire")
+        ask(golden, "PURGE EXPIRED FROM timed")
         end = LostEnd(golden)
         send = lambda body, sequence, peer=writer: golden.append("timed", body, producer="p", sequence=sequence, peer=peer)
         body = aged(1)
@@ -152,3 +154,42 @@ def test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back(bina
         send()
         end.recover()
         assert [entry["rows"] for entry in in_trash(golden, "t")] == [1]
+
+
+def rows_after_version_2_lost_the_end(golden, binary, end):
+    """This binary recovers the old log. Returns how many rows of the table t are then in the trash."""
+    golden.command = lambda *_: eventually(lambda: golden.request("/v1/catalog/recover", "", peer=end.stopped[0]), "a recovery")
+    end.stop(blackout=True)
+    for peer in golden.peers:
+        peer["argv"][0] = binary
+    end.resume()
+    assert golden.gate() == (NEWEST, NEWEST)
+    return sum(entry["rows"] for entry in eventually(golden.status, "the status")["trash"] if entry["table"] == "t")
+
+
+@needs_previous_binary
+def test_an_append_that_version_2_stored_is_kept_since_no_disk_says_that_it_was_refused(binary, tmp_path_factory):
+    with tended(Golden(PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
+        other, writer = golden.facts["cells"][0][-2:]
+        send = lambda sequence, peer: golden.append("t", f"k,v\n{sequence},1\n", producer="p", sequence=sequence, peer=peer)
+        ask(golden, "CREATE TABLE t (k INT, v INT)")
+        end = LostEnd(golden)
+        eventually(lambda: send(5, writer), "a reply")
+        eventually(lambda: send(7, other), "a reply")
+        assert refused(send, 6, writer).code == "stale_sequence"
+        assert rows_after_version_2_lost_the_end(golden, binary, end) == 3
+
+
+@open_bug(1608)
+@needs_previous_binary
+def test_an_append_that_version_2_stored_is_kept_though_it_looks_like_a_retry(binary, tmp_path_factory):
+    with tended(Golden(PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
+        golden.serve()
+        send = lambda: eventually(lambda: golden.append("t", "k,v\n1,1\n", producer="p", sequence=1, peer=golden.members[-1]), "a reply")
+        ask(golden, "CREATE TABLE t (k INT, v INT)")
+        forget = json.dumps({"prefix": "p", "as_of": send()["snapshot"]})
+        eventually(lambda: golden.request("/v1/tables/t/producers/forget", forget), "the producer to be forgotten")
+        end = LostEnd(golden)
+        send()
+        assert rows_after_version_2_lost_the_end(golden, binary, end) == 1

@@ -12,7 +12,7 @@ from operator_tools import copy_out, put_back
 
 STRIPES, STRIPE_ROWS = 1500, 3000
 # Of the golden cluster's log.
-LAST_ENTRY = 0
+LAST_ENTRY = 2_147_484_225
 
 
 @pytest.fixture

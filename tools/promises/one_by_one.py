@@ -14,7 +14,7 @@ from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
 OLD = NEW - 1
-NEW_FILE = "scrub/bookmark"
+NEW_FILES = "receipt*/*"
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
 NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
                 if not (SHAPES / "released/messages" / file.name).exists()]
@@ -58,7 +58,7 @@ def expect_only_released_messages(n: Nemesis) -> None:
     before = {name: metric(n, name) for name in NEW_MESSAGES}
     n.must_serve()
     n.expect(ONE_BY_ONE, "the new messages that are sent", [name for name in NEW_MESSAGES if metric(n, name) - before[name]], [])
-    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILE}")], [])
+    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILES}")], [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -112,7 +112,7 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
     n.must_serve()
-    n.expect(ONE_BY_ONE, "a new message, such as that for a refused append, is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
+    n.expect(ONE_BY_ONE, "a new message is sent", any(+metric(n, name) for name in NEW_MESSAGES), bool(NEW_MESSAGES))
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):

@@ -91,6 +91,7 @@ impl Catalog {
         });
         let steward = Arc::new(Steward {
             rooms: Rooms::serve(link.clone()),
+            migrating: Default::default(),
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),

@@ -24,6 +24,7 @@ impl Steward {
         if !self.awaits_migration(voter) {
             return true;
         }
+        let _alone = self.migrating.lock().await;
         if !voter.leads() {
             return false;
         }

@@ -29,6 +29,8 @@ pub(crate) struct Steward {
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
     pub rooms: Arc<Rooms>,
+    /// Held by the one who migrates for all who wait for that.
+    pub migrating: tokio::sync::Mutex<()>,
 }
 
 impl Owner<Replicated> for Steward {
