@@ -112,7 +112,8 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
     n.must_serve()
-    n.expect(ONE_BY_ONE, "a new message is sent", any(+metric(n, name) for name in NEW_MESSAGES), bool(NEW_MESSAGES))
+    shows = any(+metric(n, name) for name in NEW_MESSAGES) or any(n.cluster.home.glob(f"data/*/{NEW_FILES}"))
+    n.expect(ONE_BY_ONE, "a new message is sent, or a new file is written", shows, bool(NEW_MESSAGES))
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use format::{Gate, Program, Version};
 
 use super::*;
