@@ -77,9 +77,11 @@ class Ledger:
         self.stored: dict[int, Rows] = {}
         answer(n, judge.AVAILABLE, f"CREATE TABLE IF NOT EXISTS ledger ({tables.LOG}, {tables.FAMILIES})")
         answer(n, judge.AVAILABLE, "CREATE ROLLUP IF NOT EXISTS ledger_ports AS " + tables.ROLLUPS[1].format(t="ledger"))
+        self.table_id = n.settle("/v1/tables/ledger", None)["body"]["id"]
 
     def send(self, rows: Rows) -> Event:
-        event: Event = self.n.settle(f"/v1/tables/ledger/rows?producer=clerk&sequence={self.sequence}", tables.csv(self.columns, rows))
+        path = f"/v1/tables/ledger/rows?producer=clerk&sequence={self.sequence}&table_id={self.table_id}"
+        event: Event = self.n.settle(path, tables.csv(self.columns, rows))
         return event
 
     def append(self, old_rows_expire: bool = False) -> None:
@@ -195,6 +197,9 @@ def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, st
     n.expect(GIVEN_UP, "acknowledged appends that were neither kept nor restored", sorted(given_up - found.keys()), [])
     n.expect(GIVEN_UP, "appends that were both kept and restored", sorted((acks.keys() - given_up) & found.keys()), [])
     n.expect(GIVEN_UP, "appends in several restored tables", sorted(batch for batch, names in found.items() if len(names) > 1), [])
+    receipted = {e["batch"] for e in events if e["type"] == "append" and outcome(e) == "ok" and e["returned"] < recovery["stopped"] - 3}
+    n.expect(GIVEN_UP, "appends that are uncertain, though acknowledged three seconds before the loss",
+             sorted(batch for batch in receipted & found.keys() if found[batch][0].startswith("uncertain")), [])
 
 
 def check_hold(n: Nemesis) -> None:
@@ -221,8 +226,9 @@ def given_up_rows(n: Nemesis) -> None:
     n.kill(behind)
     n.append()
     n.rest(7, 10)
+    stopped = n.run.history.now()
     strand(n, behind)
-    recovery = {"began": n.run.history.now()}
+    recovery = {"stopped": stopped, "began": n.run.history.now()}
     recovery |= n.order("/v1/catalog/recover", judge.RECOVER, peer=n.rng.choice(n.everyone()), recovers=True)
     # The catalog need not outlast the loss of voters before it is complete, and the search has begun by then.
     n.status(lambda status: status["catalog"]["complete"], judge.RECOVER, "a complete catalog")
@@ -234,8 +240,8 @@ def given_up_rows(n: Nemesis) -> None:
     lose_disks_twice(n)
     restored = []
     for entry in n.status(bool, judge.STATUS, "the status")["trash"]:
-        if entry["cause"] == "given_up":
-            restored.append((entry["table"], name := f"given_up_{entry['id']}"))
+        if entry["cause"] in ("given_up", "uncertain"):
+            restored.append((entry["table"], name := f"{entry['cause']}_{entry['id']}"))
             undrop(n, GIVEN_UP, f"UNDROP TABLE {entry['table']} ID {entry['id']} AS {name}", name)
     check_restored(n, recovery, restored)
     n.mend(repaired=True)
@@ -251,5 +257,5 @@ def given_up_rows_in_cells(n: Nemesis) -> None:
 
 @scenario(22, "--grace-seconds", 3600, "--trash-seconds", DAY)
 def late_with_a_trash(n: Nemesis) -> None:
-    """As `late-and-unmarked`, with the default trash of a day, in which a dropped table still knows its producers' last appends."""
+    """As `late-and-unmarked`, with the default trash of a day, in which the first table of each name still has its producers."""
     late_and_unmarked(n)

@@ -107,6 +107,7 @@ impl Catalog {
         });
         let joiner = Arc::new(Joiner {
             departure: departure.clone(),
+            asked_to_found: Default::default(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),
@@ -320,7 +321,9 @@ impl Catalog {
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
         self.0.views.check_unforked()?;
         let (id, born) = match &command {
-            Command::Commit(commit) => (commit.append.0, commit.born),
+            Command::Commit(commit) | Command::CommitWithExpired { commit, .. } => {
+                (commit.append.0, commit.born)
+            }
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.link.host.random(), self.view_at(Snapshot(1), None).await?.snapshot()),
         };

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use host::{File, Host};
-use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot};
+use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot, TableId};
 use parking_lot::Mutex;
 
 use crate::envelope::Unreadable;
@@ -25,8 +25,11 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 /// A piece in the log, and what must be known of it without reading it.
 pub struct Record {
     pub append: AppendId,
+    pub table: TableId,
     pub group: GroupId,
     pub born: Snapshot,
+    /// See [`crate::Loose::newest`].
+    pub newest: Option<i64>,
     pub batch: Option<BatchId>,
     pub slot: Slot,
     pub lines: usize,
@@ -41,11 +44,12 @@ pub struct Record {
 impl Record {
     /// A record that is not written yet.
     pub fn new<P>(staged: &Staged<P>, slot: Slot, directory: &Directory) -> Arc<Record> {
-        let Staged { append, group, born, .. } = *staged;
+        let Staged { append, table, group, born, .. } = *staged;
+        let newest = directory.zones().try_fold(i64::MIN, |newest, zone| Some(zone.time?.1.max(newest)));
         let batch = staged.provenance.as_ref().map(|it| it.batch);
         let (lines, zones) = (directory.lines(), directory.len());
         let (places, missed) = Default::default();
-        Arc::new(Record { append, group, born, batch, slot, lines, zones, places, missed })
+        Arc::new(Record { append, table, group, born, newest, batch, slot, lines, zones, places, missed })
     }
 
     pub fn add_copy(&self, copy: &Record) {
@@ -89,6 +93,8 @@ pub struct Log {
     segments: BTreeMap<Segment, Contents>,
     /// The segments that could not be read to the end, each with the pieces that have been found in it.
     unread: BTreeMap<Segment, BTreeSet<AppendId>>,
+    /// Those of each segment's records, dead or alive.
+    appends: BTreeMap<Segment, Vec<AppendId>>,
     next: u64,
     /// Whether a segment has been begun since [`Log::take_doubt`], be it for new records or for tidying.
     has_begun: bool,
@@ -122,6 +128,7 @@ impl Log {
             host,
             segments: listed.iter().map(|&segment| (segment, Contents::default())).collect(),
             unread: listed.iter().map(|&segment| (segment, BTreeSet::new())).collect(),
+            appends: BTreeMap::new(),
             next: listed.last().map_or(0, |last| last.number + 1),
             has_begun: false,
             head: None,
@@ -145,6 +152,7 @@ impl Log {
                     if known.insert(staged.append) {
                         let record = Record::new(&staged, staged.piece.slot, &staged.piece.directory);
                         contents.slots.insert(record.slot);
+                        self.appends.entry(segment).or_default().push(record.append);
                         record.places.lock().push(place);
                         found(record);
                     }
@@ -171,6 +179,11 @@ impl Log {
         let lacks_one =
             |listed: Vec<Segment>| self.segments.keys().any(|it| listed.binary_search(it).is_err());
         self.segments.len() > 1 && Segment::list(&**self.host.disk()).is_ok_and(lacks_one)
+    }
+
+    /// Those of which a restart would find a piece. `None` while a part cannot be read.
+    pub fn appends(&self) -> Option<Vec<AppendId>> {
+        (!self.has_unread()).then(|| self.appends.values().flatten().copied().collect())
     }
 
     pub fn has_unread(&self) -> bool {
@@ -216,6 +229,7 @@ impl Log {
             let place = Place::new(segment, &file, *len, envelope.len());
             *len += place.len as u64;
             slots.insert(record.slot);
+            self.appends.entry(segment).or_default().push(record.append);
             *record.places.lock() = vec![place];
         }
         self.head = (*len < SEGMENT_BYTES).then_some((segment, file));
@@ -319,6 +333,7 @@ impl Log {
     fn delete(&mut self, segment: Segment) -> io::Result<()> {
         crate::publish::remove_if_there(&**self.host.disk(), &segment.path())?;
         self.segments.remove(&segment);
+        self.appends.remove(&segment);
         Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! Finding the rows that `recover` gave up, and having the catalog put them into the trash.
 //!
 //! - `notes` keeps on each member's disk what it takes to decode its pieces without the catalog.
+//! - `receipts` keeps what each peer has heard of commits, and says what became of an append.
 //! - `survey` adds up what a cell's peers have.
 //! - `abroad` fetches what peers of other cells have.
 //! - `unmarked` adds what the first release did not store with its rows.
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
-//! - `doubt`, `memory` and `alarm` have the same done for commits that the voters forgot.
+//! - `doubt`, `memory`, `evidence` and `alarm` have the same done for commits that the voters forgot.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -15,9 +16,11 @@ mod abroad;
 mod alarm;
 mod claims;
 mod doubt;
+mod evidence;
 mod memory;
 mod notes;
 mod plan;
+mod receipts;
 mod survey;
 mod unmarked;
 
@@ -35,6 +38,8 @@ pub(crate) use self::alarm::Alarm;
 pub(crate) use self::claims::Claims;
 pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
+use self::receipts::Fates;
+use self::survey::Survey;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
@@ -96,7 +101,7 @@ fn other_cells_in_the_dark(view: &View) -> Vec<CellId> {
 }
 
 fn is_due_after_alarm(view: &View) -> bool {
-    view.common().salvages_forgotten()
+    view.phase().seeks_forgotten()
         && view.salvage().and_then(|it| it.remainder(view.cell())).is_none_or(|left| !left.is_searched())
 }
 
@@ -111,15 +116,18 @@ fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
+        self.serve_receipts();
         self.serve_unmarked();
         self.serve_strangers();
         self.serve_claims();
         self.serve_doubts();
-        tokio::spawn(self.clone().end_doubt());
+        tokio::spawn(vital(self.clone().end_doubts()));
+        tokio::spawn(vital(self.clone().examine_evidence()));
         tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));
         tokio::spawn(vital(self.clone().keep_definitions()));
+        tokio::spawn(vital(self.clone().keep_receipts()));
         tokio::spawn(vital(self.clone().remove_obsolete_notes()));
         tokio::spawn(vital(self.clone().search_when_on_duty()));
     }
@@ -163,13 +171,17 @@ impl Peer {
             survey = self.survey_disks(&view).await;
             survey.spent.extend(spent);
         }
-        let found = (view.clone(), Arc::new(survey));
+        let receipts = self.gather_receipts(&view, &survey).await?;
+        let latest = self.fresh_view().await.ok()?;
         // Members do not list what another searcher has reported meanwhile, so the claims would lack it.
         // Ids that were reserved meanwhile count as a report.
-        if self.fresh_view().await.ok()?.salvage()?.last_report(view.cell()) > view.snapshot() {
+        if latest.salvage()?.last_report(view.cell()) > view.snapshot() {
             return None;
         }
-        let (host, same) = (&self.0.host, found.clone());
+        let host = &self.0.host;
+        let judge = move || Survey { fates: Fates::judge(&latest, &survey, receipts), ..survey };
+        let found = (view.clone(), Arc::new(host.compute(Priority::Background, judge).await));
+        let same = found.clone();
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
         let loose = claims.in_pieces.clone();
         let (mut elsewhere, all_answered) = self.exchange_claims(&view, claims).await;

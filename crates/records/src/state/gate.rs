@@ -64,6 +64,7 @@ impl State {
         if gate != self.common.gate {
             self.note_earlier_finds(gate.floor);
             self.change_common(CommonChange::Gate(gate));
+            self.adopt_last_appends();
         }
         if floor < format::V3 {
             self.common.tables.clone().keys().for_each(|&table| self.mark_forgetting(table));
