@@ -53,6 +53,7 @@ Every 90 s a peer merges the older files, and keeps the receipts whose pieces a 
 ## Version 3
 
 Its pieces have no receipts, and for them the lack of one says nothing. Each peer notes the snapshot at which it first saw version 4 finalized. A piece that was born before the earliest of those is given up as it was before.
+If it only looks like a retry of a committed append it is now kept apart, where it was dropped: version 2 gave the same hash to an append after `forget-producers` ([bug 1608](bugs/1608-forgotten-under-version-2.md)).
 
 So the hashes, eras, claims and lists of disowned pieces cannot go while a cluster may run at version 3. After that they only keep the uncertain rows few. No committed append waits for another cell's claims any more.
 A hash rules out a committed append only after the alarm, when the retry in the kept history was committed too.

@@ -87,6 +87,17 @@ def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster)
     assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
 
 
+def test_one_of_those_that_looks_like_a_retry_is_kept_apart(start_cluster):
+    cluster, end = begin(start_cluster)
+    leave_unanswered(cluster, end, "/v1/tables/t/rows?producer=p&sequence=1", "a,b\n1,1\n", CSV)
+    eventually(lambda: cluster.append("t", "a,b\n1,1\n", producer="p", sequence=1), "a reply")
+    end.stop(blackout=True)
+    lose_receipts(cluster, range(14), ["receipts", "receipted"])
+    end.resume()
+    assert given_up(cluster) == [("t", 1)]
+    assert restore_uncertain(cluster) == [[1, 1]]
+
+
 def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search(start_cluster):
     cluster, end = begin(start_cluster)
     leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)

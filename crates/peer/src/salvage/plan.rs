@@ -69,6 +69,7 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
         survey.pieces.iter().filter_map(|(&append, it)| Some((plan.batch_of(append)?, it.0.summary.rows)));
     let waiting = BTreeMap::from_iter(rows.filter(|(batch, _)| !is_sure && elsewhere.contains(batch)));
     plan.finds.remainder.unreadable_rows += waiting.values().sum::<u64>();
+    plan.committed_batches.extend(elsewhere.iter().filter(|_| is_sure));
     plan.settled_batches.append(&mut elsewhere);
     plan.take_pieces();
     // So many may have a forgotten stripe that no other peer has. A new stripe could get its id, and they would then delete it.
@@ -267,6 +268,15 @@ impl<'a> Plan<'a> {
         }
     }
 
+    /// Version 2 gave one batch to an append and to the same rows under the same sequence after `forget-producers`.
+    /// No piece says which version wrote it, so this holds for all from before there were receipts.
+    fn only_looks_like_a_retry(&self, append: AppendId, piece: &FoundPiece) -> bool {
+        self.survey.fates.began_after(piece.born)
+            && !self.survey.fates.of(append).is_committed
+            && !self.settled_appends.contains(&append)
+            && self.batch_of(append).is_some_and(|batch| self.committed_batches.contains(&batch))
+    }
+
     fn take_pieces(&mut self) -> Taken {
         let (mut taken, fates) = (Taken::default(), &self.survey.fates);
         let mut pieces = Vec::from_iter(&self.survey.pieces);
@@ -284,9 +294,10 @@ impl<'a> Plan<'a> {
             // Too little is left of it, and another attempt has its rows.
             let is_replaced =
                 holders.len() < DATA && batch.is_some_and(|it| self.settled_batches.contains(&it));
+            let is_lookalike = self.only_looks_like_a_retry(append, piece);
             if is_awaited
                 || is_replaced
-                || self.is_settled(append, batch)
+                || self.is_settled(append, batch) && !is_lookalike
                 || !self.view.salvages_piece(piece.group, piece.born)
             {
                 continue;
@@ -301,8 +312,8 @@ impl<'a> Plan<'a> {
                 self.group_for(holders, former.collect())
             });
             let claim = if fates.of(append).is_committed { &mut taken.committed } else { &mut taken.others };
-            claim.extend(batch.filter(|_| group.is_some()));
-            let is_uncertain = fates.is_uncertain(append, piece.born);
+            claim.extend(batch.filter(|_| group.is_some() && !is_lookalike));
+            let is_uncertain = is_lookalike || fates.is_uncertain(append, piece.born);
             match group {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
                 Some(_) if !self.spend(1) => break,

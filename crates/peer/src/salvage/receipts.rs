@@ -88,6 +88,11 @@ impl Fates {
         self.of.iter().filter(|(_, fate)| fate.is_listed).map(|(&append, _)| append)
     }
 
+    /// Whether there are receipts, and were none yet when a piece was born.
+    pub fn began_after(&self, born: Snapshot) -> bool {
+        self.since.is_some_and(|since| born < since)
+    }
+
     /// A piece from before there were receipts is not: it counts as given up, as it did then.
     pub fn is_uncertain(&self, append: AppendId, born: Snapshot) -> bool {
         let Fate { is_committed, was_set_apart, was_sealed, .. } = self.of(append);
