@@ -32,6 +32,7 @@ pub const PROMISES: [(&str, Checker); 27] = [
     ("replaced", writers::replaced),
     ("stored", writers::stored),
     ("fenced", writers::fenced),
+    ("restored", |history| history.not_restored.clone()),
     ("given-up", |history| history.answered_when_given_up.clone()),
     ("errors", errors),
     ("available", available),
