@@ -18,6 +18,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 - [Stored data that opens in every later version](stored-formats.md)
 - [Upgrades one peer at a time](rolling-upgrades.md)
+- [Migrating older clusters before they serve](migration.md)
 - [A stolen peer is no administrator](stolen-peers.md)
 - [The code](code.md)
 - [The layout](layout.md)

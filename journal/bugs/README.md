@@ -286,7 +286,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
 | [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
-| [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
+| [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
@@ -369,7 +369,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
 | [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Fixed |
-| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Partly fixed |
+| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Fixed |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
@@ -457,9 +457,9 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1650](1650-hold-ended-by-a-step-back.md) | A small step back ended a clock hold, if `init` had run on a clock that was ahead | Fixed |
 | [1651](1651-drain-advises-a-purge-in-vain.md) | A drain advised a purge that emptied the trash and did not end the wait | Fixed |
 | [1652](1652-purged-tail-returns.md) | Given-up rows that were purged came back at the next alarm | Fixed |
-| [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Partly fixed |
+| [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Limit |
 | [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Fixed |
-| [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
+| [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Fixed |
 | [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
 | [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
 | [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Open |
