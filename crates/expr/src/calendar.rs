@@ -1,4 +1,4 @@
-//! Dates, times of day and timestamps: their arithmetic, and how they are read and written. All is in UTC.
+//! Dates, times of day and timestamps: their arithmetic, and how they are read and written.
 
 use std::fmt;
 use std::str::FromStr;
@@ -115,6 +115,29 @@ impl Timestamp {
     }
 }
 
+impl Timestamp {
+    /// Its text, with an offset before the era.
+    pub fn followed_by(self, offset: &str) -> String {
+        fmt::from_fn(|f| self.date().write(format_args!(" {}{offset}", self.time()), f)).to_string()
+    }
+
+    /// An offset from UTC counts, as it does in an appended row. So does a zone such as `Europe/Oslo`. A text with neither
+    /// is what the clocks of `zone` show.
+    pub fn read_in(zone: &Zone, text: &str) -> Result<Self> {
+        if let Some((local, zone)) = text.rsplit_once(' ')
+            && zone.contains('/')
+            && let Some(read) = date_and_time(local)
+        {
+            let (date, time, _) = read?;
+            return zone.parse::<Zone>()?.instant(date.at(time)?);
+        }
+        match date_and_time(text).ok_or_else(|| unread(text, "timestamp"))?? {
+            (date, time, Some(offset)) => date.at(Time(time.0 - offset)),
+            (date, time, None) => zone.instant(date.at(time)?),
+        }
+    }
+}
+
 impl fmt::Display for Date {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write("", f)
@@ -152,21 +175,17 @@ impl FromStr for Time {
     }
 }
 
-/// An offset from UTC counts, as it does in an appended row. So does a zone such as `Europe/Oslo`.
 impl FromStr for Timestamp {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        if let Some((local, zone)) = text.rsplit_once(' ')
-            && zone.contains('/')
-            && let Some(read) = date_and_time(local)
-        {
-            let (date, time, _) = read?;
-            return zone.parse::<Zone>()?.instant(date.at(time)?);
-        }
-        let (date, time, offset) = date_and_time(text).ok_or_else(|| unread(text, "timestamp"))??;
-        date.at(Time(time.0 - offset))
+        Self::read_in(&Zone::UTC, text)
     }
+}
+
+/// Whether this is a date or a timestamp with neither an offset nor a zone.
+pub fn lacks_zone(text: &str) -> bool {
+    matches!(date_and_time(text.trim_ascii()), Some(Ok((_, _, None))))
 }
 
 /// What the writer's clock showed, if this is a timestamp with a zone, or an offset other than 0.
@@ -175,11 +194,11 @@ pub fn without_offset(text: &str) -> Option<String> {
         text.trim().rsplit_once(' ').filter(|(_, zone)| zone.contains('/') && zone.parse::<Zone>().is_ok());
     let (local, finer) = split_at_the_microsecond(zoned.map_or(text.trim(), |(local, _)| local));
     let (date, time, offset) = date_and_time(&local)?.ok()?;
-    let local = date.at(time).ok().filter(|_| offset != 0 || zoned.is_some())?;
+    let local = date.at(time).ok().filter(|_| offset.unwrap_or(0) != 0 || zoned.is_some())?;
     if finer.is_empty() {
         return Some(local.to_string());
     }
-    // A cast rounds these digits, and a column drops them.
+    // A cast of computed text rounds these digits.
     let (micros, shown) = (local.0.rem_euclid(SECOND), local.to_string());
     let (clock, era) = shown.split_at(shown.find(" BC").unwrap_or(shown.len()));
     Some(format!("{}.{micros:06}{finer}{era}", clock.split('.').next()?))
@@ -209,22 +228,26 @@ fn number(text: &str, digits: std::ops::RangeInclusive<usize>) -> Option<i64> {
 }
 
 /// `None` if the text has another shape, and an error if a field is out of range.
-fn date_and_time(text: &str) -> Option<Result<(Date, Time, i64)>> {
+fn date_and_time(text: &str) -> Option<Result<(Date, Time, Option<i64>)>> {
     let (text, is_bc) = text.strip_suffix(" BC").map_or((text, false), |text| (text, true));
     let (date, time) = text.split_once([' ', 'T', 't']).unwrap_or((text, "0:0"));
     let [year, month, day] = date.splitn(4, '-').collect::<Vec<_>>()[..] else { return None };
     let year = number(year, 4..=6).filter(|&year| year > 0)?;
     let date = Date::new(if is_bc { 1 - year } else { year }, number(month, 1..=2)?, number(day, 1..=2)?);
     let time = time.trim_start();
-    let midnight = || Some((Ok(Time(0)), offset(time)?)).filter(|_| time.starts_with(['+', '-']));
+    let midnight = || Some((Ok(Time(0)), Some(offset(time)?))).filter(|_| time.starts_with(['+', '-']));
     let (time, offset) = time_and_zone(time).or_else(midnight)?;
     Some(date.and_then(|date| Ok((date, time?, offset))))
 }
 
-fn time_and_zone(text: &str) -> Option<(Result<Time>, i64)> {
+fn time_and_zone(text: &str) -> Option<(Result<Time>, Option<i64>)> {
     let end = text.find(|c: char| !c.is_ascii_digit() && c != ':' && c != '.').unwrap_or(text.len());
     let (hour, minute, second) = clock(&text[..end])?;
-    Some((Time::new(hour, minute, second), offset(text[end..].trim_start())?))
+    let offset = match text[end..].trim_start() {
+        "" => None,
+        zone => Some(offset(zone)?),
+    };
+    Some((Time::new(hour, minute, second), offset))
 }
 
 /// Hours, minutes and perhaps seconds, between colons.
@@ -236,7 +259,7 @@ pub(super) fn clock(text: &str) -> Option<(i64, i64, f64)> {
 }
 
 fn offset(zone: &str) -> Option<i64> {
-    if ["", "z", "utc", "gmt"].iter().any(|utc| utc.eq_ignore_ascii_case(zone)) {
+    if ["z", "utc", "gmt"].iter().any(|utc| utc.eq_ignore_ascii_case(zone)) {
         return Some(0);
     }
     let size = zone.strip_prefix(['+', '-'])?;

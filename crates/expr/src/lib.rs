@@ -23,6 +23,7 @@ mod spelling;
 mod steady;
 mod subnet;
 mod substitute;
+mod time_zone;
 mod types;
 mod unit;
 pub mod words;
@@ -33,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::address::show_addresses;
 pub use self::address::{Address, Inside};
-pub use self::calendar::{split_at_the_microsecond, without_offset};
+pub use self::calendar::{lacks_zone, split_at_the_microsecond, without_offset};
 pub use self::cast::{compact, conform, logical};
 pub use self::cast::{comparable, distinguishable};
 pub use self::error::{Error, Result};
@@ -46,6 +47,7 @@ pub use self::map::{Index, KeyColumns, MapName, PrefixList, Search, Sought, push
 pub use self::numeric::{Numeric, Numerics};
 pub use self::steady::Clock;
 pub use self::subnet::Subnet;
+pub use self::time_zone::TimeZone;
 pub use self::types::ValueType;
 pub use self::zone::{aligned_since, is_utc};
 

@@ -44,7 +44,7 @@ impl ValueType {
     }
 
     /// `TIMESTAMP WITH TIME ZONE`. Its values are those of a `TIMESTAMP` in UTC, so only the planner knows this type. It
-    /// decides which way `AT TIME ZONE` converts.
+    /// decides which way `AT TIME ZONE` converts, and where a session's time zone counts.
     pub fn timestamptz() -> DataType {
         DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))
     }
@@ -209,7 +209,7 @@ impl From<Type> for ValueType {
             Type::Double => Self::Double,
             Type::Varchar => Self::Varchar,
             Type::Date => Self::Date,
-            Type::Timestamp => Self::Timestamp,
+            Type::Timestamp | Type::TimestampTz => Self::Timestamp,
         }
     }
 }

@@ -5,7 +5,8 @@ use std::str::FromStr;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use crate::calendar::Timestamp;
-use crate::{DAY, Error, Result, SECOND};
+use crate::time_zone::signed;
+use crate::{DAY, Error, Interval, Result, SECOND};
 
 /// With their hours east of Greenwich. As in PostgreSQL they have no daylight saving, even where a zone of that name has.
 const ABBREVIATIONS: [(&str, i8); 10] = [
@@ -26,6 +27,7 @@ const FOUR_CENTURIES: i64 = 146_097 * DAY / SECOND;
 /// In seconds. From then on, each zone keeps to one yearly rule.
 const YEAR_2100: i64 = 4_102_444_800;
 
+#[derive(Clone, Debug)]
 pub(super) struct Zone(TimeZone);
 
 impl FromStr for Zone {
@@ -36,7 +38,10 @@ impl FromStr for Zone {
         if let Some(&(_, hours)) = ABBREVIATIONS.iter().find(|(names, _)| is_named(names)) {
             return Ok(Self(TimeZone::fixed(Offset::constant(hours))));
         }
-        let known = TimeZone::get(name).ok().filter(|zone| !zone.is_unknown());
+        let known = match Self::is_posix(name) {
+            true => TimeZone::posix(&name.to_ascii_uppercase()).ok(),
+            false => TimeZone::get(name).ok().filter(|zone| !zone.is_unknown()),
+        };
         known.map(Self).ok_or_else(|| match name.contains('/') {
             true => Error::misspelled(name, "a time zone"),
             // PostgreSQL knows more abbreviations, and reads '+02' as two hours *west*.
@@ -59,6 +64,17 @@ fn micros(offset: Offset) -> i64 {
 }
 
 impl Zone {
+    pub const UTC: Self = Self(TimeZone::UTC);
+
+    /// Whether a name spells its rules out, as `<+0530>-05:30` does. Without the brackets a reader would mistake the sign.
+    pub fn is_posix(name: &str) -> bool {
+        name.starts_with('<')
+    }
+
+    pub fn has_always_been_utc(&self) -> bool {
+        self.offset(Timestamp(0)) == 0 && self.0.following(within_reach(Timestamp(i64::MIN))).next().is_none()
+    }
+
     pub fn is_utc(&self) -> bool {
         self.0.to_fixed_offset().is_ok_and(|offset| offset == Offset::UTC)
     }
@@ -87,6 +103,29 @@ impl Zone {
             AmbiguousOffset::Fold { before, .. } => local.shifted(-micros(before)),
             _ => self.instant(local),
         }
+    }
+
+    /// Months and then days are added on its clocks, and the rest as it passes.
+    pub fn plus(&self, mut instant: Timestamp, Interval { months, days, micros }: Interval) -> Result<Timestamp> {
+        for part in [Interval { months, days: 0, micros: 0 }, Interval { months: 0, days, micros: 0 }] {
+            if part != Interval::default() {
+                instant = self.instant(self.local(instant)?.plus(part)?)?;
+            }
+        }
+        instant.shifted(micros)
+    }
+
+    /// What its clocks show at an instant, and their offset.
+    pub fn text_of(&self, instant: Timestamp) -> String {
+        let offset = self.offset(instant);
+        Timestamp(instant.0.saturating_add(offset)).followed_by(&signed(offset, '+'))
+    }
+
+    /// Whether its clocks show this instant's time twice, or have just skipped a time that is read as this instant.
+    pub fn is_at_a_change(&self, instant: Timestamp) -> Result<bool> {
+        let skipped = self.offset(instant) - self.offset(instant.shifted(-DAY)?);
+        Ok(matches!(self.offsets_when_showing(self.local(instant)?), AmbiguousOffset::Fold { .. })
+            || skipped > 0 && self.offset(instant.shifted(-skipped)?) != self.offset(instant))
     }
 
     /// The first and the last reading of each span that its clocks repeat, until the calendar has run through a whole cycle.

@@ -34,7 +34,7 @@ fn role(name: &str, ty: Type) -> Role {
     let mentions =
         |words: &[&str]| name.split(|c: char| !c.is_alphabetic()).any(|word| words.contains(&word));
     match ty {
-        Type::Timestamp => Role::Aside,
+        Type::Timestamp | Type::TimestampTz => Role::Aside,
         Type::Varchar if mentions(PROSE) => Role::Aside,
         Type::Varchar | Type::Int | Type::BigInt if mentions(IDENTIFYING) => Role::Identity,
         Type::BigInt if mentions(&["id"]) => Role::Identity,

@@ -31,6 +31,8 @@ pub enum Type {
     Varchar,
     Date,
     Timestamp,
+    /// Stored and read as a `Timestamp` is. Only SQL tells the two apart. It needs a floor of version 4.
+    TimestampTz,
 }
 
 impl Type {
@@ -41,7 +43,7 @@ impl Type {
             let (precision, scale) = digits.strip_suffix(')')?.split_once(',')?;
             return Some(Decimal { precision: precision.parse().ok()?, scale: scale.parse().ok()? });
         }
-        [Boolean, SmallInt, Int, BigInt, Double, Varchar, Date, Timestamp]
+        [Boolean, SmallInt, Int, BigInt, Double, Varchar, Date, Timestamp, TimestampTz]
             .into_iter()
             .find(|ty| ty.to_string() == name)
     }
@@ -56,8 +58,12 @@ impl Type {
             Type::Double => DataType::Float64,
             Type::Varchar => DataType::Utf8,
             Type::Date => DataType::Date32,
-            Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Type::Timestamp | Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, None),
         }
+    }
+
+    pub fn is_timestamp(self) -> bool {
+        matches!(self, Type::Timestamp | Type::TimestampTz)
     }
 
     /// Whether values are ordered as their words are.
@@ -78,6 +84,7 @@ impl fmt::Display for Type {
             Type::Varchar => "VARCHAR",
             Type::Date => "DATE",
             Type::Timestamp => "TIMESTAMP",
+            Type::TimestampTz => "TIMESTAMPTZ",
         })
     }
 }
@@ -160,7 +167,7 @@ impl Schema {
             return Err(SchemaError::ColumnCount);
         }
         let mut schema = Schema::in_one_family(columns)?;
-        schema.time = schema.ids().find(|&id| schema.column(id).ty == Type::Timestamp);
+        schema.time = schema.ids().find(|&id| schema.column(id).ty.is_timestamp());
         schema.set_index(index)?;
         let mut families: Vec<_> = match families {
             Some(named) => named.into_iter().map(|names| schema.resolve(names)).collect::<Result<_, _>>()?,
@@ -241,7 +248,7 @@ impl Schema {
         if !self.has_room_in(family) {
             return Err(SchemaError::FamilyTooLarge { most: schema.largest_family() });
         }
-        if ty == Type::Timestamp && !self.is_lookup {
+        if ty.is_timestamp() && !self.is_lookup {
             // The older rows have no time, as their zones say already.
             schema.time = schema.time.or(schema.ids().last());
         }
@@ -356,7 +363,7 @@ impl Schema {
         self.is_lookup
     }
 
-    /// The first `TIMESTAMP` column of a log.
+    /// The first `TIMESTAMP` or `TIMESTAMPTZ` column of a log.
     pub fn time(&self) -> Option<ColumnId> {
         self.time
     }

@@ -24,7 +24,7 @@ pub(crate) fn lookup_width(ty: Type) -> u64 {
         Type::Boolean | Type::Varchar => 1,
         Type::SmallInt => 2,
         Type::Int | Type::Date => 4,
-        Type::BigInt | Type::Decimal { .. } | Type::Double | Type::Timestamp => 8,
+        Type::BigInt | Type::Decimal { .. } | Type::Double | Type::Timestamp | Type::TimestampTz => 8,
     }
 }
 

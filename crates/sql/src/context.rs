@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use expr::ValueType;
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, column_type, decimal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -48,7 +48,7 @@ impl ContextProvider for Context<'_> {
         let table = table.ok_or_else(|| SqlError::UnknownTable(name.to_string()))?;
         // NOT NULL matters only below the aggregate, where the table itself is at hand.
         let fields =
-            table.schema.columns().iter().map(|column| Field::new(&column.name, column.ty.arrow(), true));
+            table.schema.columns().iter().map(|column| Field::new(&column.name, column_type(column.ty), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Arc::new(Source { table, schema }))
     }

@@ -21,7 +21,7 @@ const INLINE_CELLS: usize = 500;
 const PIECE_CELLS: usize = 16_384;
 
 /// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and
-/// Timestamp(Microsecond, None).
+/// Timestamp(Microsecond, _), which has a zone in a column of instants.
 #[derive(Clone, Debug, Default)]
 pub struct Output {
     pub columns: Vec<OutputColumn>,
@@ -146,7 +146,8 @@ fn plain(ty: &DataType) -> DataType {
         UInt16 | UInt32 | UInt64 => Int64,
         Float16 | Float32 | Float64 => Float64,
         Date64 => Date32,
-        Timestamp(..) => TIMESTAMP,
+        Timestamp(_, None) => TIMESTAMP,
+        Timestamp(_, Some(_)) => ValueType::timestamptz(),
         _ => Utf8,
     }
 }
@@ -163,6 +164,7 @@ pub(crate) fn sql_name(ty: &DataType) -> String {
         DataType::Float64 => "DOUBLE".into(),
         DataType::Date32 => "DATE".into(),
         TIMESTAMP => "TIMESTAMP".into(),
+        DataType::Timestamp(..) => "TIMESTAMPTZ".into(),
         _ => "VARCHAR".into(),
     }
 }

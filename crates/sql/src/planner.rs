@@ -9,6 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, FetchType, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
+use format::{Gate, V4, Version};
 use layout::{Schema, SqlView, Table, Type};
 
 use crate::above::Above;
@@ -17,9 +18,9 @@ use crate::bind::{Binder, Nesting, Unbound};
 use crate::context::Context;
 use crate::store::Destination;
 use crate::syntax::times_with_offsets;
-use crate::syntax::{Parsed, parse};
-use crate::typing::{Budget, is_address};
-use crate::{Description, Output, Query, Session, SqlError, cut, output};
+use crate::syntax::{NewView, Parsed, parse};
+use crate::typing::{Budget, StatementZone, is_address};
+use crate::{Description, Output, Query, Session, SqlError, TimeZone, cut, gate, output};
 
 /// The tables that a statement may name.
 pub trait Tables {
@@ -56,6 +57,11 @@ pub trait Tables {
     /// The value of `current_snapshot()`, if it is known yet.
     fn snapshot(&self) -> Option<u64> {
         None
+    }
+
+    /// The versions that the cluster has agreed on.
+    fn gate(&self) -> Gate {
+        Gate::at(V4)
     }
 }
 
@@ -145,6 +151,19 @@ pub struct NewColumn {
     pub beside: Option<String>,
 }
 
+/// What is spent and noted while one text is bound.
+struct Binding {
+    budget: Budget,
+    names: Names,
+    zone: StatementZone,
+}
+
+impl Binding {
+    fn new(zone: &str) -> Self {
+        Self { budget: Budget::new(), names: Names::for_binding(), zone: StatementZone::new(zone) }
+    }
+}
+
 /// Holds functions and settings, and nothing of any table or query.
 pub struct Planner {
     pub(crate) above: Above,
@@ -170,42 +189,54 @@ impl Planner {
         tables: &dyn Tables,
         now: Option<SystemTime>,
     ) -> Result<Statement, SqlError> {
-        Ok(match parse(text, tables, session)?.0 {
+        let (binding, Gate { active, floor }) = (Binding::new(session.time_zone()), tables.gate());
+        let binder = self.binder(session, tables, now, &binding, None);
+        let statement = match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
-            Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
-                name,
-                job: self.query(query, &[], session, tables, now)?.sole_job()?,
-                if_not_exists,
-            },
+            Parsed::Rollup { name, if_not_exists, query } => {
+                let job = Self::query(binder, query, &[], floor)?.sole_job()?;
+                Statement::CreateRollup { name, job, if_not_exists }
+            }
             Parsed::View { view, or_replace } => {
-                let (budget, names) = (Budget::new(), Names::for_binding());
-                let (view, plan) =
-                    self.binder(session, tables, now, &budget, &names, None).define_view(view)?;
-                crate::system::check_new_name(&view.name)?;
-                if let Some(old) = tables.view(&view.name).filter(|_| or_replace) {
-                    self.binder(session, tables, now, &Budget::new(), &names, None)
-                        .check_replacement(&old, &view, &plan)?;
-                }
-                // A view may stand for raw rows. Whoever reads it must then aggregate them.
-                match cut::cut(plan, &budget).map_err(SqlError::from) {
-                    Ok(_) | Err(SqlError::RawRows(_)) => Statement::CreateView { view, or_replace },
-                    Err(error) => return Err(error),
-                }
+                Statement::CreateView { view: self.view(view, or_replace, session, tables, now)?, or_replace }
             }
             Parsed::Store { into, query } => {
-                let query = self
-                    .query(query, &into.types(tables), session, tables, now)?
-                    .written_as(text, session, now);
-                Statement::Store(crate::Store::new(into, query, tables, session)?)
+                let query = Self::query(binder, query, &into.types(tables), active)?.written_as(text, session, now);
+                let zone = binding.zone.if_read().map(String::from);
+                Statement::Store(crate::Store::new(into, query, tables, session, zone)?)
             }
             Parsed::Query(query) => {
-                Statement::Query(self.query(query, &[], session, tables, now)?.written_as(text, session, now))
+                Statement::Query(Self::query(binder, query, &[], active)?.written_as(text, session, now))
             }
             Parsed::Explain { analyze, query } => {
-                let query = self.query(query, &[], session, tables, now)?.written_as(text, session, now);
+                let query = Self::query(binder, query, &[], active)?.written_as(text, session, now);
                 Statement::Explain { analyze, query }
             }
-        })
+        };
+        gate::check_definition(&statement, floor).map(|()| statement)
+    }
+
+    fn view(
+        &self,
+        written: NewView,
+        or_replace: bool,
+        session: &Session,
+        tables: &dyn Tables,
+        now: Option<SystemTime>,
+    ) -> Result<SqlView, SqlError> {
+        let binding = Binding::new(written.zone.as_ref().map_or(session.time_zone(), TimeZone::shown));
+        let (mut view, plan) = self.binder(session, tables, now, &binding, None).define_view(written)?;
+        crate::system::check_new_name(&view.name)?;
+        gate::check_functions(&plan, tables.gate().floor)?;
+        gate::name_types(&mut view, tables.gate().floor);
+        if let Some(old) = tables.view(&view.name).filter(|_| or_replace) {
+            self.binder(session, tables, now, &Binding::new("UTC"), None).check_replacement(&old, &mut view, &plan)?;
+        }
+        // A view may stand for raw rows. Whoever reads it must then aggregate them.
+        match cut::cut(plan, &binding.budget).map_err(SqlError::from) {
+            Ok(_) | Err(SqlError::RawRows(_)) => Ok(view),
+            Err(error) => Err(error),
+        }
     }
 
     /// The table and the producer of an `INSERT`, even if its query can no longer be planned. They tell a retry.
@@ -246,8 +277,8 @@ impl Planner {
             return Ok(Description::default());
         };
         let bind = |query, unbound: &Unbound| {
-            let (budget, names) = (Budget::new(), Names::for_binding());
-            self.binder(session, tables, now, &budget, &names, Some(unbound)).statement(query, &filling)
+            let binding = Binding::new(session.time_zone());
+            self.binder(session, tables, now, &binding, Some(unbound)).statement(query, &filling)
         };
         let mut unbound = Unbound::default();
         let mut plan = match bind(*query, &unbound) {
@@ -271,7 +302,6 @@ impl Planner {
             let name = match ty {
                 DataType::Interval(_) => "INTERVAL".into(),
                 DataType::Time64(_) => "TIME".into(),
-                DataType::Timestamp(_, Some(_)) => "TIMESTAMPTZ".into(),
                 _ if is_address(&ty) => "INET".into(),
                 _ => output::sql_name(&ty),
             };
@@ -284,18 +314,16 @@ impl Planner {
     }
 
     fn query(
-        &self,
+        binder: Binder,
         query: Box<ast::Query>,
         filling: &[Option<(String, Type)>],
-        session: &Session,
-        tables: &dyn Tables,
-        now: Option<SystemTime>,
+        version: Version,
     ) -> Result<Query, SqlError> {
-        let (budget, names) = (Budget::new(), Names::for_binding());
-        let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query, filling)?;
+        let plan = binder.statement(*query, filling)?;
+        gate::check_functions(&plan, version)?;
         // Tools learn a table's columns by asking for none of its rows.
         let schema = has_no_rows(&plan).then(|| plan.schema().clone());
-        Query::new(match (cut::cut(plan, &budget).map_err(SqlError::from), schema) {
+        Query::new(match (cut::cut(plan, binder.budget).map_err(SqlError::from), schema) {
             (Err(SqlError::RawRows(_)), Some(schema)) => {
                 LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema })
             }
@@ -308,8 +336,7 @@ impl Planner {
         session: &'a Session,
         tables: &'a dyn Tables,
         now: Option<SystemTime>,
-        budget: &'a Budget,
-        names: &'a Names,
+        Binding { budget, names, zone }: &'a Binding,
         unbound: Option<&'a Unbound>,
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
@@ -319,6 +346,7 @@ impl Planner {
         Binder {
             context,
             now,
+            zone,
             budget,
             names,
             unbound,

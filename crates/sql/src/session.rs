@@ -5,17 +5,16 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::OutputColumn;
+use crate::{OutputColumn, TimeZone};
 
 /// The version of PostgreSQL whose behaviour clients should expect.
 pub const POSTGRES_VERSION: u32 = 16;
-/// The setting that has the time zone which the client gave at login, unless that is UTC or it has set UTC since.
-pub const LOGIN_ZONE: &str = "shardcount.login_time_zone";
+const TIME_ZONE: &str = "timezone";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Session {
     pub parameters: Vec<Parameter>,
-    /// For `current_setting`, by their names in lower case.
+    /// By their names in lower case. Among them is the time zone, which so reaches any peer that plans the statement again.
     pub settings: BTreeMap<String, String>,
     /// When its transaction began, which is then the value of `now()`. Only an errand from a root of version 2 has it.
     pub now: Option<SystemTime>,
@@ -24,6 +23,18 @@ pub struct Session {
     /// For `pg_cursors`. A peer that lacks them plans otherwise, and so leaves an errand to the root.
     #[serde(skip)]
     pub cursors: Vec<String>,
+}
+
+impl Session {
+    /// One with no other setting.
+    pub fn in_zone(zone: &TimeZone) -> Self {
+        Self { settings: [(TIME_ZONE.into(), zone.shown().into())].into(), ..Self::default() }
+    }
+
+    /// That of a login may be one that is not known.
+    pub fn time_zone(&self) -> &str {
+        self.settings.get(TIME_ZONE).map_or("UTC", |zone| zone)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,9 +8,10 @@ use itertools::Itertools;
 use layout::{ColumnId, SqlView, Table};
 
 use crate::describe::{call, column_names, sql};
-use crate::syntax::Listed;
+use crate::syntax::{Listed, split_zone};
 use crate::system::identifier;
-use crate::{SqlError, Tables};
+use crate::typing::StatementZone;
+use crate::{Session, SqlError, Tables};
 
 /// The statements that make a table with the same columns, families and index. Added columns are added again, since they
 /// can make a family larger than `CREATE TABLE` allows.
@@ -54,12 +55,16 @@ fn period(period: Duration) -> String {
     format!("{count} {unit}{}", if count == 1 { "" } else { "s" })
 }
 
-pub fn write_view(view: &SqlView, tables: &dyn Tables) -> Result<String, SqlError> {
+/// It names its time zone unless both that and the session's are UTC.
+pub fn write_view(view: &SqlView, tables: &dyn Tables, session: &Session) -> Result<String, SqlError> {
+    let elsewhere = (!StatementZone::new(session.time_zone()).is_utc()).then_some("UTC");
+    let zone = split_zone(&view.query).0.or(elsewhere);
+    let option = zone.map(|zone| format!(" WITH (time_zone = '{zone}')")).unwrap_or_default();
     let query = Listed::new(tables).text_of(view)?;
     let columns = view.columns.iter().map(|(name, _)| identifier(name)).format(", ");
     // The query may end in a comment.
     let end = if query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };
-    Ok(format!("CREATE VIEW {} ({columns}) AS {query}{end}", identifier(&view.name)))
+    Ok(format!("CREATE VIEW {} ({columns}){option} AS {query}{end}", identifier(&view.name)))
 }
 
 /// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.

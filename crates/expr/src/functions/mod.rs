@@ -17,6 +17,7 @@ mod strings;
 mod times;
 mod to_char;
 mod width_bucket;
+mod zoned;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -30,6 +31,7 @@ use self::fields::fixed_width;
 use self::kernel::{Call, Overload, Parameter};
 pub(super) use self::strings::lower_case;
 use self::times::stride_micros;
+pub use self::zoned::came_with_version_4;
 use crate::evaluate::Value;
 use crate::{Comparison, Error, Expr, Op, Result, ValueType};
 
@@ -53,6 +55,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         number_text::ALL,
         from_char::ALL,
         former::ALL,
+        zoned::ALL,
     ];
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for overload in lists.into_iter().flatten() {
@@ -96,7 +99,7 @@ pub fn names() -> impl Iterator<Item = &'static str> {
 
 /// Every overload of every name and alias, for people, as in `round(DECIMAL, INTEGER)`.
 pub fn signatures() -> impl Iterator<Item = String> {
-    let is_offered = |name: &&str| former::ALL.iter().all(|former| former.name != *name);
+    let is_offered = |name: &&str| former::ALL.iter().chain(zoned::ALL).all(|hidden| hidden.name != *name);
     let names = written_names().filter(is_offered).map(|name| (name, name)).chain(ALIASES);
     let ours = names.flat_map(|(name, of)| {
         OVERLOADS[of].iter().map(move |overload| {

@@ -145,7 +145,7 @@ impl Domain<'_> {
                 order = sort.expr.iter().zip(carried).map(|(key, column)| key.with_expr(column)).collect();
                 algebra::extend(input, computed)?
             }
-            _ if Series::is(operator) => Series::over(input),
+            _ if let Some(series) = Series::of(operator) => Series::over(input, series.zone.clone()),
             _ => return Err(SqlError::unsupported("this correlated subquery").into()),
         };
         Ok(Keyed { plan, keys, order })

@@ -199,8 +199,9 @@ impl ExtensionPlanner for Leaves {
             batches
                 .map(|rows| batch(schema, rows.columns(), rows.num_rows(), self.zeros))
                 .collect::<Result<_>>()?
-        } else if node.as_any().is::<Series>() {
-            return Ok(Some(series::SeriesExec::over(inputs[0].clone())));
+        } else if let Some(Series { zone, .. }) = node.as_any().downcast_ref() {
+            let zone = zone.as_deref().map(str::parse).transpose().map_err(SqlError::from)?;
+            return Ok(Some(series::SeriesExec::over(inputs[0].clone(), zone)));
         } else if node.as_any().is::<arrange::Hidden>() {
             return Ok(Some(arrange::Plain::over(inputs[0].clone())));
         } else {

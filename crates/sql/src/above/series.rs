@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalN
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use expr::Interval;
+use expr::{Interval, TimeZone};
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 
@@ -22,15 +22,24 @@ use crate::SqlError;
 
 /// Its input's first columns are a start, a stop and a step. It repeats each row, with each value in place of the start.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Hash)]
-pub(crate) struct Series(LogicalPlan);
+pub(crate) struct Series {
+    input: LogicalPlan,
+    /// The time zone whose days and months a step counts, unless that is UTC.
+    pub zone: Option<String>,
+}
 
 impl Series {
-    pub fn over(input: LogicalPlan) -> LogicalPlan {
-        LogicalPlan::Extension(Extension { node: Arc::new(Self(input)) })
+    pub fn over(input: LogicalPlan, zone: Option<String>) -> LogicalPlan {
+        LogicalPlan::Extension(Extension { node: Arc::new(Self { input, zone }) })
+    }
+
+    pub fn of(plan: &LogicalPlan) -> Option<&Self> {
+        let LogicalPlan::Extension(extension) = plan else { return None };
+        extension.node.as_any().downcast_ref()
     }
 
     pub fn is(plan: &LogicalPlan) -> bool {
-        matches!(plan, LogicalPlan::Extension(extension) if extension.node.as_any().is::<Self>())
+        Self::of(plan).is_some()
     }
 }
 
@@ -40,11 +49,11 @@ impl UserDefinedLogicalNodeCore for Series {
     }
 
     fn inputs(&self) -> Vec<&LogicalPlan> {
-        vec![&self.0]
+        vec![&self.input]
     }
 
     fn schema(&self) -> &DFSchemaRef {
-        self.0.schema()
+        self.input.schema()
     }
 
     fn expressions(&self) -> Vec<Expr> {
@@ -52,25 +61,26 @@ impl UserDefinedLogicalNodeCore for Series {
     }
 
     fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("Series")
+        write!(f, "Series{}", self.zone.iter().map(|zone| format!(" in {zone}")).format(""))
     }
 
     fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Self> {
-        Ok(Self(inputs.swap_remove(0)))
+        Ok(Self { input: inputs.swap_remove(0), zone: self.zone.clone() })
     }
 }
 
 #[derive(Debug)]
 pub(super) struct SeriesExec {
     input: Arc<dyn ExecutionPlan>,
+    zone: Option<TimeZone>,
     properties: Arc<PlanProperties>,
 }
 
 impl SeriesExec {
-    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    pub fn over(input: Arc<dyn ExecutionPlan>, zone: Option<TimeZone>) -> Arc<dyn ExecutionPlan> {
         let unknown = EquivalenceProperties::new(input.schema());
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(unknown));
-        Arc::new(Self { input, properties })
+        Arc::new(Self { input, zone, properties })
     }
 }
 
@@ -104,12 +114,12 @@ impl ExecutionPlan for SeriesExec {
         self: Arc<Self>,
         mut children: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::over(children.swap_remove(0)))
+        Ok(Self::over(children.swap_remove(0), self.zone.clone()))
     }
 
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let most = task.session_config().batch_size();
-        let expand = move |rows| std::future::ready(expand(rows, most).map(stream::iter));
+        let (most, zone) = (task.session_config().batch_size(), self.zone.clone().map(Arc::new));
+        let expand = move |rows| std::future::ready(expand(rows, zone.clone(), most).map(stream::iter));
         let batches = self.input.execute(partition, task)?.and_then(expand).try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
@@ -137,10 +147,11 @@ impl Step {
     }
 
     /// Each step starts from the last value, so after the end of February the months of a series end on the 28th.
-    fn series(self, start: i128, stop: i128) -> impl Iterator<Item = i128> {
-        let next = move |&value: &i128| match self {
-            Self::Number(number) => value.checked_add(number),
-            Self::Time(span) => span.after(value as i64).ok().map(i128::from),
+    fn series(self, start: i128, stop: i128, zone: Option<Arc<TimeZone>>) -> impl Iterator<Item = i128> {
+        let next = move |&value: &i128| match (self, &zone) {
+            (Self::Number(number), _) => value.checked_add(number),
+            (Self::Time(span), None) => span.after(value as i64).ok().map(i128::from),
+            (Self::Time(span), Some(zone)) => zone.after(value as i64, span).ok().map(i128::from),
         };
         let beyond = self.sign();
         std::iter::successors(Some(start), next).take_while(move |value| value.cmp(&stop) != beyond)
@@ -156,14 +167,14 @@ fn numbers(values: &ArrayRef) -> Result<Decimal128Array> {
 }
 
 /// The series of all these rows, in batches of at `most` so many.
-fn expand(rows: RecordBatch, most: usize) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+fn expand(rows: RecordBatch, zone: Option<Arc<TimeZone>>, most: usize) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
     let (starts, stops, mut series) = (numbers(rows.column(0))?, numbers(rows.column(1))?, Vec::new());
     for (row, bounds) in (0u32..).zip(itertools::izip!(&starts, &stops, Step::all_of(rows.column(2))?)) {
         let (Some(start), Some(stop), Some(step)) = bounds else { continue };
         if step.sign().is_eq() {
             return Err(SqlError::BadSql("the step of generate_series cannot be 0".into()).into());
         }
-        series.push(step.series(start, stop).map(move |value| (row, value)));
+        series.push(step.series(start, stop, zone.clone()).map(move |value| (row, value)));
     }
     Ok(series.into_iter().flatten().batching(move |values| {
         let (places, values): (Vec<_>, Vec<_>) = values.take(most).unzip();

@@ -53,15 +53,7 @@ impl Binder<'_> {
         let operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &names, &mut PlannerContext::new())?;
         let schema = leaves.columns_read()?;
-        Nodes {
-            binder: self,
-            scope,
-            typer: self.typer(&schema),
-            leaves: &leaves.found,
-            instants: Default::default(),
-            twins: Default::default(),
-        }
-        .all(operations, wanted)
+        Nodes { binder: self, scope, typer: self.typer(&schema), leaves: &leaves.found }.all(operations, wanted)
     }
 
     /// An expression in a clause that sees one row at a time.
@@ -274,7 +266,10 @@ impl Leaves<'_> {
         let values = self.set(query, fields.len())?;
         let bind = |(value, column): (_, &FieldRef)| {
             let wanted = type_for_parameter(column.data_type(), Kind::of_field(column), true);
-            self.binder.expr_as(value, self.scope, Some(&wanted)).map(Expr::unalias)
+            let value = self.binder.expr_as(value, self.scope, Some(&wanted))?;
+            // It may yet meet an instant.
+            let is_local = matches!(value, Expr::Alias(_)) && Kind::of(&value, DFSchema::empty_ref())? == Some(Kind::Local);
+            Ok(if is_local { value } else { value.unalias() })
         };
         let mut fields = fields
             .into_iter()

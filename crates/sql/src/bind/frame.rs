@@ -86,7 +86,12 @@ impl Nodes<'_> {
             DataType::Date32 | DataType::Timestamp(..) if numbers > 0 => {
                 return wrong("a RANGE over times takes an interval, such as INTERVAL '6 days' PRECEDING");
             }
-            DataType::Date32 | DataType::Timestamp(..) => settle_intervals(frame).map(|()| TIMESTAMP)?,
+            DataType::Date32 | DataType::Timestamp(..) => {
+                settle_intervals(frame)?;
+                let spans = written.iter().map(|text| text.parse()).collect::<expr::Result<Vec<_>>>();
+                key.expr = self.typer.key_of_range(take(&mut key.expr), &spans.map_err(to_datafusion)?)?;
+                TIMESTAMP
+            }
             ty if !is_number(ty) || numbers < written.len() => {
                 return unsupported("a RANGE other than of numbers by a number, or of times by an interval,");
             }

@@ -8,7 +8,6 @@ mod expr;
 mod frame;
 mod from;
 mod group;
-mod login_zone;
 mod nodes;
 mod parameters;
 mod scope;
@@ -20,7 +19,6 @@ mod stored;
 mod subtotals;
 mod views;
 mod window;
-mod zoned_constants;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -35,7 +33,7 @@ use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
 use crate::functions::named;
 use crate::syntax::folded;
-use crate::typing::{Budget, NUMERIC, Typer, read_literal, reading, selected, trimmed, type_operator};
+use crate::typing::{Budget, NUMERIC, StatementZone, Typer, read_literal, reading, selected, trimmed, type_operator};
 use crate::{Session, SqlError};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
@@ -46,6 +44,7 @@ pub(crate) struct Binder<'a> {
     pub context: Context<'a>,
     /// In microseconds since 1970.
     pub now: Option<i64>,
+    pub zone: &'a StatementZone,
     pub budget: &'a Budget,
     pub names: &'a Names,
     /// Present if the statement is only to be described.
@@ -66,7 +65,7 @@ fn unsupported<T>(what: impl std::fmt::Display) -> Result<T> {
 
 impl Binder<'_> {
     pub fn statement(&self, query: ast::Query, filling: Filling) -> Result<LogicalPlan> {
-        self.query_into(query, &Scope::default(), filling)
+        self.for_columns(self.query_into(query, &Scope::default(), filling)?, filling)
     }
 
     fn query(&self, query: ast::Query, outer: &Scope) -> Result<LogicalPlan> {
@@ -143,7 +142,7 @@ impl Binder<'_> {
     }
 
     fn typer<'a>(&'a self, schema: &'a DFSchema) -> Typer<'a> {
-        Typer { schema, now: self.now, budget: self.budget }
+        Typer { schema, now: self.now, zone: self.zone, budget: self.budget }
     }
 
     /// Of numerics that are equal, one stays, with its scale.

@@ -6,7 +6,7 @@ use std::mem::take;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{HashMap, HashSet, Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, binary_expr};
 
@@ -33,10 +33,6 @@ pub(super) struct Nodes<'a> {
     pub scope: &'a Scope<'a>,
     pub typer: Typer<'a>,
     pub leaves: &'a BTreeMap<String, Leaf>,
-    /// Kept only under a [zone that was given at login](super::login_zone).
-    pub instants: RefCell<HashSet<Expr>>,
-    /// What [some constants](super::zoned_constants) would be in that zone.
-    pub twins: RefCell<HashMap<Expr, Expr>>,
 }
 
 impl Nodes<'_> {
@@ -111,7 +107,7 @@ impl Nodes<'_> {
     }
 
     pub fn operation(&self, node: Expr) -> Result<Expr> {
-        self.typed_for_login_zone(self.fill_operands(self.typer.resolve_operator(node)?)?)
+        self.typer.node(self.fill_operands(self.typer.resolve_operator(node)?)?)
     }
 
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {

@@ -182,7 +182,7 @@ impl Nodes<'_> {
     fn type_beside(&self, values: &[&Expr], is_compared: bool) -> Result<Option<DataType>> {
         let mut known = Vec::new();
         for value in values.iter().rev().filter(|value| !is_parameter(value)) {
-            let kind = Kind::of(value, self.typer.schema)?;
+            let kind = Kind::of(value, self.typer.schema)?.filter(Kind::is_number);
             known.push((kind, type_for_parameter(&self.type_of(value)?, kind, is_compared)));
         }
         let rank = |(kind, ty): &(_, DataType)| {
@@ -213,7 +213,7 @@ impl Nodes<'_> {
 pub(super) fn type_for_parameter(ty: &DataType, kind: Option<Kind>, is_compared: bool) -> DataType {
     match kind {
         Some(Kind::Int) if *ty == DataType::Int64 && !is_compared => DataType::Int32,
-        None | Some(Kind::Int) => ty.clone(),
+        None | Some(Kind::Int | Kind::Local | Kind::Utc) => ty.clone(),
         Some(Kind::BigInt) => DataType::Int64,
         Some(Kind::Double) => DataType::Float64,
         Some(_) => NUMERIC,

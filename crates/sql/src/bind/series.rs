@@ -13,11 +13,11 @@ use expr::ValueType;
 
 use super::from::Relation;
 use super::scope::Scope;
-use super::{Binder, unsupported, wrong};
+use super::{Binder, outputs, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, marked, read_literal};
+use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, is_instant, marked, read_literal};
 
 const NAME: &str = "generate_series";
 
@@ -81,21 +81,23 @@ impl Binder<'_> {
             .iter()
             .map(|it| matches!(it, Expr::Literal(ScalarValue::Utf8(_), _)).then(|| it.clone()))
             .collect();
+        let step = arguments[2].clone();
         let unnamed = |value| (String::new(), value);
         let one_row = LogicalPlanBuilder::empty(true).build()?;
         let written = self.project(one_row, arguments.into_iter().map(unnamed).collect())?;
         let types = types(&written.schema().iter().map(|(_, field)| field.data_type()).collect::<Vec<_>>())?;
-        let values = strings
-            .into_iter()
-            .zip(algebra::columns(&written))
-            .map(|(string, column)| string.unwrap_or(column));
+        let values =
+            strings.into_iter().zip(outputs(&written)).map(|(string, (_, column))| string.unwrap_or(column));
         let kind = written.schema().fields().iter().filter_map(|field| Kind::of_field(field)).max();
         let ty = types[0].clone();
-        let typed = values
-            .zip(types)
-            .map(|(value, ty)| fold_all(cast(value, ty)).map(unnamed))
-            .collect::<Result<_>>()?;
-        let series = Series::over(self.project(written, typed)?);
+        let typer = self.typer(written.schema());
+        let typed = |(value, ty): (Expr, DataType)| {
+            let value = if is_instant(&ty) { typer.instant(value)? } else { value };
+            fold_all(cast(value.unalias(), ty)).map(unnamed)
+        };
+        let typed = values.zip(types).map(typed).collect::<Result<_>>()?;
+        let zone = if is_instant(&ty) { self.zone.for_adding(&step)? } else { None };
+        let series = Series::over(self.project(written, typed)?, zone.map(|zone| zone.shown().into()));
         let value = marked(algebra::columns(&series).remove(0), &ty, kind);
         let values = self.project(series, vec![unnamed(value)])?;
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));

@@ -1,6 +1,6 @@
 //! `UNION`, `INTERSECT`, `EXCEPT` and `VALUES`.
 
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::{self, SetOperator, SetQuantifier};
 use itertools::Itertools;
@@ -31,8 +31,12 @@ impl Binder<'_> {
         if op != SetOperator::Union {
             return self.match_up(left, op == SetOperator::Intersect, all, right);
         }
-        let union = union_of_queries(vec![left, right], self.budget)?;
+        let union = self.union(vec![left, right])?;
         if all { Ok(union) } else { self.distinct(union) }
+    }
+
+    fn union(&self, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+        union_of_queries(self.typer(DFSchema::empty_ref()).meet_queries(inputs)?, self.budget)
     }
 
     /// The nth copy of a row on the left is *matched* if the right has at least n. `INTERSECT` keeps the copies that
@@ -49,7 +53,7 @@ impl Binder<'_> {
             let marked = [outputs(&side), vec![(String::new(), lit(ScalarValue::Boolean(mark)))]].concat();
             self.project(side, marked)
         };
-        let both = union_of_queries(vec![mark(left, None)?, mark(right, Some(true))?], self.budget)?;
+        let both = self.union(vec![mark(left, None)?, mark(right, Some(true))?])?;
         let mut row = algebra::columns(&both);
         let is_right = row.remove(width);
         let left_first = vec![is_right.clone().sort(true, true)];
@@ -72,6 +76,9 @@ impl Binder<'_> {
             return wrong("all rows of VALUES must have the same length");
         }
         self.keep_apart(&mut rows, filling)?;
+        for place in 0..rows[0].len() {
+            self.typer(DFSchema::empty_ref()).meet(rows.iter_mut().map(|row| &mut row[place]).collect())?;
+        }
         let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
         if let Some((constants, kinds)) = self.constant_rows(&rows)? {
             let columns =
@@ -84,7 +91,7 @@ impl Binder<'_> {
         let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
         match rows.into_iter().map(select).collect::<Result<Vec<_>>>()? {
             mut only if only.len() == 1 => Ok(only.remove(0)),
-            several => union_of_queries(several, self.budget),
+            several => self.union(several),
         }
     }
 

@@ -1,10 +1,12 @@
 //! The values that a statement writes straight into a table. Each takes its meaning from its column, and from no other row.
 
+use std::mem::take;
+
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr};
-use expr::{split_at_the_microsecond, without_offset};
+use expr::without_offset;
 use itertools::Itertools;
 use layout::Type;
 
@@ -43,17 +45,6 @@ impl Binder<'_> {
             {
                 *text = without_offset(text).expect("it has an offset");
             }
-            // The cast that a declared type becomes would round, where the column drops digits. A parameter is longer than its `$n`.
-            ast::Expr::Cast { expr: time, data_type: ast::DataType::Timestamp(..), .. } => {
-                if let ast::Expr::Value(ast::ValueWithSpan {
-                    value: ast::Value::SingleQuotedString(text),
-                    span,
-                }) = &mut **time
-                    && span.end.column.saturating_sub(span.start.column) < text.len() as u64
-                {
-                    *text = split_at_the_microsecond(text).0;
-                }
-            }
             _ if let (Some(real), Type::Decimal { .. }) = (constant_real(value), ty) => {
                 *value = ast::Expr::value(ast::Value::SingleQuotedString(real.to_string()));
             }
@@ -61,11 +52,25 @@ impl Binder<'_> {
         }
     }
 
+    /// A query whose times are read in the statement's zone, where their columns need that.
+    pub(super) fn for_columns(&self, plan: LogicalPlan, filling: Filling) -> Result<LogicalPlan> {
+        self.typer(DFSchema::empty_ref()).convert_columns(plan, |typer, place, value| match filling.get(place) {
+            Some(Some((_, ty))) => typer.for_column(value, *ty),
+            _ => Ok(value),
+        })
+    }
+
     /// One type for all the rows of `VALUES` could round some of them. So constants of several types are each brought to
     /// their column's by themselves.
     pub(super) fn keep_apart(&self, rows: &mut [Vec<Expr>], filling: Filling) -> Result<()> {
         for (place, column) in filling.iter().take(rows[0].len()).enumerate() {
-            let (Some((name, ty)), false) = (column, meet_exactly(rows, place)?) else { continue };
+            let Some((name, ty)) = column else { continue };
+            for value in rows.iter_mut().map(|row| &mut row[place]) {
+                *value = self.typer(DFSchema::empty_ref()).for_column(take(value), *ty)?;
+            }
+            if meet_exactly(rows, place)? {
+                continue;
+            }
             for value in rows.iter_mut().map(|row| &mut row[place]) {
                 if let Expr::Literal(constant, _) = fold_all(value.clone())?.unalias() {
                     let (_, field) = value.to_field(DFSchema::empty_ref())?;

@@ -15,8 +15,8 @@ use layout::{SqlView, TableId};
 use super::from::Relation;
 use super::scope::Scope;
 use super::{Binder, wrong};
-use crate::syntax::{NewView, Parsed, parse};
-use crate::typing::Kind;
+use crate::syntax::{NewView, Parsed, join_zone, parse, split_zone};
+use crate::typing::{Kind, StatementZone};
 use crate::{Session, SqlError, output};
 
 /// Of scopes, through all the views that are being read. Binding recurses, and the parser has bounded only each text.
@@ -55,15 +55,17 @@ impl Binder<'_> {
             return Err(SqlError::too_complex().into());
         }
         let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
-        let plan = Binder { nesting, unbound: None, times_with_offsets: Default::default(), ..*self }
-            .text(&view.query)?;
+        let (zone, query) = split_zone(&view.query);
+        let zone = &StatementZone::new(zone.unwrap_or("UTC"));
+        let plan =
+            Binder { nesting, zone, unbound: None, times_with_offsets: Default::default(), ..*self }.text(query)?;
         let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name), 0);
         Ok(Relation::new(plan, Some(&view.name), names))
     }
 
     pub fn define_view(
         mut self,
-        NewView { name, columns: names, query }: NewView,
+        NewView { name, columns: names, query, .. }: NewView,
     ) -> Result<(SqlView, LogicalPlan)> {
         // As deep as it will be when a plain query reads it.
         self.nesting.depth = Scope::default().inner(Vec::new()).depth();
@@ -82,19 +84,25 @@ impl Binder<'_> {
             return wrong(format!("the view has two columns named {repeated}; rename one"));
         }
         let reads = self.nesting.reads.take().into_iter().collect();
+        let query = self.zone.if_read().map(|zone| join_zone(zone, &query)).unwrap_or(query);
         Ok((SqlView { id: TableId(0), name, query, columns, reads }, plan))
     }
 
     /// Refuses a change between two types that answers show under one name. The catalog, which has only those names,
-    /// refuses all others.
-    pub fn check_replacement(&self, old: &SqlView, new: &SqlView, plan: &LogicalPlan) -> Result<()> {
+    /// refuses all others. Before version 4 an instant had the name `TIMESTAMP`, and such a column keeps that.
+    pub fn check_replacement(&self, old: &SqlView, new: &mut SqlView, plan: &LogicalPlan) -> Result<()> {
+        for ((_, was), (_, is)) in old.columns.iter().zip(&mut new.columns) {
+            if was.starts_with("TIMESTAMP") && is.starts_with("TIMESTAMP") {
+                is.clone_from(was);
+            }
+        }
         let before = match self.view(old, &Scope::default().inner(Vec::new())).map_err(SqlError::from) {
             Ok(before) => before,
             Err(error @ SqlError::TimeUnknown) => return Err(error.into()),
             // A view that no longer opens gives no values that could change, and a replacement is its repair.
             Err(_) => return Ok(()),
         };
-        let real_type = |field: &Field| match Kind::of_field(field) {
+        let real_type = |field: &Field| match Kind::of_field(field).filter(Kind::is_number) {
             Some(kind) if kind.is_numeric() => Either::Left(Kind::Numeric),
             Some(kind) => Either::Left(kind.max(Kind::BigInt)),
             None if field.data_type().is_string() || field.data_type().is_null() => {

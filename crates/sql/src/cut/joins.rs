@@ -269,6 +269,7 @@ fn longest_text(ty: Type) -> i64 {
         Type::Decimal { precision, .. } => i64::from(precision) + 3,
         Type::Double => 24,
         Type::Timestamp => 26,
+        Type::TimestampTz => 29,
         Type::Varchar => layout::MAX_STRING_BYTES as i64,
     }
 }
@@ -286,7 +287,7 @@ fn keeps_all(from: Type, to: &DataType) -> bool {
         Type::Varchar | Type::Boolean | Type::Date => true,
         Type::SmallInt | Type::Int | Type::BigInt => to.is_numeric(),
         Type::Decimal { scale, .. } => to.is_numeric() && i16::from(places) >= scale.into(),
-        Type::Double | Type::Timestamp => false,
+        Type::Double | Type::Timestamp | Type::TimestampTz => false,
     }
 }
 

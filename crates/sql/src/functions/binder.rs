@@ -49,8 +49,8 @@ fn gives_instant(name: &str, arguments: &[FieldRef]) -> bool {
     let has = |ty: DataType| arguments.iter().any(|argument| *argument.data_type() == ty);
     let has_zone = arguments.get(2).is_some_and(|third| third.data_type().is_string());
     match name {
-        "to_timestamp" => true,
-        "local_time" => false,
+        "to_timestamp" | "instant_of_text" => true,
+        "local_time" | "key_of_range" => false,
         "nullif" if *arguments[0].data_type() == ValueType::Timestamp.arrow() => false,
         "timezone" => has(ValueType::Timestamp.arrow()),
         "date_trunc" | "time_bucket" if has_zone => true,

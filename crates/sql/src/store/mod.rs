@@ -50,6 +50,8 @@ pub enum Target {
 #[derive(Clone, Debug)]
 pub struct Store {
     pub target: Target,
+    /// The session's time zone, if the statement reads it. The same text in another zone is then another statement.
+    pub time_zone: Option<String>,
     pub(crate) query: Query,
     /// For each of the table's columns, which of the query's fills it.
     sources: Vec<Option<usize>>,
@@ -91,7 +93,7 @@ impl Insertion {
 }
 
 impl Target {
-    fn schema(&self) -> &Schema {
+    pub(crate) fn schema(&self) -> &Schema {
         match self {
             Self::Old { table, .. } => &table.schema,
             Self::New { schema, .. } => schema,
@@ -110,6 +112,7 @@ impl Store {
         query: Query,
         tables: &dyn Tables,
         session: &Session,
+        time_zone: Option<String>,
     ) -> Result<Self, SqlError> {
         refuse_approximate(&query, &query.known_bounds())?;
         let (target, names) = match into {
@@ -122,7 +125,7 @@ impl Store {
             values::check_type(source.map(|source| &*fields[source]), column)?;
         }
         let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
-        Ok(Self { target, query, sources, times_with_offsets })
+        Ok(Self { target, time_zone, query, sources, times_with_offsets })
     }
 
     /// The query's rows, with the target's schema. Dropping the future stops all of the work.

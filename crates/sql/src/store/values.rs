@@ -7,13 +7,13 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{and, cast as relabel, concat};
-use arrow::datatypes::{DataType, Date32Type, Field, Fields, TimestampMicrosecondType};
+use arrow::datatypes::{Date32Type, Field, Fields, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
 use expr::{DAY, ValueType, checkpoint, comparable, split_at_the_microsecond};
 use layout::{Column, DAYS, MAX_STRING_BYTES, Schema, Type};
 
 use crate::output::{cast, sql_name};
-use crate::typing::Kind;
+use crate::typing::{Kind, is_instant};
 use crate::{Mistake, SqlError};
 
 const MOST_BYTES: usize = 64 << 20;
@@ -31,13 +31,8 @@ fn shown(field: &Field) -> Result<ValueType, SqlError> {
 
 /// For a new table's column of this `name`.
 pub(super) fn type_for(field: &Field, name: &str) -> Result<Type, SqlError> {
-    if matches!(field.data_type(), DataType::Timestamp(_, Some(_))) {
-        return Err(SqlError::Unsupported(format!(
-            "{name} has a time zone, which no column can keep; cast it to TIMESTAMP to store it in UTC, \
-             or use AT TIME ZONE to store a local time"
-        )));
-    }
     let ty = match shown(field)? {
+        _ if is_instant(field.data_type()) => Some(Type::TimestampTz),
         ValueType::Decimal { precision: 19.., scale: 0 } => Some(Type::BigInt),
         ValueType::Decimal { precision, scale } => {
             (scale <= MOST_DIGITS).then_some(Type::Decimal { precision: precision.min(MOST_DIGITS), scale })
@@ -183,7 +178,7 @@ fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef,
             return refuse(format!("a string is over {MAX_STRING_BYTES} bytes long"));
         }
         Type::Date => stored.as_primitive::<Date32Type>().iter().flatten().any(|day| is_beyond(day.into())),
-        Type::Timestamp => stored
+        Type::Timestamp | Type::TimestampTz => stored
             .as_primitive::<TimestampMicrosecondType>()
             .iter()
             .flatten()

@@ -206,7 +206,7 @@ pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, b
     let ty = column_type(&written).ok_or_else(|| {
         SqlError::Unsupported(format!(
             "the type {written} of {name} is not supported; use BOOLEAN, SMALLINT, INT, BIGINT, \
-             DECIMAL(p, s) of up to 18 digits, DOUBLE, VARCHAR, DATE or TIMESTAMP, which holds UTC"
+             DECIMAL(p, s) of up to 18 digits, DOUBLE, VARCHAR, DATE, TIMESTAMP or TIMESTAMPTZ"
         ))
     })?;
     let nullable =
@@ -246,7 +246,7 @@ pub(crate) fn column_type(written: &DataType) -> Option<Type> {
         // A length is accepted, for the sake of existing DDL, and is not enforced.
         DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::Text => Type::Varchar,
         DataType::Date => Type::Date,
-        // A stored type has no mark for a zone, which decides which way `AT TIME ZONE` converts.
+        DataType::Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
         DataType::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
             Type::Timestamp
         }

@@ -38,11 +38,11 @@ pub(crate) use ddl::{NewTable, checked_name};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use narrow::Listed;
-pub(crate) use parameters::{lacks_zone, place as parameter_place, times_with_offsets};
+pub(crate) use parameters::{place as parameter_place, times_with_offsets};
 pub(crate) use reals::constant_real;
 pub(crate) use scalars::interval_literal;
 pub use trash::{InTrash, TrashOrder};
-pub(crate) use view::NewView;
+pub(crate) use view::{NewView, join_zone, split_zone};
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
 

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{Query, Spanned, TableFactor, Visit, Visito
 use itertools::Itertools;
 use layout::{SqlView, Table, TableId};
 
-use super::view::from;
+use super::view::{from, split_zone};
 use super::{Parsed, as_written, folded};
 use crate::system::{Ctes, identifier};
 use crate::{SqlError, Tables};
@@ -35,13 +35,14 @@ impl Listed {
 
     pub fn text_of(&self, view: &SqlView) -> Result<String, SqlError> {
         let grown = view.reads.iter().filter_map(|&(id, width)| self.if_grown(id, width)).collect();
-        let mut writer = Writer { text: &view.query, grown, ctes: Ctes::default(), edits: Vec::new() };
+        let written = split_zone(&view.query).1;
+        let mut writer = Writer { text: written, grown, ctes: Ctes::default(), edits: Vec::new() };
         if !writer.grown.is_empty()
-            && let Parsed::Query(query) = as_written(&view.query, &[])?.parsed
+            && let Parsed::Query(query) = as_written(written, &[])?.parsed
         {
             _ = query.visit(&mut writer);
         }
-        let mut text = view.query.clone();
+        let mut text = written.to_owned();
         for (start, end, subquery) in writer.edits.into_iter().sorted().rev() {
             text.replace_range(start..end, &subquery);
         }

@@ -67,12 +67,6 @@ pub(crate) fn times_with_offsets(parameter: &Parameter) -> Vec<String> {
     all.into_iter().flatten().filter(|text| without_offset(text).is_some()).collect()
 }
 
-/// Whether it ends in a time of day.
-pub(crate) fn lacks_zone(time: &str) -> bool {
-    time.split_once(':')
-        .is_some_and(|(_, rest)| rest.trim_end().chars().all(|c| c.is_ascii_digit() || ":.".contains(c)))
-}
-
 /// Takes `::type[]` off the front, and gives the cast that it means for each element.
 fn array_cast<'a>(rest: &mut &'a [TokenWithSpan]) -> &'a [TokenWithSpan] {
     let words = rest.iter().skip(1).take(4).take_while(|next| matches!(next.token, Token::Word(_))).count();
@@ -108,10 +102,6 @@ impl Filled {
             // Drivers add their machine's offset to a local time, and count on its being ignored.
             (Value::Text(text), Some("TIMESTAMP")) if let Some(local) = without_offset(text) => {
                 Token::SingleQuotedString(local)
-            }
-            // One that came in binary lacks a zone, though it is an instant.
-            (Value::Text(text), Some("TIMESTAMPTZ")) if lacks_zone(text) => {
-                Token::SingleQuotedString(format!("{text}+00"))
             }
             (Value::Text(text), _) => Token::SingleQuotedString(text.clone()),
             (Value::Unbound, None) => written.token.clone(),

@@ -5,13 +5,31 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
 use super::{Parsed, ddl, query};
-use crate::SqlError;
+use crate::{SqlError, TimeZone};
 
 pub(crate) struct NewView {
     pub name: String,
     /// The names of its first few columns.
     pub columns: Vec<String>,
+    /// If it names a time zone, which then takes the place of its session's.
+    pub zone: Option<TimeZone>,
     pub query: String,
+}
+
+const BEFORE_ZONE: &str = "SET TIME ZONE '";
+const AFTER_ZONE: &str = "'; ";
+
+/// What is stored for a query that goes by a zone other than UTC. No query by itself begins in this way.
+pub(crate) fn join_zone(zone: &str, query: &str) -> String {
+    format!("{BEFORE_ZONE}{zone}{AFTER_ZONE}{query}")
+}
+
+/// The zone of a view's stored text, if it has one, and its query.
+pub(crate) fn split_zone(stored: &str) -> (Option<&str>, &str) {
+    match stored.strip_prefix(BEFORE_ZONE).and_then(|rest| rest.split_once(AFTER_ZONE)) {
+        Some((zone, query)) => (Some(zone), query),
+        None => (None, stored),
+    }
 }
 
 /// What follows the word `CREATE` in `text`, if that is a view.
@@ -23,12 +41,26 @@ pub(super) fn create(parser: &mut Parser, text: &str) -> Result<Option<Parsed>, 
     let name = ddl::name(parser)?;
     let columns =
         if parser.peek_token_ref().token == Token::LParen { ddl::names(parser)? } else { Vec::new() };
+    let zone = parser.parse_keyword(Keyword::WITH).then(|| time_zone(parser)).transpose()?;
     let start = parser.expect_keyword(Keyword::AS)?.span.end;
     // Its errors should name their places in the whole statement.
     query(parser)?;
     let query =
         from(text, start).trim_start().trim_end_matches(|last: char| last == ';' || last.is_whitespace());
-    Ok(Some(Parsed::View { view: NewView { name, columns, query: query.into() }, or_replace }))
+    Ok(Some(Parsed::View { view: NewView { name, columns, zone, query: query.into() }, or_replace }))
+}
+
+/// `(time_zone = 'Europe/Oslo')`.
+fn time_zone(parser: &mut Parser) -> Result<TimeZone, SqlError> {
+    parser.expect_token(&Token::LParen)?;
+    let option = ddl::name(parser)?;
+    if option != "time_zone" {
+        return Err(SqlError::BadSql(format!("a view has no option {option}; its only one is time_zone")));
+    }
+    parser.expect_token(&Token::Eq)?;
+    let zone = parser.parse_literal_string()?.parse()?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(zone)
 }
 
 pub(super) fn from(text: &str, Location { line, column }: Location) -> &str {

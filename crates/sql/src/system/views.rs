@@ -13,7 +13,7 @@ use crate::syntax::folded;
 const FIRST_OID: u64 = 16_384;
 
 /// The number of each type that a client can meet, its array's, and its short and long name.
-pub(super) const TYPES: [(u32, u32, &str, &str); 11] = [
+pub(super) const TYPES: [(u32, u32, &str, &str); 12] = [
     (16, 1000, "bool", "boolean"),
     (19, 1003, "name", "name"),
     (20, 1016, "int8", "bigint"),
@@ -24,6 +24,7 @@ pub(super) const TYPES: [(u32, u32, &str, &str); 11] = [
     (1043, 1015, "varchar", "character varying"),
     (1082, 1182, "date", "date"),
     (1114, 1115, "timestamp", "timestamp without time zone"),
+    (1184, 1185, "timestamptz", "timestamp with time zone"),
     (1700, 1231, "numeric", "numeric"),
 ];
 
@@ -33,7 +34,7 @@ fn length(ty: u32) -> i32 {
         "bool" => 1,
         "int2" => 2,
         "int4" | "date" => 4,
-        "int8" | "float8" | "timestamp" => 8,
+        "int8" | "float8" | "timestamp" | "timestamptz" => 8,
         "name" => 64,
         _ => -1,
     }
@@ -43,7 +44,7 @@ fn length(ty: u32) -> i32 {
 fn row_of_type(&(oid, array, name, _): &(u32, u32, &str, &str)) -> String {
     let (category, joint) = match name {
         "bool" => ('B', ""),
-        "date" | "timestamp" => ('D', "_"),
+        "date" | "timestamp" | "timestamptz" => ('D', "_"),
         "name" | "text" | "varchar" => ('S', ""),
         "numeric" => ('N', "_"),
         _ => ('N', ""),
@@ -70,6 +71,7 @@ fn postgres_type(ty: Type) -> (u32, i32) {
         Type::Varchar => 1043,
         Type::Date => 1082,
         Type::Timestamp => 1114,
+        Type::TimestampTz => 1184,
     };
     (oid, -1)
 }

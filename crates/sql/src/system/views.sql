@@ -71,7 +71,7 @@ SELECT current_database() AS table_catalog, 'public' AS table_schema, t.name AS 
        CASE y.name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float8' THEN 53
                    WHEN 'numeric' THEN (modifier - 4) / 65536 END AS numeric_precision,
        CASE WHEN y.name LIKE 'int_' THEN 0 WHEN y.name = 'numeric' THEN (modifier - 4) % 65536 END AS numeric_scale,
-       CASE y.name WHEN 'date' THEN 0 WHEN 'timestamp' THEN 6 END AS datetime_precision, y.name AS udt_name
+       CASE y.name WHEN 'date' THEN 0 WHEN 'timestamp' THEN 6 WHEN 'timestamptz' THEN 6 END AS datetime_precision, y.name AS udt_name
 FROM pg_shardcount_columns c JOIN pg_shardcount_tables t ON t.oid = c.oid JOIN pg_shardcount_types y ON y.oid = type;
 
 -- Things of which there are none. They need only the columns that outer joins ask for: see empty.rs.

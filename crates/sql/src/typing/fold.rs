@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
-use expr::without_offset;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, lit};
+use expr::{split_at_the_microsecond, without_offset};
 
 use super::text_bytes;
 use crate::SqlError;
@@ -38,6 +38,13 @@ pub(super) fn fold(mut expr: Expr) -> Result<Expr> {
         && let Some(local) = cast.expr.as_literal().and_then(|text| without_offset(text.try_as_str()??))
     {
         *cast.expr = lit(local);
+    }
+    // As in an append, so that a time is found by the text that it was sent in.
+    if let Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field }) = &mut expr
+        && matches!(field.data_type(), DataType::Timestamp(..))
+        && let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &mut **text
+    {
+        *text = split_at_the_microsecond(text).0;
     }
     let (mut constant, mut bytes) = (is_scalar_operation(&expr), 0);
     let mut has_local_time = false;

@@ -1,4 +1,4 @@
-//! The half of a number's type that Arrow's does not say: what it is in PostgreSQL.
+//! The half of a type that Arrow's does not say: what a number is in PostgreSQL, and by which clocks a `TIMESTAMP` goes.
 //!
 //! Arrow's type says how a value is held. A sum of `INT`s and a sum of `BIGINT`s are held alike, but the first is a `bigint`,
 //! whose division truncates, and the second a `numeric`. Where the two halves do not go together, the binder wraps the
@@ -13,9 +13,9 @@ use datafusion::common::metadata::FieldMetadata;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
-use super::NUMERIC;
+use super::{NUMERIC, TIMESTAMP};
 
-const KEY: &str = "kind of number";
+const KEY: &str = "kind";
 
 /// Where two meet, the later one wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,27 +29,38 @@ pub(crate) enum Kind {
     /// A `numeric` that is a `DOUBLE` in an answer: a quotient, a mean, a root, and whatever is made from one.
     Quotient,
     Double,
+    /// A `TIMESTAMP` that is not made from a table's. Beside an instant it is a time in the session's zone, as in PostgreSQL.
+    Local,
+    /// A table's `TIMESTAMP`, and any that is made from one.
+    Utc,
 }
 
-const NAMES: [(Kind, &str); 6] = [
+const NAMES: [(Kind, &str); 8] = [
     (Kind::Int, "int"),
     (Kind::BigInt, "bigint"),
     (Kind::Numeric, "numeric"),
     (Kind::Seconds, "seconds"),
     (Kind::Quotient, "quotient"),
     (Kind::Double, "double"),
+    (Kind::Local, "local"),
+    (Kind::Utc, "utc"),
 ];
 
 impl Kind {
+    pub fn is_number(&self) -> bool {
+        *self <= Self::Double
+    }
+
     pub fn is_numeric(self) -> bool {
         (Self::Numeric..Self::Double).contains(&self)
     }
 
-    /// The kind that goes with this type, if it is a number.
+    /// The kind that goes with this type, if it is a number or a `TIMESTAMP`.
     pub fn usual(ty: &DataType) -> Option<Self> {
         Some(match *ty {
             DataType::Int16 | DataType::Int32 => Self::Int,
             DataType::Decimal128(..) | NUMERIC => Self::Numeric,
+            TIMESTAMP => Self::Utc,
             _ if ty.is_integer() => Self::BigInt,
             _ if ty.is_floating() => Self::Double,
             _ => return None,
@@ -61,7 +72,7 @@ impl Kind {
     }
 
     fn metadata(self) -> &'static FieldMetadata {
-        static ALL: LazyLock<[FieldMetadata; 6]> = LazyLock::new(|| {
+        static ALL: LazyLock<[FieldMetadata; 8]> = LazyLock::new(|| {
             NAMES.map(|(_, name)| BTreeMap::from([(KEY.to_owned(), name.to_owned())]).into())
         });
         &ALL[self as usize]

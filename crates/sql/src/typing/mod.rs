@@ -10,6 +10,7 @@ mod numbers;
 mod operators;
 mod rules;
 mod union;
+mod zone;
 
 use std::cell::Cell;
 
@@ -30,12 +31,22 @@ pub(crate) use kind::{Kind, marked, reading, selected};
 pub(crate) use numbers::is_number;
 pub(crate) use rules::{RANGE_KEY, Typer, read_literal};
 pub(crate) use union::union_of_queries;
+pub(crate) use zone::StatementZone;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
 pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 /// An [`expr::Numeric`].
 pub(crate) const NUMERIC: DataType = DataType::BinaryView;
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+pub(crate) fn is_instant(ty: &DataType) -> bool {
+    matches!(ty, DataType::Timestamp(_, Some(_)))
+}
+
+/// The type that a table's column has in a query.
+pub(crate) fn column_type(ty: layout::Type) -> DataType {
+    if ty == layout::Type::TimestampTz { expr::ValueType::timestamptz() } else { ty.arrow() }
+}
 
 pub(crate) fn is_address(ty: &DataType) -> bool {
     expr::ValueType::from_arrow(ty).is_ok_and(expr::ValueType::is_address)

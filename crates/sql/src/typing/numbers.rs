@@ -19,7 +19,7 @@ fn is_integer(ty: &DataType) -> bool {
 }
 
 pub(crate) fn is_number(ty: &DataType) -> bool {
-    Kind::usual(ty).is_some()
+    Kind::usual(ty).is_some_and(|kind| kind.is_number())
 }
 
 /// Those before the point, and those after it.

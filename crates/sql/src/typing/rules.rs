@@ -4,7 +4,7 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
 use datafusion::logical_expr::{
@@ -17,8 +17,9 @@ use expr::ValueType;
 use super::fold::{fold, is_local_time};
 use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
+use super::zone::is_local_if_timestamp;
 use super::{
-    Budget, HUGEINT, Kind, NUMERIC, TIMESTAMP, built_in, cast_to, decimal, is_address, reading, trimmed,
+    Budget, HUGEINT, Kind, NUMERIC, StatementZone, TIMESTAMP, built_in, cast_to, decimal, is_address, is_instant, marked, reading, trimmed,
 };
 use crate::functions::{ROW, row, row_fields};
 use crate::{SqlError, algebra};
@@ -31,11 +32,8 @@ pub(crate) const RANGE_KEY: DataType = DataType::Decimal256(76, 48);
 pub(crate) struct Typer<'a> {
     pub schema: &'a DFSchema,
     pub now: Option<i64>,
+    pub zone: &'a StatementZone,
     pub budget: &'a Budget,
-}
-
-fn has_zone(ty: &DataType) -> bool {
-    matches!(ty, DataType::Timestamp(_, Some(_)))
 }
 
 /// The type in which values of these types meet, where DataFusion would choose another. It would bring a
@@ -46,10 +44,10 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
         Some(DataType::Float64)
     } else if need_numeric(types) && all(|ty| is_number(ty) || ty.is_string()) {
         Some(NUMERIC)
-    } else if (types.contains(&TIMESTAMP) || types.iter().any(has_zone))
-        && all(|ty| has_zone(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
+    } else if (types.contains(&TIMESTAMP) || types.iter().any(is_instant))
+        && all(|ty| is_instant(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
     {
-        Some(if types.iter().any(has_zone) { ValueType::timestamptz() } else { TIMESTAMP })
+        Some(if types.iter().any(is_instant) { ValueType::timestamptz() } else { TIMESTAMP })
     } else if types.iter().any(is_address) && all(|ty| is_address(ty) || ty.is_string()) {
         let are_networks = all(|ty| *ty == ValueType::Cidr.arrow());
         Some(if are_networks { ValueType::Cidr } else { ValueType::Inet }.arrow())
@@ -144,10 +142,13 @@ impl Typer<'_> {
         self.budget.spend_on(&node)?;
         let mut kinds = Vec::new();
         let is_logic = matches!(&node, Expr::BinaryExpr(both) if both.op.is_logic_operator());
-        let node = node.map_children(|operand| {
-            kinds.push(if is_logic { None } else { Kind::of(&operand, self.schema)? });
-            Ok(Transformed::yes(operand.unalias()))
+        node.apply_children(|operand| {
+            kinds.push(if is_logic { None } else { Kind::of(operand, self.schema)? });
+            Ok(TreeNodeRecursion::Continue)
         })?;
+        let is_local = is_local_if_timestamp(&node, &kinds);
+        kinds.iter_mut().for_each(|kind| *kind = kind.filter(Kind::is_number));
+        let node = self.in_zone(node)?.map_children(|operand| Ok(Transformed::yes(operand.unalias())))?;
         let kind = match &node.data {
             // A double that is cast to `NUMERIC` is still one in an answer.
             Expr::ScalarFunction(call)
@@ -159,7 +160,12 @@ impl Typer<'_> {
             Expr::ScalarFunction(call) if self.rounds_whole_numeric(call, &kinds)? => Some(Kind::Quotient),
             other => kind_of(other, &kinds),
         };
-        self.with_kind(self.operation(node.data, &kinds, kind)?, kind)
+        match self.operation(node.data, &kinds, kind)? {
+            time if is_local && kind.is_none() && self.type_of(&time)? == TIMESTAMP => {
+                Ok(marked(time, &TIMESTAMP, Some(Kind::Local)))
+            }
+            other => self.with_kind(other, kind),
+        }
     }
 
     /// The operands have these `kinds`, and the result that `kind`.
@@ -255,9 +261,12 @@ impl Typer<'_> {
     }
 
     /// The peers know no timestamp with a zone, so its offset is added here. That comes before the era.
-    fn as_text(&self, value: Expr) -> Result<Expr> {
-        if !has_zone(&self.type_of(&value)?) {
+    pub(super) fn as_text(&self, value: Expr) -> Result<Expr> {
+        if !is_instant(&self.type_of(&value)?) {
             return self.cast(value, &DataType::Utf8);
+        }
+        if !self.zone.is_utc() {
+            return self.coerce(built_in("text_of_instant").call(vec![value, self.zone.argument()?]));
         }
         let marked = self.binary(self.cast(value, &TIMESTAMP)?, Operator::StringConcat, lit("+00"))?;
         self.coerce(built_in("replace").call(vec![marked, lit(" BC+00"), lit("+00 BC")]))
@@ -339,6 +348,7 @@ impl Typer<'_> {
         let (schema, mut columns) = (rows.subquery.schema(), algebra::columns(&rows.subquery));
         for (field, column) in fields.iter_mut().zip(&mut columns) {
             let found = column.get_type(schema)?;
+            *field = take(field).unalias();
             read_beside_column(field, &found)?;
             let types = [self.type_of(field)?, found];
             if let Some(ty) = common_type(&types) {
@@ -390,7 +400,7 @@ impl Typer<'_> {
         self.coerce(Expr::Case(case))
     }
 
-    fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
+    pub(super) fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
         use Operator::*;
         match op {
             StringConcat => (left, right) = (self.as_text(left)?, self.as_text(right)?),
@@ -409,7 +419,7 @@ impl Typer<'_> {
             return Ok(());
         }
         let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
-        let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(has_zone));
+        let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(is_instant));
         for (place, argument) in call.args.iter_mut().enumerate() {
             let is_time = matches!(name, "-" | "nullif" | "time_bucket")
                 || expr::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
@@ -472,7 +482,7 @@ impl Typer<'_> {
             }
             ("concat" | "concat_ws", all) => {
                 for part in all {
-                    if has_zone(&self.type_of(part)?) {
+                    if is_instant(&self.type_of(part)?) {
                         *part = self.as_text(take(part))?;
                     }
                 }

@@ -63,7 +63,7 @@ fn read_literals(input: &Arc<LogicalPlan>, types: &[Vec<DataType>]) -> Result<Ar
 }
 
 /// The string that the select list has at `place`, if it has one.
-fn quoted(plan: &LogicalPlan, place: usize) -> Option<Expr> {
+pub(super) fn quoted(plan: &LogicalPlan, place: usize) -> Option<Expr> {
     match plan {
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => quoted(plan.inputs()[0], place),
         LogicalPlan::Projection(list) => match list.expr[place].clone().unalias() {
