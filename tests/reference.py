@@ -103,7 +103,7 @@ def decode(value, kind):
     form, parse = {
         "BOOLEAN": (bool, bool), "VARCHAR": (str, str), "DECIMAL": (str, Decimal), "DATE": (str, date.fromisoformat),
         "TIMESTAMP": (str, lambda text: datetime.fromisoformat(text[:-1] if text.endswith("Z") else "")),
-    }.get(kind.split("(")[0], (int, int))
+    }.get(kind.split("(")[0].removesuffix("TZ"), (int, int))
     assert type(value) is form, f"{value!r} is not how a {kind} is written"
     return parse(value)
 

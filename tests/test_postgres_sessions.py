@@ -117,7 +117,7 @@ def test_settings_follow_transactions(cluster):
 
 
 @pytest.mark.parametrize("sql, state", [
-    ("SET TIME ZONE 'Europe/Oslo'", "0A000"), ("SET client_encoding = 'LATIN1'", "0A000"), ("SET nothing = 1", "42704"),
+    ("SET TIME ZONE 'Europe/Olso'", "22023"), ("SET client_encoding = 'LATIN1'", "0A000"), ("SET nothing = 1", "42704"),
     ("SHOW nothing", "42704"), ("SET server_version = 1", "55P02"), ("SET statement_timeout = soon", "22023"),
     ("SET shardcount.snapshot = -1", "22023"), ("SAVEPOINT a", "25P01"), ("BEGIN SOON", "42601"), ("DEALLOCATE a", "26000"),
     ("FETCH a", "34000"), ("BEGIN READ ONLY; CREATE TABLE u (a INT, b INT)", "25006"), ("BEGIN; DROP TABLE t", "25001"),
@@ -126,8 +126,8 @@ def test_what_cannot_be_honoured_is_refused(session, sql, state):
     assert sqlstate(session, sql) == state
 
 
-def test_rolling_back_a_definition_warns(cluster):
-    assert "WARNING:  this transaction's DDL took effect" in psql(cluster, "BEGIN; CREATE TABLE v (a INT, b INT); ROLLBACK;")
+def test_rolling_back_a_definition_fails(cluster):
+    assert "ERROR:  DDL takes effect at once, so this was not rolled back: CREATE TABLE v." in psql(cluster, "BEGIN; CREATE TABLE v (a INT, b INT); ROLLBACK;")
 
 
 @pytest.mark.parametrize("tls", ["disable", "require"])

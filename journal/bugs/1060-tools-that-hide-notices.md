@@ -1,11 +1,12 @@
 # 1060. An answer looked whole or exact in tools that hide notices
 
-**Partly fixed.** A review of the project's documents noted that Grafana, and any client with `client_min_messages = warning`, shows neither a bound nor `retained_from`.
+**Limit.** A review of the project's documents noted that Grafana, and any client with `client_min_messages = warning`, shows neither a bound nor `retained_from`.
 
 **Cause.** PostgreSQL's answers have no place for either, so both went as notices.
 
 **Fix.** They are warnings. A tool that shows none could only be told by an error. But the interface has approximate functions and queries over expired times answered, and every dashboard as wide as its retention would fail.
 No fix is possible for such a tool. It shows only names, rows and errors, and the interface fixes all three: an extra row or another name would be a wrong answer to every other program, and the port cannot know what a client will show.
+Grafana and a program that reads its warnings send the same bytes. So the safest default is the right rows, with a warning.
 
 **What is left.** A tool that shows no warnings, such as Grafana, does not say that a column is approximate, or that earlier rows have expired. **Meanwhile.** Say so in the panel's title, or read `SHOW shardcount.bounds`.
 

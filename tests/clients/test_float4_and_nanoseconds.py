@@ -1,4 +1,4 @@
-"""A `float4` parameter in text is read as a double. Digits below the microsecond are dropped by an append, but rounded by SQL."""
+"""A `float4` parameter in text is read as a double. Digits below the microsecond are dropped by an append, and by SQL."""
 import struct
 
 import psycopg

@@ -9,7 +9,7 @@ from reference import Mismatch, decode
 from .tables import Twins, agrees, rough_key
 
 # What no table can keep, by docs/sql.md.
-UNSTORABLE = "decimal places, which no column can|nothing was stored|has a time zone"
+UNSTORABLE = "decimal places, which no column can|nothing was stored"
 CHOICES = ["SELECT * FROM {} LIMIT 2", "SELECT row_number() OVER (), * FROM {}", "SELECT DISTINCT ON (c0 IS NULL) * FROM {}"]
 
 

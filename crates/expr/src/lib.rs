@@ -258,26 +258,6 @@ impl Expr {
         !is_blind && self.operands().iter().any(|operand| operand.ty == ValueType::Double)
     }
 
-    /// Whether its value stays the same when the column `time` is floored to the hour.
-    pub fn needs_only_hour_of(&self, time: ColumnId) -> bool {
-        let Node::Apply(op, operands) = &self.node else { return self.as_column() != Some(time) };
-        let is_time = |operand: &Self| operand.as_column() == Some(time);
-        let coarse = match (op, &operands[..]) {
-            (Op::Floor { width, origin }, [t]) => is_time(t) && width % HOUR == 0 && origin % HOUR == 0,
-            (Op::Cast { .. }, [t]) => is_time(t) && self.ty == ValueType::Date,
-            (Op::IsNull, [t]) => is_time(t),
-            (Op::Compare(Comparison::Less | Comparison::AtLeast), [t, edge]) => {
-                is_time(t) && edge.as_number().is_some_and(|edge| edge % i128::from(HOUR) == 0)
-            }
-            (Op::Call(name), [unit, t]) if matches!(&**name, "date_trunc" | "date_part") => {
-                is_time(t)
-                    && unit.as_text().is_some_and(|unit| unit.parse().is_ok_and(unit::Unit::is_whole_hours))
-            }
-            _ => false,
-        };
-        coarse || operands.iter().all(|operand| operand.needs_only_hour_of(time))
-    }
-
     pub fn operands(&self) -> &[Self] {
         if let Node::Apply(_, operands) = &self.node { operands } else { &[] }
     }

@@ -1,9 +1,12 @@
-//! Which operations give one value for all the times in a bucket, so that a rollup can stand in for the rows.
+//! Which operations give one value for all the times in a bucket, so that a rollup or a directory can stand in for the rows.
 
-use layout::ColumnId;
+use layout::{ColumnId, HOUR};
 
 use crate::unit::Unit;
-use crate::{Comparison, DAY, Expr, Node, Op, ValueType};
+use crate::{Comparison, DAY, Expr, Node, Op, ValueType, aligned_since};
+
+/// No zone is so far from UTC.
+const MOST_OFFSET: i64 = 26 * HOUR;
 
 /// The clocks by which an operation reads the time.
 pub enum Clock<'a> {
@@ -43,14 +46,88 @@ impl Expr {
         clock.filter(|_| read.as_column() == Some(time) && grain % width == 0)
     }
 
-    /// The same, with every column that it reads replaced by this one.
-    pub fn reading(&self, column: ColumnId) -> Self {
-        match &self.node {
-            Node::Column(_) => Self { ty: self.ty, node: Node::Column(column) },
-            Node::Literal(_) => self.clone(),
-            Node::Apply(op, operands) => {
-                Self::apply(self.ty, op.clone(), operands.iter().map(|each| each.reading(column)).collect())
+    /// Whether its value stays the same when the column `time` is floored to the hour. A relay and its leads each work
+    /// this out and must agree, so it never changes. [`Self::by_buckets`] brings other expressions into the forms that it knows.
+    pub fn needs_only_hour_of(&self, time: ColumnId) -> bool {
+        let Node::Apply(op, operands) = &self.node else { return self.as_column() != Some(time) };
+        let is_time = |operand: &Self| operand.as_column() == Some(time);
+        let coarse = match (op, &operands[..]) {
+            (Op::Floor { width, origin }, [t]) => is_time(t) && width % HOUR == 0 && origin % HOUR == 0,
+            (Op::Cast { .. }, [t]) => is_time(t) && self.ty == ValueType::Date,
+            (Op::IsNull, [t]) => is_time(t),
+            (Op::Compare(Comparison::Less | Comparison::AtLeast), [t, edge]) => {
+                is_time(t) && edge.as_number().is_some_and(|edge| edge % i128::from(HOUR) == 0)
             }
+            (Op::Call(name), [unit, t]) if matches!(&**name, "date_trunc" | "date_part") => {
+                is_time(t) && unit.as_text().is_some_and(|unit| unit.parse().is_ok_and(Unit::is_whole_hours))
+            }
+            _ => false,
+        };
+        coarse || operands.iter().all(|operand| operand.needs_only_hour_of(time))
+    }
+
+    /// The same value, computed from the day or the hour of the column `time`, if that is all it needs and it does not say
+    /// so yet. `has_rows_before` tells whether it will meet a row that is earlier than a time.
+    pub fn by_buckets(&self, time: ColumnId, has_rows_before: &dyn Fn(i64) -> bool) -> Option<Self> {
+        (!self.needs_only_hour_of(time)).then(|| self.floored(time, has_rows_before))?
+    }
+
+    fn floored(&self, time: ColumnId, has_rows_before: &dyn Fn(i64) -> bool) -> Option<Self> {
+        if self.needs_only_hour_of(time) {
+            return Some(self.clone());
+        }
+        let is_steady = |&width: &i64| match self.steady_by(time, width) {
+            Some(Clock::Zone(zone)) => {
+                aligned_since(zone, width).is_some_and(|since| !has_rows_before(since))
+            }
+            clock => clock.is_some(),
+        };
+        if let Some(width) = [DAY, HOUR].into_iter().find(is_steady) {
+            let column = Self { ty: ValueType::Timestamp, node: Node::Column(time) };
+            return Some(self.reading_from(&Self::apply(
+                column.ty,
+                Op::Floor { width, origin: 0 },
+                vec![column],
+            )));
+        }
+        let Node::Apply(op, operands) = &self.node else { return None };
+        let operands = operands.iter().map(|operand| operand.floored(time, has_rows_before));
+        Some(Self::apply(self.ty, op.clone(), operands.collect::<Option<_>>()?))
+    }
+
+    /// If it is a time that is never far from one of its operands, and NULL only where that is: the operand, and how far.
+    pub fn drift(&self) -> Option<(&Self, i64)> {
+        let Node::Apply(op, operands) = &self.node else { return None };
+        match (op, &operands[..]) {
+            (&Op::Floor { width, .. }, [time]) => Some((time, width)),
+            (Op::Call(name), [zone, time]) if name == "local_time" => {
+                zone.as_text().map(|_| (time, MOST_OFFSET))
+            }
+            (Op::Call(name), [unit, time, zone]) if name == "date_trunc" && zone.as_text().is_some() => {
+                let one = unit.as_text()?.parse::<Unit>().ok()?.interval()?;
+                Some((
+                    time,
+                    (i64::from(one.months) * 31 + i64::from(one.days)) * DAY + one.micros + MOST_OFFSET,
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    /// The same, with the one column that it reads, a timestamp, replaced by this one.
+    pub fn reading(&self, column: ColumnId) -> Self {
+        self.reading_from(&Self { ty: ValueType::Timestamp, node: Node::Column(column) })
+    }
+
+    fn reading_from(&self, time: &Self) -> Self {
+        match &self.node {
+            Node::Column(_) => time.clone(),
+            Node::Literal(_) => self.clone(),
+            Node::Apply(op, operands) => Self::apply(
+                self.ty,
+                op.clone(),
+                operands.iter().map(|each| each.reading_from(time)).collect(),
+            ),
         }
     }
 }

@@ -143,7 +143,9 @@ fn posix(text: &str) -> Option<(String, String)> {
 
 fn after_abbreviation(text: &str) -> Option<&str> {
     match text.strip_prefix('<') {
-        Some(quoted) => quoted.trim_start_matches(|c: char| c.is_ascii_alphanumeric() || "+-:".contains(c)).strip_prefix('>'),
+        Some(quoted) => quoted
+            .trim_start_matches(|c: char| c.is_ascii_alphanumeric() || "+-:".contains(c))
+            .strip_prefix('>'),
         None => Some(text.trim_start_matches(|c: char| c.is_ascii_alphabetic())),
     }
 }
@@ -182,7 +184,9 @@ mod tests {
 
     #[test]
     fn anything_else_is_refused() {
-        for written in ["", "Mars/Olympus", "PST", "nan", "99", "1:2:3:4", "UTC+1,", "<+1", "INTERVAL '1 day'"] {
+        for written in
+            ["", "Mars/Olympus", "PST", "nan", "99", "1:2:3:4", "UTC+1,", "<+1", "INTERVAL '1 day'"]
+        {
             assert!(written.parse::<TimeZone>().is_err(), "{written}");
         }
     }

@@ -106,7 +106,11 @@ impl Zone {
     }
 
     /// Months and then days are added on its clocks, and the rest as it passes.
-    pub fn plus(&self, mut instant: Timestamp, Interval { months, days, micros }: Interval) -> Result<Timestamp> {
+    pub fn plus(
+        &self,
+        mut instant: Timestamp,
+        Interval { months, days, micros }: Interval,
+    ) -> Result<Timestamp> {
         for part in [Interval { months, days: 0, micros: 0 }, Interval { months: 0, days, micros: 0 }] {
             if part != Interval::default() {
                 instant = self.instant(self.local(instant)?.plus(part)?)?;

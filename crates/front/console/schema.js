@@ -6,7 +6,7 @@ import { byId, html } from "./dom.js";
 const COLUMNS = `SELECT table_name, quote_ident(table_name), column_name, quote_ident(column_name), data_type
   FROM information_schema.columns WHERE table_schema = 'public' ORDER BY table_name, ordinal_position`;
 
-const SHORT_TYPES = { "timestamp without time zone": "timestamp", "character varying": "text", "double precision": "double" };
+const SHORT_TYPES = { "timestamp without time zone": "timestamp", "timestamp with time zone": "timestamptz", "character varying": "text", "double precision": "double" };
 
 export async function fetchTables() {
   const tables = new Map();
@@ -37,7 +37,7 @@ export function showTables(tables, editor, run) {
 /** Titles with their SQL. */
 function examplesFor({ name, quoted: from, columns }) {
   const find = (...types) => types.map((wanted) => columns.find(({ type }) => type === wanted)).find(Boolean);
-  const [time, label] = [find("timestamp"), find("text", "boolean")];
+  const [time, label] = [find("timestamp", "timestamptz"), find("text", "boolean")];
   // Identifiers tend to come first, and to be plain integers.
   const amount = find("bigint", "double") ?? columns.findLast(({ type }) => type === "integer") ?? find("numeric");
   const total = amount ? `sum(${amount.quoted})` : "count(*)";

@@ -118,7 +118,9 @@ impl Values {
                 Arc::new(Float64Array::new(cast(words, |word| f64::from_bits(word as u64)), nulls))
             }
             (_, Type::Date) => Arc::new(Date32Array::new(cast(words, |word| word as i32), nulls)),
-            (_, Type::Timestamp | Type::TimestampTz) => Arc::new(TimestampMicrosecondArray::new(words.to_vec().into(), nulls)),
+            (_, Type::Timestamp | Type::TimestampTz) => {
+                Arc::new(TimestampMicrosecondArray::new(words.to_vec().into(), nulls))
+            }
         })
     }
 }

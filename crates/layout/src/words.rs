@@ -37,7 +37,9 @@ impl<'a> Words<'a> {
             Type::Int => Native::Half(array.as_primitive::<Int32Type>().values()),
             Type::Date => Native::Half(array.as_primitive::<Date32Type>().values()),
             Type::BigInt => Native::Whole(array.as_primitive::<Int64Type>().values()),
-            Type::Timestamp | Type::TimestampTz => Native::Whole(array.as_primitive::<TimestampMicrosecondType>().values()),
+            Type::Timestamp | Type::TimestampTz => {
+                Native::Whole(array.as_primitive::<TimestampMicrosecondType>().values())
+            }
             Type::Double => Native::Whole(bytemuck::cast_slice(array.as_primitive::<Float64Type>().values())),
             Type::Decimal { precision, .. } => {
                 let decimals = array.as_primitive::<Decimal128Type>();

@@ -5,6 +5,7 @@ use catalog::{Command, Outcome, Refusal, View};
 use futures::future::join_all;
 use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
 use rollup::Definition;
+use sql::{Alteration, Statement, Store, Target};
 
 use crate::access::Asked;
 use crate::{Error, Peer};
@@ -17,6 +18,23 @@ pub(crate) fn too_many_columns() -> Error {
 
 pub(crate) fn name_taken(name: &str) -> Error {
     Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {}", Refusal::TableExists))
+}
+
+/// Whether the statement makes something only if that does not exist, and it does.
+pub(crate) fn is_in_place(statement: &Statement, view: &View) -> bool {
+    match statement {
+        Statement::CreateTable { name, if_not_exists: true, .. }
+        | Statement::Store(Store { target: Target::New { name, if_not_exists: true, .. }, .. }) => {
+            view.table(name).is_some() || view.sql_view(name).is_some()
+        }
+        Statement::CreateRollup { name, if_not_exists: true, .. } => {
+            view.rollups().any(|it| it.name == *name)
+        }
+        Statement::AlterTable { name, change: Alteration::AddColumn { column, .. }, .. } => {
+            view.table(name).is_none_or(|table| table.schema.find(&column.name).is_some())
+        }
+        _ => false,
+    }
 }
 
 impl Peer {

@@ -129,6 +129,10 @@ impl Tables for Noting {
         self.view.sql_views_at(self.names_of())
     }
 
+    fn gate(&self) -> format::Gate {
+        self.view.gate()
+    }
+
     fn snapshot(&self) -> Option<u64> {
         self.told.borrow_mut().asked_snapshot = true;
         self.snapshot.map(|snapshot| self.view.number_of(snapshot))

@@ -8,17 +8,22 @@ use catalog::{Rollup, View};
 use host::Priority;
 use layout::Table;
 use rollup::Definition;
-use sql::{Output, Planner, Statement, Tables};
+use sql::{Output, Planner, Session, Statement, Tables};
 
 use crate::{Error, Peer, names};
 
 impl Peer {
-    pub(crate) async fn show_create(&self, name: String, view: Arc<View>) -> Result<Output, Error> {
+    pub(crate) async fn show_create(
+        &self,
+        name: String,
+        view: Arc<View>,
+        session: Arc<Session>,
+    ) -> Result<Output, Error> {
         let statements = match (view.table(&name), view.sql_view(&name)) {
             (Some(table), _) => self.definition(table.clone(), view.clone()).await,
             (None, Some(defined)) => {
                 let defined = defined.clone();
-                let write = move |tables: &dyn Tables| sql::write_view(&defined, tables);
+                let write = move |tables: &dyn Tables| sql::write_view(&defined, tables, &session);
                 vec![names::read_at(&self.0.host, &view, view.snapshot(), write).await.0?]
             }
             (None, None) => return Err(Error::UnknownTable(name)),

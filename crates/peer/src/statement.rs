@@ -80,6 +80,8 @@ pub struct Answer {
     pub stats: Stats,
     /// Whether it only lists tables or columns, as drivers do between the statements of their users.
     pub reads_only_catalog: bool,
+    /// Whether it is DDL with `IF NOT EXISTS`, and had nothing to do.
+    pub found_in_place: bool,
 }
 
 #[derive(Debug, Default)]
@@ -102,6 +104,7 @@ impl Answer {
             output: Output::default(),
             stats: Stats::default(),
             reads_only_catalog: false,
+            found_in_place: false,
         }
     }
 
@@ -118,7 +121,15 @@ impl Answer {
             network_bytes: report.network_bytes,
             report,
         };
-        Self { snapshot, command: None, stored: None, output, stats, reads_only_catalog: false }
+        Self {
+            snapshot,
+            command: None,
+            stored: None,
+            output,
+            stats,
+            reads_only_catalog: false,
+            found_in_place: false,
+        }
     }
 }
 
@@ -286,6 +297,7 @@ impl Peer {
         if may_change && let Some((change, sent_after)) = undated.zip(sent_after) {
             self.vet(change, sent_after, asked).await?;
         }
+        let found_in_place = crate::define::is_in_place(&statement, &view);
         let answer = match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
@@ -303,7 +315,7 @@ impl Peer {
                 Ok(Answer::rows(snapshot, Output::text("plan", &text), report))
             }
             Statement::ShowCreate(name) => {
-                let output = self.show_create(name, view).await?;
+                let output = self.show_create(name, view, options.session.clone()).await?;
                 Ok(Answer { reads_only_catalog: true, ..Answer::rows(snapshot, output, Report::default()) })
             }
             _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
@@ -345,7 +357,7 @@ impl Peer {
                 Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         };
-        answer.map(Some)
+        answer.map(|answer| Some(Answer { found_in_place, ..answer }))
     }
 
     async fn read_confirmed(

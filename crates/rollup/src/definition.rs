@@ -1,7 +1,7 @@
 //! What a rollup keeps, and how that falls into sheets.
 
 use aggregate::{Job, Kind, Measure};
-use expr::{Expr, Node, Op, ValueType};
+use expr::{Clock, Expr, Node, Op, ValueType, aligned_since};
 use format::{Undecodable, rollup1};
 use layout::{ColumnId, FamilySet, HOUR, MINUTE, Table};
 use serde::{Deserialize, Serialize};
@@ -68,12 +68,7 @@ impl Definition {
             job.keys.iter().cloned().partition(|key| time.is_some_and(|time| key.columns().contains(&time)));
         let width = match &timed[..] {
             [] => HOUR,
-            [key] => (1..=60)
-                .filter(|minutes| 60 % minutes == 0)
-                .map(|minutes| minutes * MINUTE)
-                .chain([DAY])
-                .find(|&width| bucket(table, width).as_ref() == Some(key))
-                .ok_or(Refusal::TimeKey)?,
+            [key] => width_for(key, table).ok_or(Refusal::TimeKey)?,
             _ => return Err(Refusal::TimeKey),
         };
         // A directory tells a row's hour, so only shorter buckets bring the time column to the other keys.
@@ -178,6 +173,19 @@ impl Definition {
             other => Err(Undecodable::Version(other)),
         }
     }
+}
+
+/// The buckets that a key on the time asks for. Buckets are UTC's, so for a zone's they are the widest that make those up.
+fn width_for(key: &Expr, table: &Table) -> Option<i64> {
+    let minutes = (1..=60).rev().filter(|minutes| 60 % minutes == 0).map(|minutes| minutes * MINUTE);
+    let is_local_bucket = |width| match table.schema.time().and_then(|time| key.steady_by(time, width)) {
+        Some(Clock::Zone(zone)) => aligned_since(zone, width).is_some(),
+        _ => false,
+    };
+    [DAY]
+        .into_iter()
+        .chain(minutes)
+        .find(|&width| bucket(table, width).as_ref() == Some(key) || is_local_bucket(width))
 }
 
 /// If these are none, a cell of one row is a complete record. If they are all, it completes no record, whichever family

@@ -47,8 +47,11 @@ impl ContextProvider for Context<'_> {
         let table = own_name(&name).and_then(|name| self.tables.table(name));
         let table = table.ok_or_else(|| SqlError::UnknownTable(name.to_string()))?;
         // NOT NULL matters only below the aggregate, where the table itself is at hand.
-        let fields =
-            table.schema.columns().iter().map(|column| Field::new(&column.name, column_type(column.ty), true));
+        let fields = table
+            .schema
+            .columns()
+            .iter()
+            .map(|column| Field::new(&column.name, column_type(column.ty), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Arc::new(Source { table, schema }))
     }

@@ -201,7 +201,8 @@ impl Planner {
                 Statement::CreateView { view: self.view(view, or_replace, session, tables, now)?, or_replace }
             }
             Parsed::Store { into, query } => {
-                let query = Self::query(binder, query, &into.types(tables), active)?.written_as(text, session, now);
+                let query =
+                    Self::query(binder, query, &into.types(tables), active)?.written_as(text, session, now);
                 let zone = binding.zone.if_read().map(String::from);
                 Statement::Store(crate::Store::new(into, query, tables, session, zone)?)
             }
@@ -230,7 +231,8 @@ impl Planner {
         gate::check_functions(&plan, tables.gate().floor)?;
         gate::name_types(&mut view, tables.gate().floor);
         if let Some(old) = tables.view(&view.name).filter(|_| or_replace) {
-            self.binder(session, tables, now, &Binding::new("UTC"), None).check_replacement(&old, &mut view, &plan)?;
+            self.binder(session, tables, now, &Binding::new("UTC"), None)
+                .check_replacement(&old, &mut view, &plan)?;
         }
         // A view may stand for raw rows. Whoever reads it must then aggregate them.
         match cut::cut(plan, &binding.budget).map_err(SqlError::from) {

@@ -36,6 +36,7 @@ struct Question {
     sql: String,
     snapshot: Option<u64>,
     timeout_ms: Option<u64>,
+    time_zone: Option<String>,
     route: Option<query::Route>,
     rollups: Option<bool>,
     hedges: Option<bool>,
@@ -68,6 +69,12 @@ pub async fn ask(
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
     let mut options = Options { arrival: Some(arrival), sent: Some(last_change.get()), ..question.options() };
+    if let Some(name) = &question.time_zone {
+        let advice =
+            || format!(r#"'{name:.60}' is not a time zone; send one such as "time_zone": "Europe/Oslo""#);
+        options.session =
+            sql::Session::in_zone(&name.parse().map_err(|_| Refusal::bad_request(advice()))?).into();
+    }
     let deadline = Instant::now() + options.timeout;
     let refusal = |error| Refusal::of_statement(error, &question.sql);
     if let Some(number) = question.snapshot {

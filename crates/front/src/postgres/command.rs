@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use script::Tokens;
+use sql::{Parameter, Value};
 
 use super::complaint::{Failure, Result, refusal, refuse, state};
 
@@ -84,6 +85,23 @@ impl<'a> Command<'a> {
         };
         if words.is_over() { Ok(command) } else { Err(words.unexpected()) }
     }
+}
+
+/// The zone, and whether it is only for the transaction, if the statement is `SELECT set_config('TimeZone', zone, is_local)`.
+/// Django sets its zone so.
+pub fn zone_set_by_query(statement: &str, parameters: &[Parameter]) -> Option<(String, bool)> {
+    let mut words = Words::of(statement);
+    if !(words.take("select") && words.skip("pg_catalog .").take("set_config ( 'timezone' ,")) {
+        return None;
+    }
+    let zone = match script::parameters(words.0.clone().next()?).next() {
+        Some(place) if let Value::Text(zone) = &parameters.get(place)?.value => {
+            words.0.next().map(|_| zone.clone())?
+        }
+        _ => words.word().ok()?,
+    };
+    let is_local = words.take(", true )");
+    ((is_local || words.take(", false )")) && words.is_over()).then_some((zone, is_local))
 }
 
 pub struct Words<'a>(pub Tokens<'a>);
@@ -174,7 +192,11 @@ impl<'a> Words<'a> {
         if self.take("default") || self.take("local") {
             return Ok(None);
         }
-        let mut value = if self.take("-") { "-".to_owned() } else { String::new() } + &self.word()?;
+        let sign = if self.skip("+").take("-") { "-" } else { "" };
+        let mut value = sign.to_owned() + &self.word()?;
+        if self.take(".") {
+            value = value + "." + &self.word()?;
+        }
         while self.take(",") {
             value = value + ", " + &self.word()?;
         }
@@ -193,8 +215,30 @@ impl<'a> Words<'a> {
             return Ok(Command::Set { changes: self.modes("")?, local: true });
         }
         let local = self.skip("session").take("local");
+        if self.take("time zone interval") {
+            return Ok(Command::Set { changes: one("timezone", Some(self.offset()?)), local });
+        }
         let name = if self.take("names") { "client_encoding".into() } else { self.setting()? };
         Ok(Command::Set { changes: one(&name, self.skip("to").skip("=").value()?), local })
+    }
+
+    /// What follows `SET TIME ZONE INTERVAL`, as a value of the setting. A unit after the quotes cuts off what is smaller.
+    fn offset(&mut self) -> Result<String> {
+        if self.take("(") {
+            self.word()?;
+            self.skip(")");
+        }
+        let text = self.word()?;
+        let parts = Vec::from_iter(text.split(':'));
+        let is_number = parts[0].parse::<f64>().is_ok();
+        let whole = parts[0].split('.').next().unwrap_or_default();
+        Ok(match (self.take("hour"), self.take("to minute"), &parts[..]) {
+            (false, false, _) => format!("INTERVAL '{text}'"),
+            (true, false, _) if is_number => format!("INTERVAL '{whole} hours'"),
+            (true, true, [_]) if is_number => format!("INTERVAL '{whole} minutes'"),
+            (true, true, [hours, minutes, ..]) => format!("INTERVAL '{hours}:{minutes}'"),
+            _ => return refuse(state::FEATURE_NOT_SUPPORTED, "write the offset as INTERVAL '+05:30'"),
+        })
     }
 
     /// `ISOLATION LEVEL ...` and `READ ONLY`, as the settings that they stand for.

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::datatypes::DataType;
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use sql::{Output, OutputColumn};
+use sql::{Output, OutputColumn, TimeZone};
 
 use super::complaint::{Result, refuse, state};
 use super::settings::Settings;
@@ -151,7 +152,7 @@ pub fn describe(columns: &[OutputColumn], formats: &Formats) -> Backend {
             Type::BOOL => 1,
             Type::INT2 => 2,
             Type::INT4 | Type::DATE => 4,
-            Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP => 8,
+            Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
             _ => -1,
         };
         let modifier = digits(&column.ty).map_or(-1, |(precision, scale)| (precision << 16 | scale) + 4);
@@ -180,6 +181,7 @@ fn rounded(cell: Cell, float_digits: Option<usize>) -> Cell {
 pub struct Encoder {
     binary_types: Vec<Option<&'static Type>>,
     float_digits: Option<usize>,
+    time_zone: TimeZone,
     text: String,
 }
 
@@ -190,12 +192,22 @@ impl Encoder {
             Some(postgres_type(&column.ty)).filter(|&ty| formats.is_binary(place) && *ty != Type::VARCHAR)
         };
         let binary_types = columns.iter().enumerate().map(binary).collect();
-        Self { binary_types, float_digits: settings.float_digits(), text: String::new() }
+        Self {
+            binary_types,
+            float_digits: settings.float_digits(),
+            time_zone: settings.time_zone(),
+            text: String::new(),
+        }
     }
 
-    fn spell(&mut self, cell: Cell) -> &str {
+    fn spell(&mut self, cell: Cell, ty: &DataType) -> &str {
         self.text.clear();
-        rounded(cell, self.float_digits).push(Dialect::Postgres, &mut self.text);
+        match (cell, ty) {
+            (Cell::Timestamp(instant), DataType::Timestamp(_, Some(_))) => {
+                self.text = self.time_zone.text_of(instant)
+            }
+            _ => rounded(cell, self.float_digits).push(Dialect::Postgres, &mut self.text),
+        }
         if self.text.contains('\0') {
             self.text = self.text.replace('\0', SIGN_OF_NUL);
         }
@@ -204,7 +216,7 @@ impl Encoder {
 
     /// `None` for NULL.
     pub fn text(&mut self, array: &ArrayRef, row: usize) -> Option<&str> {
-        Cell::at(array, row).map(|cell| self.spell(cell))
+        Cell::at(array, row).map(|cell| self.spell(cell, array.data_type()))
     }
 
     /// The number of values, and then each after its length.
@@ -216,7 +228,7 @@ impl Encoder {
             let (Some(cell), start) = (Cell::at(array, row), out.len()) else { continue };
             match self.binary_types[place] {
                 Some(ty) => put_binary(cell, ty, out),
-                None => out.put_slice(self.spell(cell).as_bytes()),
+                None => out.put_slice(self.spell(cell, array.data_type()).as_bytes()),
             }
             let length = (out.len() - start) as u32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());

@@ -120,12 +120,12 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Waits for the next message, and leaves it where it is.
+    /// See [`Wire::is_sync_next`].
     pub async fn is_sync_next(&mut self) -> Result<bool> {
         tokio::select! {
             biased;
             () = self.overdue() => Err(io::Error::other("rows lie unread, and memory is short").into()),
-            tag = self.wire.next_tag() => Ok(tag? == b'S'),
+            is_next = self.wire.is_sync_next() => Ok(is_next?),
         }
     }
 

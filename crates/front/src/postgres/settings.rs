@@ -1,11 +1,11 @@
 //! What `SET` changes and `SHOW` shows.
 //!
-//! A setting takes only values that it honours: `SET TIME ZONE 'Europe/Oslo'` is refused, since times would still be in UTC.
+//! A setting takes only values that it honours: `SET DateStyle = 'German'` is refused, since dates would still be in ISO's form.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sql::LOGIN_ZONE;
+use sql::TimeZone;
 
 use super::complaint::{Result, refusal, refuse, state};
 use crate::MAX_TIMEOUT;
@@ -16,6 +16,7 @@ pub const ISOLATION: &str = "transaction_isolation";
 pub const READ_ONLY: &str = "transaction_read_only";
 pub const ISOLATION_LEVELS: [&str; 4] =
     ["read committed", "read uncommitted", "repeatable read", "serializable"];
+const TIME_ZONE: &str = "TimeZone";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 /// From the least severe.
 const MESSAGE_LEVELS: [&str; 11] =
@@ -36,6 +37,7 @@ enum Takes {
     DateStyle,
     Duration,
     Snapshot,
+    TimeZone,
     /// A list that has `public`, the only schema with tables. Or just `pg_catalog`, from a tool that qualifies every name.
     Path,
 }
@@ -46,7 +48,7 @@ type Definition = (&'static str, &'static str, bool, Takes);
 const SERVER_VERSION: &str = concat!("16.0 (Shardcount ", env!("CARGO_PKG_VERSION"), ")");
 const _: () = assert!(sql::POSTGRES_VERSION == 16);
 
-static DEFINITIONS: [Definition; 31] = [
+static DEFINITIONS: [Definition; 30] = [
     ("application_name", "", true, Takes::Anything),
     ("bytea_output", "hex", false, Takes::Anything),
     ("client_encoding", "UTF8", true, Takes::Only(&["utf8", "unicode", "sqlascii"])),
@@ -71,11 +73,10 @@ static DEFINITIONS: [Definition; 31] = [
     ("server_version_num", "160000", false, Takes::Nothing),
     ("session_authorization", "admin", true, Takes::Nothing),
     (BOUNDS, "{}", false, Takes::Nothing),
-    (LOGIN_ZONE, "", false, Takes::Nothing),
     (SNAPSHOT, "", true, Takes::Snapshot),
     ("standard_conforming_strings", "on", true, Takes::Only(&["on", "true"])),
     ("statement_timeout", "30s", false, Takes::Duration),
-    ("TimeZone", "UTC", true, Takes::Only(&["utc", "etcutc", "gmt", "0", "0000"])),
+    (TIME_ZONE, "UTC", true, Takes::TimeZone),
     (ISOLATION, ISOLATION_LEVELS[0], false, Takes::OneOf(&ISOLATION_LEVELS)),
     (READ_ONLY, "off", false, Takes::Switch),
 ];
@@ -121,9 +122,11 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
         Takes::DateStyle if ["iso", "isomdy"].contains(&&*bare) => Some(*default),
         Takes::DateStyle if bare == "isodmy" => Some("ISO, DMY"),
         Takes::DateStyle if bare == "isoymd" => Some("ISO, YMD"),
-        Takes::Only(_) if *name == "TimeZone" => {
-            let advice = "TimeZone can only be UTC; for local times, write ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'";
-            return refuse(state::FEATURE_NOT_SUPPORTED, advice);
+        Takes::TimeZone => {
+            let advice = || format!("'{value:.60}' is not a time zone; name one such as 'Europe/Oslo'");
+            let zone =
+                value.parse::<TimeZone>().map_err(|_| refusal(state::INVALID_PARAMETER_VALUE, advice()))?;
+            return Ok(zone.shown().into());
         }
         Takes::Only(_) | Takes::DateStyle => {
             return refuse(state::FEATURE_NOT_SUPPORTED, format!("{name} can only be {default}"));
@@ -166,13 +169,7 @@ impl Settings {
         let mut settings = Self::default();
         for &(name, value) in parameters {
             match &*name.to_ascii_lowercase() {
-                // Drivers send their machine's zone unasked. They are told that it is UTC.
-                "timezone" if checked(definition(name)?, value).is_err() => {
-                    settings
-                        .session
-                        .insert(LOGIN_ZONE, value[..value.floor_char_boundary(MAX_VALUE_BYTES)].into());
-                }
-                "user" | "database" | "timezone" => {}
+                "user" | "database" => {}
                 "options" => {
                     for option in
                         value.replace("\\ ", "\t").split(' ').filter(|word| !["", "-c"].contains(word))
@@ -180,25 +177,34 @@ impl Settings {
                         let option =
                             option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option);
                         let (name, value) = option.split_once('=').unwrap_or((option, ""));
-                        settings.set(&name.replace('-', "_"), Some(&value.replace('\t', " ")), false)?;
+                        settings.set_at_startup(&name.replace('-', "_"), &value.replace('\t', " "))?;
                     }
                 }
-                _ => settings.set(name, Some(value), false)?,
+                _ => settings.set_at_startup(name, value)?,
             }
         }
         Ok(Self { startup: settings.session, ..Self::default() })
     }
 
+    /// Drivers send their machine's zone unasked. One that is not known is kept, and fails the statements that need it.
+    fn set_at_startup(&mut self, name: &str, value: &str) -> Result<()> {
+        let outcome = self.set(name, Some(value), false);
+        if outcome.is_ok() || !name.eq_ignore_ascii_case(TIME_ZONE) {
+            return outcome;
+        }
+        if !value.is_empty() {
+            self.session.insert(TIME_ZONE, value[..value.floor_char_boundary(MAX_VALUE_BYTES)].into());
+        }
+        Ok(())
+    }
+
     /// `None` is the default.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let definition @ &(name, default, ..) = definition(name)?;
-        if name == "TimeZone" && value.is_none() && !local {
-            // That is the zone of the login again.
-            self.local.remove(name);
-            self.session.remove(name);
-            return Ok(());
-        }
-        let value = checked(definition, value.unwrap_or(self.startup.get(name).map_or(default, |it| it)))?;
+        let value = match (value, self.startup.get(name)) {
+            (None, Some(given)) => given.clone(),
+            _ => checked(definition, value.unwrap_or(default))?,
+        };
         self.local.remove(name);
         let layer =
             if local || [ISOLATION, READ_ONLY].contains(&name) { &mut self.local } else { &mut self.session };
@@ -227,11 +233,15 @@ impl Settings {
         let given =
             |name| [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
         match given(name) {
-            Some(_) if name == LOGIN_ZONE && given("TimeZone").is_some() => "",
             Some(value) => value,
             None if [ISOLATION, READ_ONLY].contains(&name) => self.get(&format!("default_{name}")),
             None => definition(name).expect("the name is one of ours").1,
         }
+    }
+
+    /// The zone in which instants are written. With its offset an instant is right in any, so UTC stands in for an unknown one.
+    pub fn time_zone(&self) -> TimeZone {
+        self.get(TIME_ZONE).parse().unwrap_or_else(|_| TimeZone::utc())
     }
 
     pub fn pinned_snapshot(&self) -> Option<u64> {

@@ -8,7 +8,7 @@ use peer::{Answer, Options};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
-use super::command::Command;
+use super::command::{Command, zone_set_by_query};
 use super::complaint::{Complaint, Failure, Result, refuse, state};
 use super::rows::{Rows, SIGN_OF_NUL, check_width};
 use super::session::Session;
@@ -30,7 +30,12 @@ impl Session<'_> {
         }
         self.state.begin_implicit();
         let tag = match self.command(text)? {
-            Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
+            Command::Query => {
+                if let Some((zone, local)) = zone_set_by_query(text, &parameters) {
+                    self.state.set(&vec![("timezone".into(), Some(zone))], local)?;
+                }
+                return self.query(text, parameters).await.map(Outcome::Rows);
+            }
             Command::Show(name) => return self.shown(name).map(Outcome::Rows),
             Command::Fetch { cursor, rows } => {
                 self.confirm_token().await?;
@@ -44,7 +49,9 @@ impl Session<'_> {
                     self.state.allow_what_is_final("INSERTs", is_last)?;
                 }
                 let (answer, number) = self.ask(text, parameters, None).await?;
-                self.state.note_definition();
+                if !answer.found_in_place {
+                    self.state.note_definition(text);
+                }
                 self.note_answer(&answer, number);
                 return Ok(Outcome::Done(answer.command));
             }
@@ -132,16 +139,16 @@ impl Session<'_> {
             Command::Commit | Command::Rollback => {
                 kept.close_portals();
                 let commit = command == Command::Commit && !state.has_failed();
-                (if commit { "COMMIT" } else { "ROLLBACK" }, state.end(commit))
+                (if commit { "COMMIT" } else { "ROLLBACK" }, state.end(commit)?)
             }
             Command::Savepoint(name) => {
                 state.save(name, kept.portals_opened()).map(|()| ("SAVEPOINT", None))?
             }
             Command::Release(name) => state.release(&name).map(|()| ("RELEASE", None))?,
             Command::RollbackTo(name) => {
-                let (portals_opened, warning) = state.roll_back_to(&name)?;
+                let (portals_opened, outcome) = state.roll_back_to(&name)?;
                 kept.close_portals_after(portals_opened);
-                ("ROLLBACK", warning)
+                outcome.map(|()| ("ROLLBACK", None))?
             }
             Command::Set { changes, local } => {
                 let in_vain = local && is_last && !state.is_in_transaction();

@@ -4,6 +4,9 @@
 //! the cluster: it is the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
 //! transaction that only reads one snapshot is also serializable.
 //!
+//! A rollback cannot undo DDL, since others may have seen it, and have had rows confirmed. So a rollback that follows DDL ends
+//! the transaction, and then fails with what has stayed.
+//!
 //! Without `BEGIN`, the statements of one message, or those before one `Sync`, are an *implicit* transaction.
 
 use peer::Began;
@@ -14,6 +17,9 @@ use super::complaint::{Complaint, Result, refusal, refuse, state};
 use super::settings::{ISOLATION, READ_ONLY, Settings};
 
 const MAX_SAVEPOINTS: usize = 256;
+/// So many statements that a rollback leaves are named, each by so much of its text.
+const MOST_NAMED: usize = 10;
+const NAMED_CHARS: usize = 100;
 
 pub struct State {
     pub settings: Settings,
@@ -29,7 +35,9 @@ struct Transaction {
     has_queried: bool,
     /// What all its queries read, if they read the same.
     snapshot: Option<u64>,
-    has_defined: bool,
+    /// How many of its statements have changed a definition, and the beginnings of the last few.
+    definitions: usize,
+    last_definitions: Vec<String>,
     has_failed: bool,
 }
 
@@ -38,6 +46,8 @@ struct Savepoint {
     settings: Settings,
     /// How many portals the session had opened.
     portals_opened: u64,
+    /// See [`Transaction::definitions`].
+    definitions: usize,
 }
 
 impl State {
@@ -77,7 +87,8 @@ impl State {
             savepoints: Vec::new(),
             has_queried: false,
             snapshot: None,
-            has_defined: false,
+            definitions: 0,
+            last_definitions: Vec::new(),
             has_failed: false,
         });
     }
@@ -90,25 +101,28 @@ impl State {
             .then(|| Complaint::new(state::ACTIVE_SQL_TRANSACTION, "a transaction is already in progress"))
     }
 
-    pub fn end(&mut self, commit: bool) -> Option<Complaint> {
+    /// The transaction has ended even if this fails.
+    pub fn end(&mut self, commit: bool) -> Result<Option<Complaint>> {
         let needless = (!self.is_in_transaction())
             .then(|| Complaint::new(state::NO_ACTIVE_SQL_TRANSACTION, "no transaction is in progress"));
-        self.close(commit).or(needless)
+        self.close(commit).map_or(Ok(needless), |stayed| refuse(state::FEATURE_NOT_SUPPORTED, stayed))
     }
 
     pub fn end_implicit(&mut self) -> Option<Complaint> {
         let commit = !self.transaction.as_ref().filter(|it| it.is_implicit)?.has_failed;
-        self.close(commit)
+        // The client has had its error, and expects no second one.
+        self.close(commit).map(|stayed| Complaint::new(state::WARNING, stayed))
     }
 
-    fn close(&mut self, commit: bool) -> Option<Complaint> {
-        let transaction = self.transaction.take()?;
-        let warning = if commit { None } else { transaction.warning_of_rollback() };
+    /// Says what a rollback has left, if anything.
+    fn close(&mut self, commit: bool) -> Option<String> {
+        let mut transaction = self.transaction.take()?;
+        let stayed = if commit { None } else { transaction.take_definitions_after(0) };
         if !commit {
             self.settings = transaction.settings_before;
         }
         self.settings.end_transaction();
-        warning
+        stayed
     }
 
     pub fn began(&self) -> Option<Began> {
@@ -117,11 +131,11 @@ impl State {
 
     pub fn save(&mut self, name: String, portals_opened: u64) -> Result<()> {
         let settings = self.settings.clone();
-        let savepoints = &mut self.open()?.savepoints;
+        let Transaction { savepoints, definitions, .. } = self.open()?;
         if savepoints.len() == MAX_SAVEPOINTS {
             return refuse(state::PROGRAM_LIMIT_EXCEEDED, "there are too many savepoints; release some");
         }
-        savepoints.push(Savepoint { name, settings, portals_opened });
+        savepoints.push(Savepoint { name, settings, portals_opened, definitions: *definitions });
         Ok(())
     }
 
@@ -131,16 +145,16 @@ impl State {
         Ok(())
     }
 
-    /// Also gives the count of portals that was saved.
-    pub fn roll_back_to(&mut self, name: &str) -> Result<(u64, Option<Complaint>)> {
+    /// Gives the count of portals that was saved, and then fails if DDL has stayed.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<(u64, Result<()>)> {
         let transaction = self.open()?;
         let place = transaction.savepoint(name)?;
         transaction.savepoints.truncate(place + 1);
         transaction.has_failed = false;
-        let warning = transaction.warning_of_rollback();
+        let stayed = transaction.take_definitions_after(transaction.savepoints[place].definitions);
         let Savepoint { ref settings, portals_opened, .. } = transaction.savepoints[place];
         self.settings = settings.clone();
-        Ok((portals_opened, warning))
+        Ok((portals_opened, stayed.map_or(Ok(()), |stayed| refuse(state::FEATURE_NOT_SUPPORTED, stayed))))
     }
 
     pub fn require_transaction(&mut self) -> Result<()> {
@@ -208,10 +222,16 @@ impl State {
         refuse(state::ACTIVE_SQL_TRANSACTION, format!("{what} cannot be rolled back, so {advice}"))
     }
 
-    pub fn note_definition(&mut self) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.has_defined = true;
+    pub fn note_definition(&mut self, statement: &str) {
+        let Some(transaction) = &mut self.transaction else { return };
+        let words = script::Tokens { rest: statement };
+        let start =
+            words.take_while(|word| *word != "(" && !word.eq_ignore_ascii_case("as")).take(NAMED_CHARS);
+        if transaction.last_definitions.len() == MOST_NAMED {
+            transaction.last_definitions.remove(0);
         }
+        transaction.last_definitions.push(format!("{:.NAMED_CHARS$}", Vec::from_iter(start).join(" ")));
+        transaction.definitions += 1;
     }
 
     pub fn bytes(&self) -> usize {
@@ -228,8 +248,14 @@ impl Transaction {
         })
     }
 
-    fn warning_of_rollback(&self) -> Option<Complaint> {
-        let warning = "this transaction's DDL took effect at once, and is not rolled back";
-        self.has_defined.then(|| Complaint::new(state::WARNING, warning))
+    /// Says which have come after so many. They are not told of twice.
+    fn take_definitions_after(&mut self, earlier: usize) -> Option<String> {
+        let count = std::mem::replace(&mut self.definitions, earlier) - earlier;
+        let named = self.last_definitions.split_off(self.last_definitions.len().saturating_sub(count));
+        let unnamed = (count > named.len()).then(|| format!("{} earlier statement(s)", count - named.len()));
+        let all = Vec::from_iter(unnamed.into_iter().chain(named)).join("; ");
+        (count > 0).then(|| {
+            format!("DDL takes effect at once, so this was not rolled back: {all}. Undo it yourself, or COMMIT after DDL")
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
-use sql::{Parameter, Value};
+use sql::{Parameter, TimeZone, Value};
 
 use super::complaint::{Result, refusal, refuse, state};
 use super::wire::{Fields, malformed, utf8};
@@ -161,8 +161,11 @@ fn text_of(ty: &Type, bytes: &[u8]) -> Result<String> {
         Type::FLOAT8 => spell(Cell::Double(f64::from_be_bytes(fields.array()?))),
         Type::NUMERIC => read_numeric(&mut fields)?,
         Type::DATE => spell(Cell::Date(i32::from_be_bytes(fields.array()?).saturating_add(EPOCH_DAYS))),
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+        Type::TIMESTAMP => {
             spell(Cell::Timestamp(i64::from_be_bytes(fields.array()?).saturating_add(EPOCH_MICROS)))
+        }
+        Type::TIMESTAMPTZ => {
+            TimeZone::utc().text_of(i64::from_be_bytes(fields.array()?).saturating_add(EPOCH_MICROS))
         }
         Type::TIME => {
             let micros = u64::from_be_bytes(fields.array()?);

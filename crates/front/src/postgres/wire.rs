@@ -21,6 +21,7 @@ const READ_BYTES: usize = 1 << 10;
 /// Replies are sent once there is this much of them, or when the client waits.
 const WRITE_BYTES: usize = 32 << 10;
 const LENGTH_BYTES: usize = 4;
+const AFTER_FLUSH: Duration = Duration::from_secs(2);
 const FAREWELL: Duration = Duration::from_secs(5);
 
 pub struct Wire {
@@ -56,8 +57,28 @@ impl Wire {
         Ok((self.next_tag().await?, self.body(1, limit).await?))
     }
 
-    pub async fn next_tag(&mut self) -> io::Result<u8> {
+    async fn next_tag(&mut self) -> io::Result<u8> {
         self.fill(1).await.map(|()| self.input[0])
+    }
+
+    /// Whether a `Sync` comes before any message but `Flush` and `Close`, which run nothing and cannot fail. All messages are left where they are.
+    pub async fn is_sync_next(&mut self) -> io::Result<bool> {
+        let (mut start, mut is_flushed) = (0, false);
+        while start < READ_BYTES {
+            let head = self.fill(start + 1 + LENGTH_BYTES);
+            // After a `Flush` the client may be waiting for a reply, and send nothing until it has that.
+            match tokio::time::timeout(if is_flushed { AFTER_FLUSH } else { Duration::MAX }, head).await {
+                Ok(filled) => filled?,
+                Err(_) => break,
+            }
+            match self.input[start] {
+                b'H' => is_flushed = true,
+                b'C' => {}
+                tag => return Ok(tag == b'S'),
+            }
+            start += 1 + ((&self.input[start + 1..]).get_u32() as usize).max(LENGTH_BYTES);
+        }
+        Ok(false)
     }
 
     async fn body(&mut self, tag_bytes: usize, limit: usize) -> Result<Vec<u8>> {

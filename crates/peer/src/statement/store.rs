@@ -40,13 +40,14 @@ impl Request<'_> {
         Envelope { permit: Some(self.permit), last_recovery, ..Envelope::default() }
     }
 
-    /// Of the statement and its parameters. The catalog stores it, so the function must never change.
-    fn digest(&self) -> u64 {
+    /// Of the statement, its parameters, and the time zone that it reads. The catalog stores it, so the function must never change.
+    fn digest(&self, zone: Option<&str>) -> u64 {
         let add = |digest: u64, text: Option<&String>| {
             text.map_or(!digest, |it| xxh3_64_with_seed(it.as_bytes(), digest))
         };
         let text = self.text.trim_matches(|end: char| end == ';' || end.is_whitespace());
-        self.options.session.parameters.iter().fold(xxh3_64(text.as_bytes()), |digest, parameter| {
+        let first = xxh3_64_with_seed(text.as_bytes(), zone.map_or(0, |zone| xxh3_64(zone.as_bytes())));
+        self.options.session.parameters.iter().fold(first, |digest, parameter| {
             let digest = xxh3_64(&digest.to_le_bytes());
             match &parameter.value {
                 Value::Text(text) => add(digest, Some(text)),
@@ -104,11 +105,18 @@ impl Peer {
         let read = move |tables: &dyn Tables| Planner::shared().target_of_insert(&session, &text, tables);
         let (target, _) = names::read_at(&self.0.host, request.view, request.snapshot, read).await;
         let Ok(Some(Target::Old { table, producer })) = target else { return Ok(None) };
-        let envelope = Envelope { producer, body: Some(request.digest()), ..request.envelope() };
-        match self.recall(&table, &envelope).await {
-            Err(Error::StaleSequence { .. }) => Ok(None),
-            first => Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
+        // Only a plan would tell whether it reads its zone.
+        for zone in [None, Some(request.options.session.time_zone())] {
+            let body = Some(request.digest(zone));
+            match self
+                .recall(&table, &Envelope { producer: producer.clone(), body, ..request.envelope() })
+                .await
+            {
+                Err(Error::StaleSequence { .. }) => {}
+                first => return Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
+            }
         }
+        Ok(None)
     }
 
     async fn insert(
@@ -122,7 +130,7 @@ impl Peer {
             return Err(Error::Overtaken);
         }
         let (sequence, Options { once, sent, .. }) = (producer.as_ref().map(|it| it.1), request.options);
-        let body = sequence.map(|_| request.digest());
+        let body = sequence.map(|_| request.digest(store.time_zone.as_deref()));
         let sent_after = sent.filter(|_| once.is_none()).map(Sent::date_of_rows);
         let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
         match self.recall(&table, &envelope).await {

@@ -38,9 +38,9 @@ pub(super) struct Linear {
     pub columns: Vec<ColumnId>,
 }
 
-/// Whether the coded route can serve a job with no rollup.
+/// Whether the coded route can serve a job with no rollup, if its rows are not older than its zones' whole hours.
 pub fn is_linear(job: &Job, schema: &Schema) -> bool {
-    Linear::of(job, schema).is_some()
+    Linear::of(super::buckets::by_buckets(job, schema, &|_| false).as_ref().unwrap_or(job), schema).is_some()
 }
 
 impl Linear {

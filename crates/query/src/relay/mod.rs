@@ -3,6 +3,7 @@
 //! The relay names, from committed state, the stripes that the snapshot sees. A rollup answers for what it can, and
 //! [`scan`] reads the rest. Each part of a stripe goes one way only, so every row is counted once (invariant 6).
 
+mod buckets;
 mod census;
 mod coded;
 mod deleted;
@@ -138,7 +139,7 @@ impl Round {
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
         let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
-        for part in self.retained(view, table)? {
+        for part in self.retained(view, table)?.into_iter().map(|part| part.by_buckets(view, table)) {
             let relay = Relay::new(node, &part, view, table);
             let sought = Sought::new(view, self, relay.bounds.time, &relay.times).await;
             groups.extend(sought.lists.iter().map(|list| list.group));

@@ -81,6 +81,10 @@ impl<'a> TimeFilters<'a> {
             (Op::Cast { .. }, [time]) if (time.ty, expr.ty) == (ValueType::Timestamp, ValueType::Date) => {
                 know(time).map(|time| time.div_euclid(DAY.into()))
             }
+            _ if let Some((time, drift)) = expr.drift() => match know(time) {
+                Known::Within(lo, hi) => Known::Within(lo - i128::from(drift), hi + i128::from(drift)),
+                other => other,
+            },
             _ => Known::Nothing,
         }
     }

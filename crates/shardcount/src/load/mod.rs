@@ -234,7 +234,7 @@ async fn table(
             client.sql(&create).await?;
             let table = client.table(name).await?;
             chunks.watch = Some(infer::Watch::over(&table.columns));
-            if table.columns.iter().all(|column| column.ty != "TIMESTAMP") {
+            if table.columns.iter().all(|column| !column.ty.starts_with("TIMESTAMP")) {
                 eprintln!(
                     "Note: no column holds times such as 2027-01-04 09:15:00, so the table has no time column."
                 );

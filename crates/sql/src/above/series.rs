@@ -167,7 +167,11 @@ fn numbers(values: &ArrayRef) -> Result<Decimal128Array> {
 }
 
 /// The series of all these rows, in batches of at `most` so many.
-fn expand(rows: RecordBatch, zone: Option<Arc<TimeZone>>, most: usize) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+fn expand(
+    rows: RecordBatch,
+    zone: Option<Arc<TimeZone>>,
+    most: usize,
+) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
     let (starts, stops, mut series) = (numbers(rows.column(0))?, numbers(rows.column(1))?, Vec::new());
     for (row, bounds) in (0u32..).zip(itertools::izip!(&starts, &stops, Step::all_of(rows.column(2))?)) {
         let (Some(start), Some(stop), Some(step)) = bounds else { continue };

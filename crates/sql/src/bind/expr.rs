@@ -53,7 +53,8 @@ impl Binder<'_> {
         let operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &names, &mut PlannerContext::new())?;
         let schema = leaves.columns_read()?;
-        Nodes { binder: self, scope, typer: self.typer(&schema), leaves: &leaves.found }.all(operations, wanted)
+        Nodes { binder: self, scope, typer: self.typer(&schema), leaves: &leaves.found }
+            .all(operations, wanted)
     }
 
     /// An expression in a clause that sees one row at a time.
@@ -268,7 +269,8 @@ impl Leaves<'_> {
             let wanted = type_for_parameter(column.data_type(), Kind::of_field(column), true);
             let value = self.binder.expr_as(value, self.scope, Some(&wanted))?;
             // It may yet meet an instant.
-            let is_local = matches!(value, Expr::Alias(_)) && Kind::of(&value, DFSchema::empty_ref())? == Some(Kind::Local);
+            let is_local = matches!(value, Expr::Alias(_))
+                && Kind::of(&value, DFSchema::empty_ref())? == Some(Kind::Local);
             Ok(if is_local { value } else { value.unalias() })
         };
         let mut fields = fields

@@ -15,7 +15,7 @@ use super::{Binder, outputs, shown_names, unsupported, wrong};
 use crate::algebra;
 use crate::context::{Source, own_name};
 use crate::syntax::folded;
-use crate::typing::{column_type, Kind, built_in, check_name, read_literal, selected};
+use crate::typing::{Kind, built_in, check_name, column_type, read_literal, selected};
 
 pub(super) struct Relation {
     pub plan: LogicalPlan,
@@ -230,7 +230,9 @@ impl Binder<'_> {
         let mut keys = Attribute::all_of(&plan, None, keys);
         // If a side is always there, and has the type, the key *is* its column. So grouping by one groups by the other.
         for (key, sides) in keys.iter_mut().zip(sides) {
-            let ty = |of: &Attribute| (of.field.data_type().clone(), Kind::of_field(&of.field).filter(Kind::is_number));
+            let ty = |of: &Attribute| {
+                (of.field.data_type().clone(), Kind::of_field(&of.field).filter(Kind::is_number))
+            };
             if let Some(side) = sides.into_iter().find(|side| ty(side) == ty(key)) {
                 key.column = side.column;
             }

@@ -33,7 +33,9 @@ use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
 use crate::functions::named;
 use crate::syntax::folded;
-use crate::typing::{Budget, NUMERIC, StatementZone, Typer, read_literal, reading, selected, trimmed, type_operator};
+use crate::typing::{
+    Budget, NUMERIC, StatementZone, Typer, read_literal, reading, selected, trimmed, type_operator,
+};
 use crate::{Session, SqlError};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};

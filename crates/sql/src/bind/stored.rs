@@ -54,9 +54,11 @@ impl Binder<'_> {
 
     /// A query whose times are read in the statement's zone, where their columns need that.
     pub(super) fn for_columns(&self, plan: LogicalPlan, filling: Filling) -> Result<LogicalPlan> {
-        self.typer(DFSchema::empty_ref()).convert_columns(plan, |typer, place, value| match filling.get(place) {
-            Some(Some((_, ty))) => typer.for_column(value, *ty),
-            _ => Ok(value),
+        self.typer(DFSchema::empty_ref()).convert_columns(plan, |typer, place, value| {
+            match filling.get(place) {
+                Some(Some((_, ty))) => typer.for_column(value, *ty),
+                _ => Ok(value),
+            }
         })
     }
 

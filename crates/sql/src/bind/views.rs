@@ -57,8 +57,8 @@ impl Binder<'_> {
         let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
         let (zone, query) = split_zone(&view.query);
         let zone = &StatementZone::new(zone.unwrap_or("UTC"));
-        let plan =
-            Binder { nesting, zone, unbound: None, times_with_offsets: Default::default(), ..*self }.text(query)?;
+        let plan = Binder { nesting, zone, unbound: None, times_with_offsets: Default::default(), ..*self }
+            .text(query)?;
         let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name), 0);
         Ok(Relation::new(plan, Some(&view.name), names))
     }

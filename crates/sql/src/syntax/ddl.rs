@@ -246,7 +246,9 @@ pub(crate) fn column_type(written: &DataType) -> Option<Type> {
         // A length is accepted, for the sake of existing DDL, and is not enforced.
         DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::Text => Type::Varchar,
         DataType::Date => Type::Date,
-        DataType::Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
+        DataType::Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => {
+            Type::TimestampTz
+        }
         DataType::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
             Type::Timestamp
         }

@@ -14,7 +14,7 @@ use layout::SqlView;
 use super::views::{TYPES, oid};
 use super::{Rewriter, empty, quoted};
 use crate::syntax::{folded, parameter_place};
-use crate::{POSTGRES_VERSION, SqlError};
+use crate::{POSTGRES_VERSION, SqlError, TimeZone};
 
 /// Names, and what a call of any of them means. `$1` is its first argument.
 const PLAIN: [(&str, &str); 9] = [
@@ -323,8 +323,11 @@ impl Rewriter<'_> {
             ("set_config", setting) => {
                 // The snapshot that is shown may only be the last answer's, and then setting it would pin it.
                 let setting = setting.filter(|name| !name.eq_ignore_ascii_case("shardcount.snapshot"));
+                let is_zone = setting.as_ref().is_some_and(|name| name.eq_ignore_ascii_case("timezone"));
                 let now = setting.and_then(|setting| self.session.settings.get(&setting.to_lowercase()));
                 let wanted = arguments.get(1).and_then(|value| constant(value));
+                let zone = wanted.as_ref().filter(|_| is_zone).and_then(|name| name.parse::<TimeZone>().ok());
+                let wanted = zone.map(|zone| zone.shown().to_owned()).or(wanted);
                 match now.filter(|&now| Some(now) == wanted.as_ref()) {
                     Some(value) => quoted(value),
                     None => {

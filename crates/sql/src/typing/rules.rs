@@ -12,14 +12,15 @@ use datafusion::logical_expr::{
     WindowFrameUnits, binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use expr::ValueType;
+use expr::{ValueType, split_at_the_microsecond};
 
 use super::fold::{fold, is_local_time};
 use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
 use super::zone::is_local_if_timestamp;
 use super::{
-    Budget, HUGEINT, Kind, NUMERIC, StatementZone, TIMESTAMP, built_in, cast_to, decimal, is_address, is_instant, marked, reading, trimmed,
+    Budget, HUGEINT, Kind, NUMERIC, StatementZone, TIMESTAMP, built_in, cast_to, decimal, is_address,
+    is_instant, marked, reading, trimmed,
 };
 use crate::functions::{ROW, row, row_fields};
 use crate::{SqlError, algebra};
@@ -413,18 +414,29 @@ impl Typer<'_> {
         self.coerce(binary_expr(left, op, right))
     }
 
-    /// A function would read a string by itself, and count its offset.
-    fn read_local_times(&self, call: &mut ScalarFunction) -> Result<()> {
-        if !call.args.iter().any(is_local_time) {
+    /// A function would read a string by itself. It would count a local time's offset, and round to the microsecond.
+    fn read_times(&self, call: &mut ScalarFunction) -> Result<()> {
+        let is_finer = |argument: &Expr| {
+            let text = argument.as_literal().and_then(|text| text.try_as_str()?);
+            text.is_some_and(|text| text.contains(':') && !split_at_the_microsecond(text).1.is_empty())
+        };
+        if !call.args.iter().any(|argument| is_local_time(argument) || is_finer(argument)) {
             return Ok(());
         }
         let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
-        let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(is_instant));
+        let (name, has_instant) = (call.func.name(), types.iter().any(is_instant));
         for (place, argument) in call.args.iter_mut().enumerate() {
             let is_time = matches!(name, "-" | "nullif" | "time_bucket")
                 || expr::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
-            if is_local && is_time && is_local_time(argument) {
+            if !is_time || !has_instant && !types.contains(&TIMESTAMP) {
+                continue;
+            }
+            if is_local_time(argument) && !has_instant {
                 *argument = self.cast(take(argument), &TIMESTAMP)?;
+            } else if let (true, Expr::Literal(ScalarValue::Utf8(Some(text)), _)) =
+                (is_finer(argument), argument)
+            {
+                *text = split_at_the_microsecond(text).0;
             }
         }
         Ok(())
@@ -437,7 +449,7 @@ impl Typer<'_> {
 
     fn call(&self, mut call: ScalarFunction, kind: Option<Kind>) -> Result<Expr> {
         let function = call.func.clone();
-        self.read_local_times(&mut call)?;
+        self.read_times(&mut call)?;
         if let Some(ty) = rounded_cast(&call) {
             return self.cast(call.args.swap_remove(0), &ty);
         }

@@ -61,7 +61,9 @@ impl StatementZone {
     /// The zone, unless adding this interval to an instant gives the same as in UTC.
     pub fn for_adding(&self, span: &Expr) -> Result<Option<&TimeZone>> {
         let constant = match span.as_literal() {
-            Some(ScalarValue::IntervalMonthDayNano(span)) => Some(span.map(Interval::from).unwrap_or_default()),
+            Some(ScalarValue::IntervalMonthDayNano(span)) => {
+                Some(span.map(Interval::from).unwrap_or_default())
+            }
             Some(ScalarValue::Utf8(Some(text))) => text.parse().ok(),
             _ => None,
         };
@@ -102,7 +104,9 @@ impl Typer<'_> {
             return Ok(node);
         }
         match &mut node {
-            Expr::TryCast(cast) if is_instant(cast.field.data_type()) && self.type_of(&cast.expr)?.is_string() => {
+            Expr::TryCast(cast)
+                if is_instant(cast.field.data_type()) && self.type_of(&cast.expr)?.is_string() =>
+            {
                 let is_time = self.coerce(try_cast(self.budget.copy(&cast.expr)?, TIMESTAMP))?;
                 if is_time.as_literal().is_none_or(|time| !time.is_null()) {
                     return when(is_time.is_not_null(), self.instant(take(&mut cast.expr))?).end();
@@ -156,25 +160,36 @@ impl Typer<'_> {
             {
                 return self.added(time, span, false);
             }
-            ("-", [time, span]) if is(time, is_instant) && is(span, is_span) => return self.added(time, span, true),
-            ("nullif", [time, other]) if is(time, |ty| matches!(*ty, DataType::Date32 | TIMESTAMP)) && is(other, is_instant) => {
+            ("-", [time, span]) if is(time, is_instant) && is(span, is_span) => {
+                return self.added(time, span, true);
+            }
+            ("nullif", [time, other])
+                if is(time, |ty| matches!(*ty, DataType::Date32 | TIMESTAMP)) && is(other, is_instant) =>
+            {
                 let same = self.binary(self.instant(self.budget.copy(time)?)?, Operator::Eq, take(other))?;
                 let null = lit(ScalarValue::try_from(self.type_of(time)?)?);
                 return when(same, null).otherwise(take(time)).map(Some);
             }
-            ("-" | "nullif" | "coalesce" | "nvl" | "greatest" | "least", all) => self.meet(all.iter_mut().collect())?,
-            ("age", both) if both.iter().any(|it| is(it, is_instant)) || both.iter().all(|it| is(it, is_open)) => {
+            ("-" | "nullif" | "coalesce" | "nvl" | "greatest" | "least", all) => {
+                self.meet(all.iter_mut().collect())?
+            }
+            ("age", both)
+                if both.iter().any(|it| is(it, is_instant)) || both.iter().all(|it| is(it, is_open)) =>
+            {
                 both.iter_mut().try_for_each(|time| change(time, Self::clock_at))?
             }
             ("date", [time]) => change(time, Self::clock)?,
             ("to_char", [time, _]) if is(time, is_open) => change(time, Self::clock_at)?,
-            ("date_part" | "extract", [field, time]) if is(time, is_instant) && !is_among(field, &["epoch"]) => {
+            ("date_part" | "extract", [field, time])
+                if is(time, is_instant) && !is_among(field, &["epoch"]) =>
+            {
                 let clock = self.clock(self.budget.copy(time)?)?;
                 if field.as_literal().is_some() {
                     *time = clock;
                 } else {
                     let name = self.coerce(built_in("lower").call(vec![self.budget.copy(field)?]))?;
-                    *time = when(name.eq(lit("epoch")), self.cast(take(time), &TIMESTAMP)?).otherwise(clock)?;
+                    *time =
+                        when(name.eq(lit("epoch")), self.cast(take(time), &TIMESTAMP)?).otherwise(clock)?;
                 }
             }
             ("date_trunc", [unit, time]) if is(time, is_open) => {
@@ -188,7 +203,8 @@ impl Typer<'_> {
             }
             // The buckets of an instant are UTC's, as in TimescaleDB. Those of a date start on a date.
             ("time_bucket", [_, times @ ..])
-                if times.iter().all(|it| !is(it, |ty| matches!(ty, DataType::Timestamp(..)))) && !times.is_empty() =>
+                if times.iter().all(|it| !is(it, |ty| matches!(ty, DataType::Timestamp(..))))
+                    && !times.is_empty() =>
             {
                 let start = self.cast(self.coerce(function.call(take(&mut call.args)))?, &TIMESTAMP)?;
                 return Ok(Some(built_in("timezone").call(vec![self.zone.argument()?, start])));
@@ -287,7 +303,10 @@ impl Typer<'_> {
     }
 
     fn with_instants(&self, plan: LogicalPlan, places: &[bool]) -> Result<LogicalPlan> {
-        self.convert_columns(plan, |typer, place, value| if places[place] { typer.instant(value) } else { Ok(value) })
+        self.convert_columns(
+            plan,
+            |typer, place, value| if places[place] { typer.instant(value) } else { Ok(value) },
+        )
     }
 
     /// The query with what `convert` makes of each column at its place. The columns keep their names.
@@ -331,7 +350,10 @@ impl Typer<'_> {
             return self.cast(key, &TIMESTAMP);
         }
         if distances.iter().any(|span| span.micros != 0) {
-            return Err(SqlError::unsupported("outside UTC, a RANGE over a TIMESTAMPTZ by both days and hours").into());
+            return Err(SqlError::unsupported(
+                "outside UTC, a RANGE over a TIMESTAMPTZ by both days and hours",
+            )
+            .into());
         }
         self.coerce(built_in("key_of_range").call(vec![key, self.zone.argument()?]))
     }
