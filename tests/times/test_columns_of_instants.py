@@ -96,8 +96,8 @@ def test_hours_do_not_stand_in_for_times_when_a_zone_was_not_whole_hours_away(cl
 def test_a_rollup_by_the_local_day_serves_the_zone_that_it_was_made_in(cluster, zone):
     table = zone.split("/")[1].lower()
     fill(cluster, table, ROWS)
-    sql = f"SELECT date_trunc('day', at) AS day, site, count(*) FROM {table} GROUP BY 1, 2"
+    sql = f"SELECT date_trunc('day', at) AS day, count(*) FROM {table} GROUP BY 1"
     ask_in(cluster, zone, f"CREATE ROLLUP {table}_days AS {sql}")
     eventually(lambda: "by rollup" in plan(cluster, zone, sql), "the rollup to serve")
-    ordered = f"{sql} ORDER BY 1, 2"
+    ordered = f"{sql} ORDER BY 1"
     assert ask_in(cluster, zone, ordered)["rows"] == ask_in(cluster, zone, ordered, route="two_phase", rollups=False)["rows"]

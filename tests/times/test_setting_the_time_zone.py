@@ -69,6 +69,7 @@ def test_set_config_sets_it_too(both, is_local):
 @pytest.mark.parametrize("sql", [
     "SELECT current_date = now()::DATE, localtimestamp = now(), current_date <= now(), now()::TIMESTAMP - localtimestamp < '1 second'",
     "SELECT TIMESTAMPTZ '1800-01-01 12:00+00', TIMESTAMPTZ '0044-03-15 12:00+00 BC', TIMESTAMPTZ '9000-07-01', NULL::TIMESTAMPTZ",
+    "SELECT TIMESTAMPTZ '1800-01-01 12:00+00'::TEXT::TIMESTAMPTZ, TIMESTAMPTZ '0044-03-15 12:00+00 BC'::TEXT::TIMESTAMPTZ",
     "SELECT g FROM generate_series(TIMESTAMPTZ '2027-03-12', '2027-03-16', '1 day') AS g",
     "SELECT g FROM generate_series(DATE '2027-10-01', DATE '2027-12-01', INTERVAL '1 month') AS g",
     "SELECT g FROM generate_series(TIMESTAMP '2027-11-06 23:00', TIMESTAMPTZ '2027-11-07 03:00', '45 minutes') AS g",
@@ -129,6 +130,13 @@ def test_over_http_the_zone_is_a_key_and_instants_are_in_utc(cluster):
     assert answer["rows"] == [["2027-07-04T22:00:00Z", "2027-07-05", "2027-07-05T01:40:00.250Z", "Europe/Oslo"]]
     assert [column["type"] for column in answer["columns"]] == ["TIMESTAMPTZ", "DATE", "TIMESTAMP", "VARCHAR"]
     assert refused(cluster.request, "/v1/sql", json.dumps({"sql": "SELECT 1", "time_zone": "Oslo"})).code == "bad_request"
+
+
+def test_what_postgresql_lacks_goes_by_the_zone_too(cluster):
+    values = [f"string_agg({LATE}, ',')", "TRY_CAST('2027-01-04' AS TIMESTAMPTZ)", "TRY_CAST('soon' AS TIMESTAMPTZ)", f"TRY_CAST({LATE} AS DATE)",
+              "time_bucket('1 week', DATE '2027-01-05')::DATE", "time_bucket('1 hour', '2027-01-04 09:30Z')", "date_part('hour', '2027-01-04 09:30Z')"]
+    assert ask_in(cluster, "Asia/Tokyo", f"SELECT {', '.join(values)}")["rows"] == [
+        ["2027-07-05 08:40:00.25+09", "2027-01-03T15:00:00Z", None, "2027-07-05", "2027-01-04", "2027-01-04T09:00:00Z", 18]]
 
 
 def test_a_timestamp_column_is_utc_wherever_it_has_been(cluster):

@@ -263,9 +263,15 @@ fn offset(zone: &str) -> Option<i64> {
         return Some(0);
     }
     let size = zone.strip_prefix(['+', '-'])?;
+    // Before their zones were standardised, places were odd seconds from UTC.
+    let (size, seconds) = match size.rsplit_once(':').filter(|(before, _)| before.contains(':')) {
+        Some((size, seconds)) => (size, number(seconds, 2..=2).filter(|&seconds| seconds < 60)?),
+        None => (size, 0),
+    };
     let (hours, minutes) = size.split_once(':').or(size.split_at_checked(2)).unwrap_or((size, ""));
     let minutes =
         if minutes.is_empty() { 0 } else { number(minutes, 2..=2).filter(|&minutes| minutes < 60)? };
-    let micros = number(hours, 1..=2).filter(|&hours| hours < 16)? * HOUR + minutes * MINUTE;
+    let micros =
+        number(hours, 1..=2).filter(|&hours| hours < 16)? * HOUR + minutes * MINUTE + seconds * SECOND;
     Some(if zone.starts_with('-') { -micros } else { micros })
 }

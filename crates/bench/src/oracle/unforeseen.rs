@@ -141,7 +141,9 @@ fn billing(period: Millis, is_billed: impl Fn(&Flow) -> bool + Send + 'static) -
     };
     by_pairs(
         move |f| is_billed(f).then(|| (f.subscriber, bucket(f, FIVE_MINUTES))),
-        move |subscribers, _| leaders(100, subscribers.into_iter().filter_map(p95), |key| vec![Int(key as i64)]),
+        move |subscribers, _| {
+            leaders(100, subscribers.into_iter().filter_map(p95), |key| vec![Int(key as i64)])
+        },
     )
 }
 

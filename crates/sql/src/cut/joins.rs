@@ -209,6 +209,10 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -
         {
             whole_column(call.args.last()?, joins, log)
         }
+        // Casts in a time zone.
+        (Expr::ScalarFunction(call), _) if matches!(call.name(), "text_of_instant" | "instant_of_text") => {
+            whole_column(call.args.first()?, joins, log)
+        }
         // A cast to `VARCHAR(n)`.
         (Expr::ScalarFunction(call), _)
             if let ("left" | "varchar", [text, Expr::Literal(ScalarValue::Int64(Some(length)), _)]) =

@@ -492,13 +492,7 @@ impl Typer<'_> {
                     numbers.iter_mut().try_for_each(|number| read_literal(number, decimal))?;
                 }
             }
-            ("concat" | "concat_ws", all) => {
-                for part in all {
-                    if is_instant(&self.type_of(part)?) {
-                        *part = self.as_text(take(part))?;
-                    }
-                }
-            }
+            ("concat" | "concat_ws", all) => self.write_instants(all)?,
             _ => {}
         }
         self.standardise(self.coerce(Expr::ScalarFunction(call))?)

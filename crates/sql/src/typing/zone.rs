@@ -134,6 +134,12 @@ impl Typer<'_> {
                 }
                 self.meet(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect())?;
             }
+            Expr::AggregateFunction(call) if call.func.name() == "string_agg" => {
+                self.write_instants(&mut call.params.args)?
+            }
+            Expr::WindowFunction(call) if call.fun.name() == "string_agg" => {
+                self.write_instants(&mut call.params.args)?
+            }
             Expr::ScalarFunction(call) => return Ok(self.call_in_zone(call)?.unwrap_or(node)),
             _ => {}
         }
@@ -145,6 +151,7 @@ impl Typer<'_> {
         let function = call.func.clone();
         let is = |value: &Expr, test: fn(&DataType) -> bool| self.type_of(value).is_ok_and(|ty| test(&ty));
         let is_span = |ty: &DataType| matches!(ty, DataType::Interval(_));
+        let is_date = |ty: &DataType| *ty == DataType::Date32;
         // PostgreSQL takes these for instants where a function has both kinds of timestamp.
         let is_open = |ty: &DataType| is_instant(ty) || *ty == DataType::Date32 || ty.is_string();
         let change = |value: &mut Expr, how: fn(&Self, Expr) -> Result<Expr>| {
@@ -180,6 +187,10 @@ impl Typer<'_> {
             }
             ("date", [time]) => change(time, Self::clock)?,
             ("to_char", [time, _]) if is(time, is_open) => change(time, Self::clock_at)?,
+            ("date_part" | "extract", [_, time]) if is(time, DataType::is_string) => {
+                change(time, Self::instant)?;
+                return self.call_in_zone(call);
+            }
             ("date_part" | "extract", [field, time])
                 if is(time, is_instant) && !is_among(field, &["epoch"]) =>
             {
@@ -202,16 +213,15 @@ impl Typer<'_> {
                 change(time, Self::instant)?
             }
             // The buckets of an instant are UTC's, as in TimescaleDB. Those of a date start on a date.
-            ("time_bucket", [_, times @ ..])
-                if times.iter().all(|it| !is(it, |ty| matches!(ty, DataType::Timestamp(..))))
-                    && !times.is_empty() =>
+            ("time_bucket", [_, day, others @ ..])
+                if is(day, is_date) && others.iter().all(|it| is(it, is_date) || is(it, is_span)) =>
             {
                 let start = self.cast(self.coerce(function.call(take(&mut call.args)))?, &TIMESTAMP)?;
                 return Ok(Some(built_in("timezone").call(vec![self.zone.argument()?, start])));
             }
-            ("time_bucket", [_, times @ ..]) => self.meet(times.iter_mut().collect())?,
-            ("date_bin", [_, times @ ..])
-                if times.iter().any(|it| is(it, is_instant)) || times.iter().all(|it| is(it, is_open)) =>
+            ("date_bin" | "time_bucket", [_, times @ ..])
+                if times.iter().any(|it| is(it, is_instant))
+                    || !times.iter().any(|it| is(it, |ty| *ty == TIMESTAMP)) =>
             {
                 times.iter_mut().try_for_each(|time| change(time, Self::instant))?
             }
@@ -231,6 +241,15 @@ impl Typer<'_> {
         let span = self.cast(take(span), &ValueType::Interval.arrow())?;
         let span = if is_negated { self.coerce(-span)? } else { span };
         Ok(Some(built_in("add_in_zone").call(vec![take(instant), span, lit(zone.argument())])))
+    }
+
+    pub(super) fn write_instants(&self, values: &mut [Expr]) -> Result<()> {
+        for value in values {
+            if self.gives_instant(value)? {
+                *value = self.as_text(take(value))?;
+            }
+        }
+        Ok(())
     }
 
     fn gives_instant(&self, value: &Expr) -> Result<bool> {
