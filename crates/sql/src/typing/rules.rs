@@ -12,9 +12,9 @@ use datafusion::logical_expr::{
     WindowFrameUnits, binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use expr::{ValueType, split_at_the_microsecond};
+use expr::ValueType;
 
-use super::fold::{fold, is_local_time};
+use super::fold::{computed, cut_at_the_microsecond, fold, is_finer, is_local_time};
 use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
 use super::zone::is_local_if_timestamp;
@@ -221,7 +221,7 @@ impl Typer<'_> {
             {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
-            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
+            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr).map(computed),
             other => self.coerce(other),
         }
     }
@@ -416,11 +416,9 @@ impl Typer<'_> {
 
     /// A function would read a string by itself. It would count a local time's offset, and round to the microsecond.
     fn read_times(&self, call: &mut ScalarFunction) -> Result<()> {
-        let is_finer = |argument: &Expr| {
-            let text = argument.as_literal().and_then(|text| text.try_as_str()?);
-            text.is_some_and(|text| text.contains(':') && !split_at_the_microsecond(text).1.is_empty())
-        };
-        if !call.args.iter().any(|argument| is_local_time(argument) || is_finer(argument)) {
+        let has_digits =
+            |argument: &Expr| argument.as_literal().and_then(|it| it.try_as_str()?).is_some_and(is_finer);
+        if !call.args.iter().any(|argument| is_local_time(argument) || has_digits(argument)) {
             return Ok(());
         }
         let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
@@ -433,10 +431,8 @@ impl Typer<'_> {
             }
             if is_local_time(argument) && !has_instant {
                 *argument = self.cast(take(argument), &TIMESTAMP)?;
-            } else if let (true, Expr::Literal(ScalarValue::Utf8(Some(text)), _)) =
-                (is_finer(argument), argument)
-            {
-                *text = split_at_the_microsecond(text).0;
+            } else {
+                cut_at_the_microsecond(argument);
             }
         }
         Ok(())
