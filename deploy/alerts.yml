@@ -32,7 +32,12 @@ groups:
         expr: min(shardcount_cluster_trash_stripes) > 2 * (min(shardcount_cluster_trash_stripes offset 1d) or vector(0)) and min(shardcount_cluster_trash_stripes / shardcount_cluster_stripes) > 0.1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and will be purged within a day"}
+        annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and may be purged within a day"}
+      - alert: ShardcountTrashAwaitsPurge
+        expr: min(shardcount_cluster_trash_stripes_awaiting_purge / shardcount_cluster_stripes) > 0.1 or min(shardcount_cluster_trash_entries_awaiting_purge) > 1000
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "Much of the trash stays until an administrator purges it"}
       - alert: ShardcountNoStatus
         expr: absent(up{job="shardcount-cluster"} == 1)
         for: 3m
@@ -106,11 +111,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
       - alert: ShardcountRecordsDropped
-        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused|no_rate"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_column"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
       - alert: ShardcountRecordsRejected
-        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|no_baseline"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|undeclared|before_upgrade"}[10m]) > 0
         for: 30m
         labels: {severity: info}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} cannot use what it is sent: {{ $labels.reason }}"}

@@ -12,7 +12,7 @@ import pytest
 from cluster import Refused, eventually
 from known_issues import open_bug
 from recovery.lost_end import PATIENT, ask, await_sealed, await_search, by_every_route, files, given_up, status, voters_now
-from recovery.test_commits_that_five_voters_forgot import alarm, lose_commits
+from recovery.test_commits_that_five_voters_forgot import alarm, black_out, lose_commits
 
 
 def await_finds(cluster):
@@ -82,7 +82,7 @@ def test_an_append_that_the_alarm_cuts_short_is_in_one_table(start_cluster, tmp_
     assert not acknowledged & dict(lost).keys()
 
 
-@pytest.mark.parametrize("stripe_rows, members_noted", [(10, True), (1000, True), pytest.param(10, False, marks=open_bug(1583))])
+@pytest.mark.parametrize("stripe_rows, members_noted", [(10, True), (1000, True), (10, False)])
 def test_purged_rows_stay_purged(start_cluster, tmp_path, stripe_rows, members_noted):
     """Without the members' notes, it is as if an earlier release had deleted the stripes."""
     cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", stripe_rows])
@@ -105,6 +105,26 @@ def test_purged_rows_stay_purged(start_cluster, tmp_path, stripe_rows, members_n
     lose_commits(cluster, tmp_path, notes_get=2)
     await_finds(cluster)
     assert given_up(cluster) == [("t", 1)]
+
+
+def test_so_do_those_whose_files_the_blackout_saved_long_after_their_receipts_went(start_cluster, tmp_path):
+    cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 10])
+    ask(cluster, "CREATE TABLE secret (a INT, b VARCHAR)")
+    cluster.deliver("secret", "a,b\n" + "9,secret\n" * 10)
+    await_sealed(cluster)
+    fragments = {file: file.read_bytes() for file in cluster.directory.glob("*/fragments/[0-9]*")}
+    assert len(fragments) == 14
+    ask(cluster, "DROP TABLE secret PURGE")
+    eventually(lambda: not any(file.exists() for file in fragments), "the files to go")
+    for note in [*cluster.directory.glob("*/spent/*"), *cluster.directory.glob("*/receipts/*")]:
+        note.unlink()
+    black_out(cluster)
+    cluster.await_whole()
+    for file, content in fragments.items():
+        file.write_bytes(content)
+    lose_commits(cluster, tmp_path, notes_get=2)
+    await_finds(cluster)
+    assert [(entry["table"], entry["rows"]) for entry in status(cluster)["trash"]] == [("t", 1)]
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["purged_at_once", "restored_and_purged_later"])
@@ -147,7 +167,6 @@ def test_a_second_loss_is_searched_though_the_alarm_is_ended_at_once(start_clust
     eventually(lambda: sum(rows for _, rows in given_up(cluster)) == 30, "the rows of both losses")
 
 
-@open_bug(1654, every_time=False)
 @pytest.mark.parametrize("is_ended", [True, False], ids=["after_the_alarm", "during_it"])
 def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ended):
     cluster = start_cluster(flags=PATIENT)
@@ -180,7 +199,6 @@ def test_a_later_blackout_adds_no_given_up_rows(start_cluster, tmp_path, is_ende
     assert given_up(cluster) == [("t", 10)]
 
 
-@open_bug(1581, every_time=False)
 def test_a_forgotten_stripe_outlasts_appends_while_all_its_holders_are_off(start_cluster, tmp_path):
     cluster, holders = start_cluster(peers=42, flags=[*PATIENT, "--stripe-rows", 10]), set()
     ask(cluster, "CREATE TABLE t (b INT, v INT)")
@@ -207,7 +225,6 @@ def test_a_forgotten_stripe_outlasts_appends_while_all_its_holders_are_off(start
     assert sum(rows for _, rows in given_up(cluster)) == 10 * len(sent)
 
 
-@open_bug(1582, every_time=False)
 def test_an_append_whose_peer_is_paused_during_the_search_is_in_one_table(start_cluster, tmp_path):
     cluster, acknowledged, is_over = start_cluster(peers=28, flags=PATIENT), set(), threading.Event()
 

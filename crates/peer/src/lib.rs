@@ -11,13 +11,13 @@ mod detector;
 mod error;
 mod escrow;
 mod explain;
+mod found;
 mod guard;
-mod late;
+mod incarnation;
 mod membership;
 mod metrics;
 mod names;
 mod numbers;
-mod pauses;
 mod producers;
 mod replace;
 mod running;
@@ -27,6 +27,7 @@ mod show;
 mod statement;
 mod status;
 mod trash;
+mod undated;
 mod upgrade;
 mod upkeep;
 
@@ -45,7 +46,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Order, Permit, fingerprint, root_fingerprint};
+pub use access::{Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
@@ -54,9 +55,9 @@ pub use detector::Began;
 pub use error::Error;
 pub use escrow::Escrow;
 pub use format::Version;
-pub use late::Sent;
+pub use found::ask_to_found;
+pub use incarnation::{Declared, RestoreError, declare_restore};
 pub use membership::Seats;
-pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
 pub use replace::id_from_client;
 pub use running::Brake;
@@ -83,8 +84,6 @@ struct Parts {
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     ticks: status::Ticks,
-    pauses: pauses::Pauses,
-    heard: late::Heard,
     statements: Semaphore,
     running: running::Running,
     usher: crowding::Usher,
@@ -97,6 +96,8 @@ struct Parts {
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     alarm: salvage::Alarm,
     doubt: salvage::Doubt,
+    /// As the disk had it at the start.
+    saved_incarnation: incarnation::Saved,
     /// Those that are not to linger for queries, since repair needs this peer for another slot.
     unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     has_displaced: tokio::sync::Notify,
@@ -114,12 +115,14 @@ impl Peer {
         let disk = host.blocking(move || OwnedDisk::claim(disk, owner)).await?;
         let host = host.with_disk(Arc::new(disk));
         let floor = catalog::check_saved_gate(&host, program).await?;
+        let saved_incarnation = incarnation::take_up(&host).await?;
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, zone, seeds, settings, .. } = config.clone();
         let take_up_alarm = salvage::Alarm::load(&host, &store).await?;
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
+        saved_incarnation.tell(&net);
         net.require_root(access::digest_of_root(&config));
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();
@@ -150,14 +153,13 @@ impl Peer {
             writer,
             alarm,
             doubt,
+            saved_incarnation,
             intake: Default::default(),
             definitions: Default::default(),
             strangers: Default::default(),
             claims: Default::default(),
             looks: Default::default(),
             ticks: Default::default(),
-            heard: Default::default(),
-            pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             usher: Default::default(),
@@ -184,7 +186,7 @@ impl Peer {
         peer.start_salvage();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
-        tokio::spawn(host::vital(peer.clone().keep_ticking()));
+        tokio::spawn(host::vital(peer.clone().time_ticks()));
         Ok(peer)
     }
 
@@ -220,11 +222,6 @@ impl Peer {
     /// Gives its vote and its other duties to peers that stay, if there are any. The process must end afterwards.
     pub async fn hand_over_duties(&self) {
         self.0.catalog.hand_over().await;
-    }
-
-    /// Resolves once it has its first view of the catalog.
-    pub async fn found_its_cluster(&self) {
-        self.0.catalog.heard_of(layout::Snapshot(1)).await;
     }
 
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.

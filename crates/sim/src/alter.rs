@@ -3,6 +3,7 @@
 use futures::future::join;
 use layout::{MINUTE, Snapshot};
 use net::PeerId;
+use peer::{Error, Peer};
 
 use crate::clients::{PATIENCE, run_sql};
 use crate::table::{ADD_COLUMN, NAME, PACE, Question};
@@ -23,7 +24,14 @@ impl World {
         };
         let change =
             minutes.map_or("RESET (retention)".into(), |it| format!("SET (retention = '{it} minutes')"));
-        let alter = |peer| run_sql(peer, format!("ALTER TABLE {NAME} {change}"), Default::default());
+        let alter = |peer: Peer| async move {
+            let run =
+                |date| run_sql(peer.clone(), format!("ALTER TABLE {NAME} {change} {date}"), <_>::default());
+            match run(String::new()).await {
+                Err(Error::NeedsDate { latest, .. }) => run(format!("AS OF {latest}")).await,
+                reply => reply,
+            }
+        };
         let Some(Ok(answer)) = self.request(self.any_peer(), PATIENCE, alter).await else { return false };
         if let Some(place) = restoration {
             self.history.borrow_mut().restorations[place] = answer.snapshot..=answer.snapshot;
@@ -114,7 +122,15 @@ impl World {
             let removed = async || self.remove(self.any_running(), peer).await.then_some(());
             self.eventually("a peer that is gone is removed", removed).await?;
         }
-        let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
+        // No time purges the rows that a search has found since the others were restored.
+        let no_stripes = async || {
+            let status = self.status(self.any_running()).await?;
+            for entry in status.trash.iter().filter(|it| ["given_up", "uncertain"].contains(&it.cause)) {
+                self.execute(self.any_running(), &format!("PURGE TABLE {} ID {}", entry.table, entry.id))
+                    .await;
+            }
+            Some(status).filter(|it| it.stripes.total == 0)
+        };
         if let Err(overdue) = self.eventually("the catalog has no stripes", &no_stripes).await {
             // The delay shows only with the first tick after a blackout.
             self.sleep(delay().await?.saturating_sub(known)).await;

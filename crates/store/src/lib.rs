@@ -1,11 +1,12 @@
 //! One peer's fragments on its disk.
 //!
 //! A piece is first *staged* in the log. Once its append is committed it is joined to its *open* stripe, and when the
-//! stripe is closed its pieces are *sealed* into one file. The store remembers no commits: after a restart the catalog
+//! stripe is closed its pieces are *sealed* into one file. The store acts on no commit that it remembers: after a restart the catalog
 //! tells it again which pieces make which stripe. So an old disk cannot disagree with the catalog, only lack things.
 //!
 //! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
+//! It deletes rows only with a [`Clearance`], or once it has a synced and checked copy of them.
 
 mod bookmark;
 mod caches;
@@ -20,6 +21,7 @@ mod notes;
 mod open;
 mod owned;
 mod publish;
+mod receipts;
 mod register;
 mod remains;
 mod room;
@@ -42,6 +44,7 @@ use layout::{
     AppendId, Edition, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId,
 };
 use parking_lot::Mutex;
+use recovery::{Clearance, LoosePiece};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
@@ -49,8 +52,9 @@ pub use bookmark::Bookmark;
 pub use definitions::Definition;
 pub use displaced::Replaceable;
 pub use fragment::Fragment;
-pub use given_up::{FoundFragment, FoundPiece, Inventory};
+pub use given_up::{FoundFragment, FoundPiece, Inventory, Loose};
 pub use owned::{OwnedDisk, Owner};
+pub use receipts::{Receipt, Source, Spared};
 pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
 pub use spent::Spent;
 pub use staging::Parcel;
@@ -181,6 +185,7 @@ struct Shared {
     log: Mutex<Log>,
     queue: Mutex<Queue>,
     index: Mutex<Index>,
+    book: receipts::Book,
     caches: Caches,
     undecodable: SetOnce<StoreError>,
 }
@@ -203,6 +208,7 @@ impl Store {
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();
                 Ok(Store(Arc::new(Shared {
+                    book: receipts::Book::open(&**host.disk())?,
                     caches: Caches::new(&host),
                     host,
                     publishing: Mutex::default(),
@@ -261,11 +267,11 @@ impl Store {
         self.0.index.lock().keep_for(stripe, append);
     }
 
-    /// Forgets the staged pieces that can never commit. Join or keep those that have first, or they will go too.
-    pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
+    /// Forgets those of the pieces that are still staged.
+    pub fn drop_staged(&self, pieces: impl IntoIterator<Item = Clearance<LoosePiece>>) {
         let mut index = self.0.index.lock();
         let before = index.staged.len();
-        index.staged.retain(|&append, record| !doomed(append, record.group, record.born));
+        pieces.into_iter().for_each(|piece| drop(index.staged.remove(&piece.append)));
         if index.staged.len() < before {
             index.note_deaths();
         }

@@ -41,7 +41,7 @@ impl Recovery {
             let changes = names.map(|name| AccessChange::RevokeToken { name: name.into() });
             Vec::from_iter(changes.filter(|change| access.check(change).is_ok()))
         };
-        let is_due = |view: &Arc<View>| view.is_recovering() && !undone(view).is_empty();
+        let is_due = |view: &Arc<View>| view.phase().follows_recover() && !undone(view).is_empty();
         while let Ok((born, changes)) =
             views.wait_for(is_due).await.map(|view| (view.snapshot(), undone(&view)))
         {
