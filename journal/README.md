@@ -102,6 +102,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Replacing a look-up table](replacing-lookups.md)
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
+- [Time zones](time-zones.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
 - [The same job through each interface](interfaces.md)
 - [The console](console.md)

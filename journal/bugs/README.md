@@ -300,7 +300,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1043](1043-shown-view-is-another.md) | `SHOW CREATE TABLE` gives a statement that makes another view | Fixed |
 | [1044](1044-hidden-division-by-zero.md) | A top-k over a join hides a division by zero | Fixed |
 | [1045](1045-logarithms-in-doubles.md) | `floor(ln(1000.0) / ln(10.0))` is 2 | Fixed |
-| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Partly fixed |
+| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Limit |
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Limit |
@@ -314,7 +314,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Limit |
 | [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Fixed |
 | [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Fixed |
-| [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Partly fixed |
+| [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Limit |
 | [1070](1070-clocks-in-1970.md) | A peer whose clock says 1970 could not connect | Fixed |
 | [1071](1071-deleting-floods-the-voters.md) | Deleting a few thousand stripes flooded the voters | Fixed |
 | [1072](1072-no-room-for-the-catalog.md) | Disks without inodes, or a lowered cap, stopped the catalog | Fixed |
@@ -474,6 +474,9 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
 | [1824](1824-quotes-between-tabs.md) | In tab-separated text, a quote swallowed rows | Fixed |
 | [1825](1825-partitioned-files.md) | Partitioned files lost a column | Fixed |
+| [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
+| [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
+| [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
 | [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |
