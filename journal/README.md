@@ -18,6 +18,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 
 - [Stored data that opens in every later version](stored-formats.md)
 - [Upgrades one peer at a time](rolling-upgrades.md)
+- [Migrating older clusters before they serve](migration.md)
 - [A stolen peer is no administrator](stolen-peers.md)
 - [The code](code.md)
 - [The layout](layout.md)
@@ -101,6 +102,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Replacing a look-up table](replacing-lookups.md)
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
+- [Time zones](time-zones.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
 - [The same job through each interface](interfaces.md)
 - [The console](console.md)

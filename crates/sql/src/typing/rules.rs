@@ -4,7 +4,7 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
 use datafusion::logical_expr::{
@@ -14,11 +14,13 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use expr::ValueType;
 
-use super::fold::{fold, is_local_time};
+use super::fold::{computed, cut_at_the_microsecond, fold, is_finer, is_local_time};
 use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
+use super::zone::is_local_if_timestamp;
 use super::{
-    Budget, HUGEINT, Kind, NUMERIC, TIMESTAMP, built_in, cast_to, decimal, is_address, reading, trimmed,
+    Budget, HUGEINT, Kind, NUMERIC, StatementZone, TIMESTAMP, built_in, cast_to, decimal, is_address,
+    is_instant, marked, reading, trimmed,
 };
 use crate::functions::{ROW, row, row_fields};
 use crate::{SqlError, algebra};
@@ -31,11 +33,8 @@ pub(crate) const RANGE_KEY: DataType = DataType::Decimal256(76, 48);
 pub(crate) struct Typer<'a> {
     pub schema: &'a DFSchema,
     pub now: Option<i64>,
+    pub zone: &'a StatementZone,
     pub budget: &'a Budget,
-}
-
-fn has_zone(ty: &DataType) -> bool {
-    matches!(ty, DataType::Timestamp(_, Some(_)))
 }
 
 /// The type in which values of these types meet, where DataFusion would choose another. It would bring a
@@ -46,10 +45,10 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
         Some(DataType::Float64)
     } else if need_numeric(types) && all(|ty| is_number(ty) || ty.is_string()) {
         Some(NUMERIC)
-    } else if (types.contains(&TIMESTAMP) || types.iter().any(has_zone))
-        && all(|ty| has_zone(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
+    } else if (types.contains(&TIMESTAMP) || types.iter().any(is_instant))
+        && all(|ty| is_instant(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
     {
-        Some(if types.iter().any(has_zone) { ValueType::timestamptz() } else { TIMESTAMP })
+        Some(if types.iter().any(is_instant) { ValueType::timestamptz() } else { TIMESTAMP })
     } else if types.iter().any(is_address) && all(|ty| is_address(ty) || ty.is_string()) {
         let are_networks = all(|ty| *ty == ValueType::Cidr.arrow());
         Some(if are_networks { ValueType::Cidr } else { ValueType::Inet }.arrow())
@@ -144,10 +143,13 @@ impl Typer<'_> {
         self.budget.spend_on(&node)?;
         let mut kinds = Vec::new();
         let is_logic = matches!(&node, Expr::BinaryExpr(both) if both.op.is_logic_operator());
-        let node = node.map_children(|operand| {
-            kinds.push(if is_logic { None } else { Kind::of(&operand, self.schema)? });
-            Ok(Transformed::yes(operand.unalias()))
+        node.apply_children(|operand| {
+            kinds.push(if is_logic { None } else { Kind::of(operand, self.schema)? });
+            Ok(TreeNodeRecursion::Continue)
         })?;
+        let is_local = is_local_if_timestamp(&node, &kinds);
+        kinds.iter_mut().for_each(|kind| *kind = kind.filter(Kind::is_number));
+        let node = self.in_zone(node)?.map_children(|operand| Ok(Transformed::yes(operand.unalias())))?;
         let kind = match &node.data {
             // A double that is cast to `NUMERIC` is still one in an answer.
             Expr::ScalarFunction(call)
@@ -159,7 +161,12 @@ impl Typer<'_> {
             Expr::ScalarFunction(call) if self.rounds_whole_numeric(call, &kinds)? => Some(Kind::Quotient),
             other => kind_of(other, &kinds),
         };
-        self.with_kind(self.operation(node.data, &kinds, kind)?, kind)
+        match self.operation(node.data, &kinds, kind)? {
+            time if is_local && kind.is_none() && self.type_of(&time)? == TIMESTAMP => {
+                Ok(marked(time, &TIMESTAMP, Some(Kind::Local)))
+            }
+            other => self.with_kind(other, kind),
+        }
     }
 
     /// The operands have these `kinds`, and the result that `kind`.
@@ -214,7 +221,7 @@ impl Typer<'_> {
             {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
-            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
+            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr).map(computed),
             other => self.coerce(other),
         }
     }
@@ -255,9 +262,12 @@ impl Typer<'_> {
     }
 
     /// The peers know no timestamp with a zone, so its offset is added here. That comes before the era.
-    fn as_text(&self, value: Expr) -> Result<Expr> {
-        if !has_zone(&self.type_of(&value)?) {
+    pub(super) fn as_text(&self, value: Expr) -> Result<Expr> {
+        if !is_instant(&self.type_of(&value)?) {
             return self.cast(value, &DataType::Utf8);
+        }
+        if !self.zone.is_utc() {
+            return self.coerce(built_in("text_of_instant").call(vec![value, self.zone.argument()?]));
         }
         let marked = self.binary(self.cast(value, &TIMESTAMP)?, Operator::StringConcat, lit("+00"))?;
         self.coerce(built_in("replace").call(vec![marked, lit(" BC+00"), lit("+00 BC")]))
@@ -339,6 +349,7 @@ impl Typer<'_> {
         let (schema, mut columns) = (rows.subquery.schema(), algebra::columns(&rows.subquery));
         for (field, column) in fields.iter_mut().zip(&mut columns) {
             let found = column.get_type(schema)?;
+            *field = take(field).unalias();
             read_beside_column(field, &found)?;
             let types = [self.type_of(field)?, found];
             if let Some(ty) = common_type(&types) {
@@ -390,7 +401,7 @@ impl Typer<'_> {
         self.coerce(Expr::Case(case))
     }
 
-    fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
+    pub(super) fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
         use Operator::*;
         match op {
             StringConcat => (left, right) = (self.as_text(left)?, self.as_text(right)?),
@@ -403,18 +414,25 @@ impl Typer<'_> {
         self.coerce(binary_expr(left, op, right))
     }
 
-    /// A function would read a string by itself, and count its offset.
-    fn read_local_times(&self, call: &mut ScalarFunction) -> Result<()> {
-        if !call.args.iter().any(is_local_time) {
+    /// A function would read a string by itself. It would count a local time's offset, and round to the microsecond.
+    fn read_times(&self, call: &mut ScalarFunction) -> Result<()> {
+        let has_digits =
+            |argument: &Expr| argument.as_literal().and_then(|it| it.try_as_str()?).is_some_and(is_finer);
+        if !call.args.iter().any(|argument| is_local_time(argument) || has_digits(argument)) {
             return Ok(());
         }
         let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
-        let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(has_zone));
+        let (name, has_instant) = (call.func.name(), types.iter().any(is_instant));
         for (place, argument) in call.args.iter_mut().enumerate() {
             let is_time = matches!(name, "-" | "nullif" | "time_bucket")
                 || expr::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
-            if is_local && is_time && is_local_time(argument) {
+            if !is_time || !has_instant && !types.contains(&TIMESTAMP) {
+                continue;
+            }
+            if is_local_time(argument) && !has_instant {
                 *argument = self.cast(take(argument), &TIMESTAMP)?;
+            } else {
+                cut_at_the_microsecond(argument);
             }
         }
         Ok(())
@@ -427,7 +445,7 @@ impl Typer<'_> {
 
     fn call(&self, mut call: ScalarFunction, kind: Option<Kind>) -> Result<Expr> {
         let function = call.func.clone();
-        self.read_local_times(&mut call)?;
+        self.read_times(&mut call)?;
         if let Some(ty) = rounded_cast(&call) {
             return self.cast(call.args.swap_remove(0), &ty);
         }
@@ -470,13 +488,7 @@ impl Typer<'_> {
                     numbers.iter_mut().try_for_each(|number| read_literal(number, decimal))?;
                 }
             }
-            ("concat" | "concat_ws", all) => {
-                for part in all {
-                    if has_zone(&self.type_of(part)?) {
-                        *part = self.as_text(take(part))?;
-                    }
-                }
-            }
+            ("concat" | "concat_ws", all) => self.write_instants(all)?,
             _ => {}
         }
         self.standardise(self.coerce(Expr::ScalarFunction(call))?)
