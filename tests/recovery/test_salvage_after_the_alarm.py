@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from cluster import Refused, eventually
-from known_issues import open_bug
 from recovery.lost_end import PATIENT, ask, await_sealed, await_search, by_every_route, files, given_up, status, voters_now
 from recovery.test_commits_that_five_voters_forgot import alarm, black_out, lose_commits
 
