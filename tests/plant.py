@@ -263,7 +263,7 @@ TRASH_BUGS = {
         {"comes-back"},
         [("peer/src/define.rs", "(false, true) => Disposal::AgeOut,", "(false, true) if ON => Disposal::AtOnce, @")],
     ),
-    "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "self.cause == Cause::Dropped", "@ && !ON")]),
+    "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "Cause::Dropped | Cause::GivenUp | Cause::Uncertain)", "@ && !(ON && self.cause == Cause::Dropped)")]),
     "undated-retention-shortens": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "Some(present) if present", "Some(present) if !ON && present")]),
     # The retention that was meant for the first table of a name purges the second's rows.
     "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "view.may_have_had_table(&table.name)", "@ && !ON")]),

@@ -20,6 +20,13 @@ But 2 of 16 seeds of `simulate 90 --alter` then failed: in 92 and 102 the disks 
 **Left to try.** An append is acknowledged before any receipt of it is synced. If the power fails in between and all its voters forget, every disk is just as if the power had failed before the commit.
 Two fixes remain, and neither has been built. After every blackout, all whole appends without a commit could go to the trash as uncertain, with no alarm. Or five members could sync the commit before each acknowledgement.
 
+The first needs a search that no alarm opens, and that must meet more than the present one does:
+
+- It has to end by itself at once, also beside a dead peer. A `Salvage` has no field to say so, and would stay in status for the trash's period after every power cut under load.
+- Members must keep their pieces from the vouching until that search is in their view.
+- It takes pieces that as few as ten peers have. Four losses before their repair would leave an unreadable stripe, after faults that are promised to leave none.
+- It must not bring back the pieces of purged tables, drafts and unfinished tables.
+
 **Cost.** At each start a peer with rows calls the voters, and writes a small file twice. After a blackout from which a voter stays away, the pieces of appends that were cut short stay until it is back or removed, or until their table's rows of that time are purged. An alarm holds expiry. One small write a second on each peer, and a sync on those whose stripes have changed.
 
 **What is left.** If all nine or more voters that had a commit lose it, and the machines lose power within a second or two of it, its append can be deleted though its pieces are sound. **Meanwhile.** Never put back only `catalog/`. After a blackout, start all voters before you remove or empty any.

@@ -115,6 +115,8 @@ def test_so_do_those_whose_files_the_blackout_saved_long_after_their_receipts_we
     assert len(fragments) == 14
     ask(cluster, "DROP TABLE secret PURGE")
     eventually(lambda: not any(file.exists() for file in fragments), "the files to go")
+    # No peer lets go of a list or a receipt while its log has the piece.
+    eventually(lambda: not any(cluster.directory.glob("*/log/*")), "the pieces to go")
     for note in [*cluster.directory.glob("*/spent/*"), *cluster.directory.glob("*/receipts/*")]:
         note.unlink()
     black_out(cluster)
