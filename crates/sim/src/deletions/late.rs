@@ -21,6 +21,9 @@ impl World {
         let (before, mut rows) = (self.disks(), 0);
         for sequence in 1.. {
             let (is_last, batch) = (rows >= STRIPE_ROWS, table::invent(&self.dice, 0, 0, false));
+            if is_last {
+                self.await_only_files().await?;
+            }
             self.fill(NAME, sequence, &batch).await?.map_err(|error| error.to_string())?;
             rows += batch.len();
             if is_last {

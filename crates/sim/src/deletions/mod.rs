@@ -126,6 +126,10 @@ impl World {
 
     async fn seal_a_stripe(&self) -> Result<(), String> {
         self.append_up_to(STRIPE_ROWS).await?;
+        self.await_only_files().await
+    }
+
+    async fn await_only_files(&self) -> Result<(), String> {
         let only_files = async || self.peers().all(|peer| !self.has_file(peer, "log/")).then_some(());
         self.eventually("the sealed pieces are gone", only_files).await
     }
