@@ -29,6 +29,8 @@ pub(crate) struct Steward {
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
     pub rooms: Arc<Rooms>,
+    /// Held by the one who migrates for all who wait for that.
+    pub migrating: tokio::sync::Mutex<()>,
 }
 
 impl Owner<Replicated> for Steward {
@@ -40,7 +42,7 @@ impl Owner<Replicated> for Steward {
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {
-        self.arbiters.may_decide(voter).await && self.migrate(voter).await && self.leap(voter).await
+        self.migrate(voter).await && self.arbiters.may_decide(voter).await && self.leap(voter).await
     }
 
     async fn look_for_voters(&self) {

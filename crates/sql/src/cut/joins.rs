@@ -209,6 +209,10 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -
         {
             whole_column(call.args.last()?, joins, log)
         }
+        // Casts in a time zone.
+        (Expr::ScalarFunction(call), _) if matches!(call.name(), "text_of_instant" | "instant_of_text") => {
+            whole_column(call.args.first()?, joins, log)
+        }
         // A cast to `VARCHAR(n)`.
         (Expr::ScalarFunction(call), _)
             if let ("left" | "varchar", [text, Expr::Literal(ScalarValue::Int64(Some(length)), _)]) =
@@ -269,6 +273,7 @@ fn longest_text(ty: Type) -> i64 {
         Type::Decimal { precision, .. } => i64::from(precision) + 3,
         Type::Double => 24,
         Type::Timestamp => 26,
+        Type::TimestampTz => 29,
         Type::Varchar => layout::MAX_STRING_BYTES as i64,
     }
 }
@@ -286,7 +291,7 @@ fn keeps_all(from: Type, to: &DataType) -> bool {
         Type::Varchar | Type::Boolean | Type::Date => true,
         Type::SmallInt | Type::Int | Type::BigInt => to.is_numeric(),
         Type::Decimal { scale, .. } => to.is_numeric() && i16::from(places) >= scale.into(),
-        Type::Double | Type::Timestamp => false,
+        Type::Double | Type::Timestamp | Type::TimestampTz => false,
     }
 }
 
