@@ -1,0 +1,48 @@
+"""Time zones at each stage of an upgrade from version 3, whose binary `SHARDCOUNT_VERSION_3` names."""
+import json
+import os
+
+import pytest
+
+from cluster import Cluster, eventually, refused
+
+pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
+DAYS = "SELECT ts::TIMESTAMPTZ::DATE AS day, count(*) AS n FROM t GROUP BY 1"
+LATEST = "CREATE OR REPLACE VIEW latest AS SELECT max(ts) AT TIME ZONE 'UTC' AS at FROM t"
+INSERT = "INSERT INTO counts PRODUCER 'p' SEQUENCE 1 SELECT count(*) FROM counts"
+
+
+def in_tokyo(cluster, sql):
+    return cluster.ask_with({"sql": sql, "time_zone": "Asia/Tokyo"}, peer=0)
+
+
+def upgrade(cluster, binary, peers):
+    for peer in peers:
+        cluster.kill(peer)
+        cluster.peers[peer]["argv"][0] = str(binary)
+        cluster.restart(peer)
+    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
+
+
+def test_old_peers_serve_a_local_day_and_what_they_stored_stays_in_utc(binary, tmp_path):
+    local_days = [["2027-01-04", 15 * 60], ["2027-01-05", 9 * 60]]
+    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster") as cluster:
+        for sql in "CREATE TABLE t (ts TIMESTAMP, n INT)", "CREATE LOOKUP TABLE counts (n BIGINT)", f"CREATE VIEW utc_days AS {DAYS}", LATEST:
+            cluster.ask(sql)
+        cluster.deliver("t", "ts\n" + "".join(f"2027-01-04 {hour:02}:{minute:02}\n" for hour in range(24) for minute in range(60)))
+        inserted = cluster.ask(INSERT)["snapshot"]
+
+        upgrade(cluster, binary, [0])
+        answer = in_tokyo(cluster, f"{DAYS} ORDER BY 1")
+        assert (answer["rows"], answer["stats"]["routes"]) == (local_days, ["coded"])
+        assert in_tokyo(cluster, INSERT)["snapshot"] == inserted
+        waiting = [f"CREATE VIEW days AS {DAYS}", "CREATE TABLE u (at TIMESTAMPTZ, n INT)", "SELECT max(ts::TIMESTAMPTZ::TEXT) FROM t"]
+        assert all("needs version 4" in refused(in_tokyo, cluster, sql).message for sql in waiting)
+
+        upgrade(cluster, binary, range(1, 14))
+        for step in "activate", "finalize":
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+        for sql in *waiting, LATEST:
+            eventually(lambda sql=sql: in_tokyo(cluster, sql), "version 4")
+        assert cluster.rows("SELECT * FROM days ORDER BY 1") == local_days
+        assert in_tokyo(cluster, "SELECT * FROM utc_days")["rows"] == [["2027-01-04", 24 * 60]]
