@@ -1,6 +1,6 @@
 # 1608. A given-up append was not restored if version 2 had forgotten its producer
 
-**Partly fixed.** An independent tester who recorded clients under faults found it, from a lead in [bug 1219](1219-first-attempt-restored.md). The same rows were appended under one sequence, before the upgrade and after it, with a `forget-producers` under 5a180357 in between.
+**Limit.** An independent tester who recorded clients under faults found it, from a lead in [bug 1219](1219-first-attempt-restored.md). The same rows were appended under one sequence, before the upgrade and after it, with a `forget-producers` under 5a180357 in between.
 A `recover` gave the second up, and the trash had nothing.
 
 **Cause.** The fix of [bug 1015](1015-forgotten-producer-taken-for-a-retry.md) marks a table when producers are forgotten, and version 2 left no mark. So the search took the second append for a retry of the first.
@@ -12,6 +12,7 @@ No mark can be made sooner: the effects of version 2 are frozen, and its views s
 
 **Since then.** An older cluster is [migrated](../migration.md) before it takes an append, so this binary never writes without the mark.
 
-**What is left.** If a binary that acted as version 2 wrote the lost end, `recover` takes an append that repeats the producer, sequence and rows of one from before a `forget-producers` for its retry, and does not restore it. The two have the same bytes, but such rows should be kept apart. **Meanwhile.** Upgrade before you forget producers whose names will be used again.
+**The limit.** If a binary that acted as version 2 wrote the lost end, an append that repeats the producer, sequence and rows of a kept one has the same pieces as that one's retry. Only the lost entries said whether it was committed anew.
+To drop it would lose an acknowledged append in one history, and to call it given up would double an append in the other. So the search keeps it apart as `uncertain` ([receipts](../receipts.md)).
 
-**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`, whose last test shows what is left.
+**Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`, whose last test shows the limit. That one runs only if `SHARDCOUNT_VERSION_3` names the binary of 80fad5c5.

@@ -5,7 +5,6 @@ import pytest
 from golden_cluster import FIRST_RELEASE, NEWEST, PREVIOUS_BINARY, STAGES, Golden, needs_previous_binary, tended
 
 from cluster import eventually, refused
-from known_issues import open_bug
 from operator_tools import outcome
 from recovery.lost_end import LostEnd, ask, by_every_route
 from trash.trash_helpers import aged, count, in_trash, keep
@@ -181,7 +180,6 @@ def test_an_append_that_version_2_stored_is_kept_since_no_disk_says_that_it_was_
         assert rows_after_version_2_lost_the_end(golden, binary, end) == 3
 
 
-@open_bug(1608)
 @needs_previous_binary
 def test_an_append_that_version_2_stored_is_kept_though_it_looks_like_a_retry(binary, tmp_path_factory):
     with tended(Golden(PREVIOUS_BINARY, tmp_path_factory.mktemp("golden"), FIRST_RELEASE)) as golden:
