@@ -28,7 +28,7 @@ def test_nothing_expires_until_an_administrator_confirms(start_cluster, witness)
         cluster.deliver(table, row(5))
 
     # The rounds that count this table's age would also have purged it, and expired the rows.
-    ask(cluster, "DROP TABLE IF EXISTS dropped")
+    ask(cluster, cluster.dated("DROP TABLE IF EXISTS dropped"))
     eventually(lambda: [entry for entry in cluster.status()["trash"] if entry["table"] == "dropped" and entry["age_seconds"] >= 5], "time to pass")
     assert (count("t"), count("u")) == (1, 1)
     assert (status(cluster)["expiry_held"], status(cluster)["retentions_held"]) == ("recover", ["t", "u"])
