@@ -197,6 +197,9 @@ def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, st
     n.expect(GIVEN_UP, "acknowledged appends that were neither kept nor restored", sorted(given_up - found.keys()), [])
     n.expect(GIVEN_UP, "appends that were both kept and restored", sorted((acks.keys() - given_up) & found.keys()), [])
     n.expect(GIVEN_UP, "appends in several restored tables", sorted(batch for batch, names in found.items() if len(names) > 1), [])
+    receipted = {e["batch"] for e in events if e["type"] == "append" and outcome(e) == "ok" and e["returned"] < recovery["stopped"] - 3}
+    n.expect(GIVEN_UP, "appends that are uncertain, though acknowledged three seconds before the loss",
+             sorted(batch for batch in receipted & found.keys() if found[batch][0].startswith("uncertain")), [])
 
 
 def check_hold(n: Nemesis) -> None:
@@ -223,8 +226,9 @@ def given_up_rows(n: Nemesis) -> None:
     n.kill(behind)
     n.append()
     n.rest(7, 10)
+    stopped = n.run.history.now()
     strand(n, behind)
-    recovery = {"began": n.run.history.now()}
+    recovery = {"stopped": stopped, "began": n.run.history.now()}
     recovery |= n.order("/v1/catalog/recover", judge.RECOVER, peer=n.rng.choice(n.everyone()), recovers=True)
     # The catalog need not outlast the loss of voters before it is complete, and the search has begun by then.
     n.status(lambda status: status["catalog"]["complete"], judge.RECOVER, "a complete catalog")
@@ -236,8 +240,8 @@ def given_up_rows(n: Nemesis) -> None:
     lose_disks_twice(n)
     restored = []
     for entry in n.status(bool, judge.STATUS, "the status")["trash"]:
-        if entry["cause"] == "given_up":
-            restored.append((entry["table"], name := f"given_up_{entry['id']}"))
+        if entry["cause"] in ("given_up", "uncertain"):
+            restored.append((entry["table"], name := f"{entry['cause']}_{entry['id']}"))
             undrop(n, GIVEN_UP, f"UNDROP TABLE {entry['table']} ID {entry['id']} AS {name}", name)
     check_restored(n, recovery, restored)
     n.mend(repaired=True)

@@ -34,7 +34,7 @@ const REVOKE_AGAIN: Duration = Duration::from_secs(1);
 const WITNESS_GRACE: Duration = Duration::from_millis(250);
 /// So many peers that start together make the seeds slower by that much again.
 const CROWD: u32 = 256;
-const REVOKED_FILE: &str = "revoked-v1";
+pub(crate) const REVOKED_FILE: &str = "revoked-v1";
 const MAX_REVOKED_BYTES: u64 = 4 << 20;
 
 pub fn fingerprint(secret: &str) -> Fingerprint {
@@ -322,7 +322,7 @@ impl Peer {
         loop {
             let forgotten = |view: &View| {
                 let forgotten = known.iter().filter(|&&peer| !view.access().is_revoked(peer));
-                Vec::from_iter(forgotten.filter(|_| view.is_recovering()).copied())
+                Vec::from_iter(forgotten.filter(|_| view.phase().follows_recover()).copied())
             };
             let is_news = |view: &View| view.access().revoked().any(|peer| !known.contains(&peer));
             let differs = views.wait_for(|view| is_news(view) || !forgotten(view).is_empty());

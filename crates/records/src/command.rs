@@ -312,6 +312,13 @@ pub enum Command {
         since_1970: Duration,
         chance: u64,
     },
+    /// After a restore whose copies ended at `old_end`, has the numbers leap past `number`, unless they have. See `state::restores`.
+    LeapPast {
+        number: u64,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    },
     /// A drop whose request had a date, so that the table may leave the trash by age. It needs version 4.
     Discard {
         table: TableId,
@@ -469,6 +476,12 @@ pub enum Outcome {
     /// [`Self::Committed`], for a proposer whose view may be too old to number the snapshot.
     CommittedPastALeap {
         snapshot: Snapshot,
+        rows: u64,
+        behind: Option<Behind>,
+    },
+    /// [`Self::Committed`] by another copy of the append in this very entry, so perhaps with other pieces. The proposer must
+    /// wait for a view that has the entry.
+    CommittedAlongside {
         rows: u64,
         behind: Option<Behind>,
     },

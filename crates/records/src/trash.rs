@@ -30,6 +30,8 @@ pub enum Cause {
     Purged,
     /// It was dropped by a request that had a date.
     Discarded,
+    /// A search found its rows whole, and nobody can tell whether they were committed.
+    Uncertain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,9 +64,9 @@ impl Trashed {
         }
     }
 
-    /// Whether no age purges it.
+    /// Whether no age purges it: nobody has surely asked for the end of these rows.
     pub fn awaits_purge(&self) -> bool {
-        self.cause == Cause::Dropped
+        matches!(self.cause, Cause::Dropped | Cause::GivenUp | Cause::Uncertain)
     }
 
     /// About how much memory its definitions take on every peer. Labels have a budget of their own.

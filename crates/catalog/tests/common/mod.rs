@@ -77,7 +77,9 @@ impl Peer {
             request: Some(Default::default()),
         };
         match self.propose(Command::Commit(commit)).await? {
-            (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),
+            (_, Outcome::Committed { snapshot, .. }) | (snapshot, Outcome::CommittedAlongside { .. }) => {
+                Ok(snapshot)
+            }
             (_, other) => panic!("a commit gave {other:?}"),
         }
     }
