@@ -438,7 +438,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
-| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Partly fixed |
+| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Limit |
 | [1609](1609-refused-before-its-detour.md) | An append was refused while its detour was still on its way | Fixed |
 | [1610](1610-sole-voter-outruns-its-check.md) | The sole voter of an undone `recover` outran its check, and the restored cluster lost rows | Fixed |
 | [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
