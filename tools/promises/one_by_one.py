@@ -14,7 +14,7 @@ from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
 OLD = NEW - 1
-NEW_FILE = "scrub/bookmark"
+NEW_FILES = "receipt*/*"
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
 NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
                 if not (SHAPES / "released/messages" / file.name).exists()]
@@ -58,7 +58,7 @@ def expect_only_released_messages(n: Nemesis) -> None:
     before = {name: metric(n, name) for name in NEW_MESSAGES}
     n.must_serve()
     n.expect(ONE_BY_ONE, "the new messages that are sent", [name for name in NEW_MESSAGES if metric(n, name) - before[name]], [])
-    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILE}")], [])
+    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILES}")], [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -102,7 +102,7 @@ def one_by_one(n: Nemesis) -> None:
 
     take_step(n, "activate", NEW)
     n.must_serve()
-    expect_old_binary_to_change_nothing(n, "has activated version 3")
+    expect_old_binary_to_change_nothing(n, f"has activated version {NEW}")
     take_step(n, "revert", OLD)
     replace(n, voters := n.voters()[:5], old)
     expect_only_released_messages(n)
@@ -112,12 +112,13 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
     n.must_serve()
-    n.expect(ONE_BY_ONE, "a new message, such as that for a refused append, is sent", any(+metric(n, name) for name in NEW_MESSAGES), True)
+    shows = any(+metric(n, name) for name in NEW_MESSAGES) or any(n.cluster.home.glob(f"data/*/{NEW_FILES}"))
+    n.expect(ONE_BY_ONE, "a new message is sent, or a new file is written", shows, bool(NEW_MESSAGES))
     expect_refusal(n, "revert", OLD)
-    expect_old_binary_to_change_nothing(n, "has finalized version 3")
+    expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):
         n.wipe(copied, old=is_old_disk)
-        start_old_binary(n, copied[0], "has finalized version 3")
+        start_old_binary(n, copied[0], f"has finalized version {NEW}")
         n.mend(copied, repaired=True)
 
 
@@ -128,7 +129,7 @@ def one_by_one_in_cells(n: Nemesis) -> None:
 
 
 @scenario(20, "--trash-seconds", DAY, previous=True)
-def keepsakes_of_version_2(n: Nemesis) -> None:
+def keepsakes_of_version_3(n: Nemesis) -> None:
     """What the previous release stored, its trash included, is read after the upgrade and the loss of four disks."""
     keepsakes = Keepsakes(n, version=OLD)
     n.quorum_and_rest()
