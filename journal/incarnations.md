@@ -47,14 +47,23 @@ So a restored peer's hello has another version byte, which every release refuses
 An ordinary leap takes effect at its own entry. Copies of running peers have no leap between them and the abandoned history, so the places of the new leader's empty entry and of the joins would keep numbers that it gave to appends.
 `LeapPast` renumbers from the end of the copies. An ordinary leap must not: a voter may come in without a leader while one is serving, and leap days later.
 
-A cluster whose floor is 3 cannot have a new command. It gets an ordinary `Leap`, with a time that is late enough. That is why N must be a number that a clock could show, up to 3·10^14. There the first few places keep their old numbers, which matters only for copies of running peers.
+The leap is the first entry after the leader's empty one, as a migration is, and does not wait for the arbiters. At first it came after the joins. But if too few peers were started, and then all again, the next leader took those joins for
+part of the copies, and their numbers answered a second time ([1785](bugs/1785-numbers-given-twice-after-a-restore.md)). So a peer counts the incarnation as having served only after a read, which the arbiters confirm.
+
+`LeapPast` finalizes version 4, since the command has shut older programs out already. An ordinary `Leap` at floor 3 left the first few places their old numbers.
+The offset is that of a clock which is late enough, so N must be a number that a clock could show, up to 3·10^14.
+
+## Which log the copies are
+
+A directory that had the command and no copy may hold a later log. Until a peer has seen the restored catalog work, it takes the fifth best log of a survey for the best (`consensus::seat::restored`, [1780](bugs/1780-restore-on-a-later-directory.md)).
 
 ## Which N is too low
 
 The log's end will not do as a bound. Joins, ticks and a leap are entries that no client has seen, so an honest N can be far below it. The bound is the last append. An N that is too low only for the abandoned history cannot be seen, and the clock then does what it did before.
-Two restores of one backup with the same N are one incarnation, and are guarded only as plain copies are.
+Two restores with the same N are one incarnation. The second N is then below snapshots that were given out, which the manual forbids. No fence can help: a copy that has just had the command, and meets peers that serve under its N, is bit for bit a
+peer that starts late. But the second restore takes no log from up to four peers that the first left behind, and its offset has a random part, so it repeats no number. A trial with the real cluster's N is guarded only as plain copies are.
 
 ## How it was checked
 
 `simulate --restores` passed its first 40 seeds. With the fence planted out, 10 of 12 failed, and without the leap all 12. A peer that follows and keeps its catalog failed none of 12, since it then meets a cluster that works, and the older checks are enough for that. So only a unit test and `test_four_forgotten_peers_join_by_themselves` guard that step.
-A trial ran beside a cluster of version 3, which failed none of 100 appends and queries meanwhile. One case is left: [1780](bugs/1780-restore-on-a-later-directory.md).
+A trial ran beside a cluster of version 3, which failed none of 100 appends and queries meanwhile.

@@ -9,7 +9,6 @@ import pytest
 import test_host
 from cluster import PATIENCE, Cluster, eventually, program, refused
 from installation import Installation, Tally, within
-from known_issues import open_bug
 from test_host import Fleet
 
 SEEDS = range(14)
@@ -186,11 +185,6 @@ def test_dev_that_was_killed_before_the_founding_makes_a_cluster_when_it_is_run_
         eventually((tmp_path / "config").exists, "its files", every=0.0002)
     with Cluster(binary, tmp_path) as cluster:
         Tally(cluster).add()
-
-
-@open_bug(248)
-def test_a_plan_from_another_machine_forms_once_its_peers_start(plan):
-    assert not start_unasked(plan)
 
 
 def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, tmp_path, monkeypatch):

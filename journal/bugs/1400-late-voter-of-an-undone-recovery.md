@@ -28,4 +28,7 @@ Any peer also tells one with an empty disk: a tester of 1610 lost the rows in on
 **The limit.** Without the command, a peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash.
 Over four disks have then gone back, and they hold no trace of what followed the copies. To them the late peer is the winner of a `recover` that they have yet to hear of, whom they must follow. The safest default is the checks above, which stay.
 
+**An attempt to refute it.** A second reader tried the rule that ended [1780](1780-restore-on-a-later-directory.md), which follows only what five logs have. Without the command it would also overrule every real `recover` whose log is still on under five peers,
+and give up the commits that only one disk has after four have gone back. Those are faults that the cluster promises to survive, and they send the same bytes. The argument stands.
+
 **Tests.** `recovery/test_interrupted_recover_then_restore.py`, with the command and without. Without it also `recovery/test_paused_leader_of_an_undone_recover.py`, and the cases `after_a_recover` and `both` in `test_later_voters_after_a_restore.py`.

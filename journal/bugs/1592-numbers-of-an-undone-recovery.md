@@ -18,4 +18,7 @@ So numbers would rise in both if `recover` went by the clock alone. But then a c
 
 **The limit.** Without the command, the snapshots after a restore that undoes a `recover` have lower numbers than those that it abandoned. The copies are bit for bit those of a blackout, as argued above. The safest default is the lead, by which no number is used again.
 
+**An attempt to refute it.** A second reader looked for an order of leaps that needs no clock. Each of the two sequels sees only the common state, so any rule gives its blackout and its `recover` two fixed offsets, and one sequel needs the opposite order.
+The clients know the higher numbers, but none need call before the first new one is given out. The argument stands.
+
 **Tests.** `recovery/test_numbers_of_an_undone_recovery.py`, and those of `records::numbering`. The reuse of an id was not shown.

@@ -1,6 +1,6 @@
 # 248. A cluster from `init` needs one more command to form
 
-**Open.**
+**Fixed.** By a decision: a founding is a command ([foundings](../foundings.md)), and the promise now says so. `init`, p0's log and the manual name the command.
 
 **How it showed.** Promise 50 says that `init` makes a cluster that forms once all its peers start. Unless they are all on the machine where `init` ran, the peers now wait for `shardcount found`, as `init` and p0's log say.
 Found by reading, while fixing [240](240-a-second-founding.md), whose fix brings it about.
@@ -16,4 +16,4 @@ cluster is down or cut off, and a founding loses acknowledged rows. They have th
 
 A cluster that waits for a command has lost nothing, so that was chosen. Since [foundings](../foundings.md), one on a single machine waits too.
 
-**Tests.** `test_founded_once.py::test_a_plan_from_another_machine_forms_once_its_peers_start` is expected to fail.
+**Tests.** `test_founded_once.py::test_found_lets_p0_found_once` and `test_init_says_to_run_found_and_writes_nothing_for_it`.

@@ -1,10 +1,12 @@
 """The clusters that earlier releases left are backups too."""
 import pytest
-from golden_cluster import RELEASES, Golden, tended
+from golden_cluster import RELEASES, THIRD_RELEASE, Golden, tended
 
+from operator_tools import copy_out, put_back
 from recovery.restoring import declare, file_of, run_restore
 
 AFTER = 200_000_000_000_000
+COUNT, ROW = "SELECT count(*) FROM later", "a,b\n1,1\n"
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
@@ -18,3 +20,23 @@ def test_a_restore_of_its_copies_answers_as_it_did_and_goes_on_above_the_number(
         assert golden.answer("SELECT 1")["snapshot"] > AFTER
         golden.check_answers()
         golden.check_last_appends()
+
+
+def test_no_snapshot_just_after_copies_of_running_peers_at_floor_3_gets_a_second_answer(binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), THIRD_RELEASE)) as golden:
+        golden.serve()
+        golden.answer("CREATE TABLE IF NOT EXISTS later (a INT, b INT)")
+        kept = golden.deliver("later", ROW)["snapshot"]
+        assert golden.gate() == (3, 3)
+        with golden.while_frozen(*golden.members):
+            copy_out(golden, golden.directory / "backup", golden.members)
+        abandoned = [golden.deliver("later", ROW)["snapshot"] for _ in range(40)]
+        golden.kill(*golden.members)
+        put_back(golden, golden.directory / "backup", golden.members)
+        declare(golden, golden.members, abandoned[-1] + 1)
+        golden.serve()
+        assert min(golden.deliver("later", ROW)["snapshot"] for _ in range(60)) > abandoned[-1]
+        assert golden.answer(COUNT, snapshot=kept)["rows"] == [[1]]
+        assert {golden.answer(COUNT, snapshot=it).get("error") for it in range(abandoned[0], abandoned[-1] + 1)} == {"unknown_snapshot"}
+        assert golden.gate() == (4, 4)
+        golden.check_answers()

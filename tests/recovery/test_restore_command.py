@@ -8,7 +8,6 @@ import pytest
 
 from cluster import PATIENCE, Refused, eventually
 from installation import Tally, install, within  # noqa: F401
-from known_issues import open_bug
 from operator_tools import copy_out, outcome, put_back, status
 from recovery.lost_end import PATIENT, LostEnd, ask, voters_now
 from recovery.restoring import above_all, declare, file_of, incarnation_file, run_restore
@@ -75,21 +74,31 @@ def test_with_four_copies_missing_it_answers_as_the_backup_did_and_above_the_num
     assert cluster.deliver("t", ROW)["snapshot"] > last and counts(cluster) == {4}
 
 
-def test_no_snapshot_just_after_copies_of_running_peers_gets_a_second_answer(start_cluster, backup):
+@pytest.mark.parametrize("false_start", [False, True], ids=["at_once", "after_a_start_of_too_few"])
+def test_no_snapshot_just_after_copies_of_running_peers_gets_a_second_answer(start_cluster, backup, false_start):
     """The abandoned history has no leap of its own here, as after a snapshot of the file systems."""
     cluster = start_cluster(flags=PATIENT)
     ask(cluster, "CREATE TABLE t (a INT, b INT)")
     cluster.deliver("t", ROW)
+    voters = voters_now(cluster)
     with cluster.while_frozen(*ALL):
         copy_out(cluster, backup, ALL)
     abandoned = [cluster.deliver("t", ROW)["snapshot"] for _ in range(40)]
     cluster.kill(*ALL)
     put_back(cluster, backup, ALL)
     declare(cluster, ALL, abandoned[-1] + 1)
+    if false_start:
+        # Nine elect a leader, who lets them join. But they are too few arbiters for anything else.
+        cluster.restart(*voters[:9], wait=False)
+        eventually(lambda: all(map(cluster.listens, voters[:9])), "the peers to start")
+        eventually(lambda: cluster.status(peer=voters[0])["catalog"]["leader"], "a leader")
+        assert not within(3, lambda: cluster.ask(COUNT, peer=voters[0], timeout_ms=1000))
+        cluster.kill(*voters[:9])
     cluster.restart(*ALL)
     for _ in range(60):
         cluster.deliver("t", ROW)
-    assert [outcome(cluster, COUNT, snapshot=it) for it in abandoned] == ["unknown_snapshot"] * len(abandoned)
+    numbers = range(abandoned[0], abandoned[-1] + 1)
+    assert [outcome(cluster, COUNT, snapshot=it) for it in numbers] == ["unknown_snapshot"] * len(numbers)
 
 
 def test_it_refuses_a_running_peer_though_its_directory_was_replaced(stopped, backup):
@@ -266,20 +275,3 @@ def test_a_token_that_was_revoked_since_the_backup_works_at_a_peer_that_was_left
     declare(cluster, ALL[1:], after)
     cluster.restart(*ALL)
     assert cluster.rows("SELECT 1", peer=0, token=token) == [[1]]
-
-
-@open_bug(1780, raises=(AssertionError, Refused))
-def test_a_voter_that_was_not_put_back_and_had_the_command_takes_nothing_from_the_copies(start_cluster, backup):
-    cluster = start_cluster(flags=PATIENT)
-    ask(cluster, "CREATE TABLE t (a INT, b INT)")
-    cluster.deliver("t", ROW)
-    cluster.kill(*ALL)
-    copy_out(cluster, backup, ALL)
-    cluster.restart(*ALL)
-    cluster.deliver("t", ROW)
-    after, late = above_all(cluster), int(status(cluster)["catalog"]["leader"][1:])
-    cluster.kill(*ALL)
-    put_back(cluster, backup, set(ALL) - {late})
-    declare(cluster, ALL, after)
-    cluster.restart(*ALL)
-    assert counts(cluster) == {1}

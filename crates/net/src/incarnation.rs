@@ -63,6 +63,12 @@ impl Net {
         self.0.fence.own.lock().incarnation
     }
 
+    /// Whether this peer is of a restore whose catalog it has yet to see work.
+    pub fn is_being_restored(&self) -> bool {
+        let own = *self.0.fence.own.lock();
+        own.incarnation != Incarnation::FIRST && !own.has_served
+    }
+
     /// Those that were refused in the last seconds.
     pub fn outsiders(&self) -> Vec<Outsider> {
         let mut refused = self.0.fence.refused.lock();

@@ -312,7 +312,8 @@ pub enum Command {
         since_1970: Duration,
         chance: u64,
     },
-    /// After a restore whose copies ended at `old_end`, has the numbers leap past `number`, unless they have. See `state::restores`.
+    /// After a restore whose copies ended at `old_end`, finalizes version 4, and has the numbers leap past `number`
+    /// unless they have. See `state::restores`.
     LeapPast {
         number: u64,
         old_end: Snapshot,

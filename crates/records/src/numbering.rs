@@ -104,9 +104,10 @@ impl Breaks {
         (self.offset().max(1)..=self.highest_restorable()).contains(&number)
     }
 
-    /// The time for a leap that must pass `number`: the clock's, if that will do.
-    pub fn time_past(&self, number: u64, since_1970: Duration) -> Duration {
-        let ticks = number.saturating_sub(self.lead_at(Snapshot(u64::MAX)));
+    /// The time for a leap that must pass `number`: the clock's, if that will do. If not, `chance` tells two restores with that
+    /// number apart.
+    pub fn time_past(&self, number: u64, since_1970: Duration, chance: u64) -> Duration {
+        let ticks = number.saturating_sub(self.lead_at(Snapshot(u64::MAX))) + chance % MOST_BY_CHANCE;
         let clock = Some(since_1970).filter(|it| SOUND_CLOCKS.contains(it)).unwrap_or(SOUND_CLOCKS.start);
         clock.max(Duration::from_millis(ticks / TICKS_PER_MILLISECOND + 1))
     }
@@ -175,7 +176,10 @@ mod tests {
             for number in [copy.offset() + 1, copy.offset() + 10_u64.pow(14), copy.highest_restorable()] {
                 let mut breaks = copy.clone();
                 assert!(breaks.must_leap_past(number) && !breaks.must_leap_past(0));
-                breaks.leap(Snapshot(1 << 32), breaks.next_offset(breaks.time_past(number, clock), 0));
+                breaks.leap(
+                    Snapshot(1 << 32),
+                    breaks.next_offset(breaks.time_past(number, clock, u64::MAX), 0),
+                );
                 assert!(breaks.offset() > number && !breaks.must_leap_past(number));
             }
         }

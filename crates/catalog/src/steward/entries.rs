@@ -94,7 +94,7 @@ impl Steward {
         last_confirmed: &Mutex<Option<Instant>>,
         copies: &Mutex<Copies>,
     ) -> Option<()> {
-        self.migrate(voter).await.then_some(())?;
+        self.open_log(voter).await.then_some(())?;
         // Too few voters acknowledge nothing. But more are enlisted only from the cells, so until there are any, joins are written.
         let is_short = self.link.roster()?.voters.len() < FEWEST_VOTERS;
         if is_short && voter.replica.read(|state| !state.common.peers.is_empty()) {

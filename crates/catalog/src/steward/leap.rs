@@ -3,9 +3,10 @@
 //! The first leader came in without a leader. It changes nothing but peers' addresses, and lets no voter in, until it has committed
 //! the leap. So any later leader either has that entry, or came in the same way. A needless leap does no harm.
 //!
-//! A restore that was declared is known by the incarnation, and every leader leaps until the numbers are past that.
+//! A restore that was declared is known by the incarnation, and every leader leaps until the numbers are past that. Like a migration,
+//! this comes before any join, and does not wait for the arbiters: the next leader could not tell other entries from the copies'.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use layout::Snapshot;
 use records::{Command, Proposal};
@@ -16,9 +17,6 @@ use crate::machine::Voter;
 impl Steward {
     /// The place in the log that a leap must still follow, if one is due.
     pub(super) fn leap_due_after(&self, voter: &Voter) -> Option<Snapshot> {
-        if let Some(old_end) = self.end_of_restored_log(voter) {
-            return Some(old_end);
-        }
         let end = voter.began_without_leader().filter(|&end| end > Snapshot(0))?;
         voter.replica.read(|state| state.may_leap_after(end)).then_some(end)
     }
@@ -26,18 +24,21 @@ impl Steward {
     /// Whether no leap is due any longer.
     pub(super) async fn leap(&self, voter: &Voter) -> bool {
         let Some(after) = self.leap_due_after(voter) else { return true };
-        let host = &self.link.host;
-        let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (number, chance) = (self.link.net.incarnation().0, host.random());
-        let leap = voter.replica.read(|state| match &state.common.lost {
-            numbers if !numbers.must_leap_past(number) => Command::Leap { after, since_1970, chance },
-            numbers if state.common.gate.floor < format::V4 => {
-                Command::Leap { after, since_1970: numbers.time_past(number, since_1970), chance }
-            }
-            _ => Command::LeapPast { number, old_end: after, since_1970, chance },
-        });
+        let leap = Command::Leap { after, since_1970: self.since_1970(), chance: self.link.host.random() };
         voter.write(&[Proposal::new(0, after, leap)]).await.is_some()
+    }
+
+    /// Whether the numbers are past the incarnation.
+    pub(super) async fn leap_past_restore(&self, voter: &Voter) -> bool {
+        let Some(old_end) = self.end_of_restored_log(voter) else { return true };
+        let (number, chance) = (self.link.net.incarnation().0, self.link.host.random());
+        let leap = Command::LeapPast { number, old_end, since_1970: self.since_1970(), chance };
+        voter.write(&[Proposal::new(0, old_end, leap)]).await.is_some()
             && self.end_of_restored_log(voter).is_none()
+    }
+
+    fn since_1970(&self) -> Duration {
+        self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     /// Where the log was before this incarnation could serve, if its numbers have yet to pass it.

@@ -33,6 +33,13 @@ pub(crate) struct Steward {
     pub migrating: tokio::sync::Mutex<()>,
 }
 
+impl Steward {
+    /// Writes what must come before any other entry, and says whether that is done.
+    async fn open_log(&self, voter: &Voter) -> bool {
+        self.migrate(voter).await && self.leap_past_restore(voter).await
+    }
+}
+
 impl Owner<Replicated> for Steward {
     fn seated(self: Arc<Self>, voter: &Arc<Voter>) {
         voter.spawn(self.clone().write_entries(voter.clone(), self.outbox.open_inbox()));
@@ -42,7 +49,7 @@ impl Owner<Replicated> for Steward {
     }
 
     async fn may_decide(&self, voter: &Voter) -> bool {
-        self.migrate(voter).await && self.arbiters.may_decide(voter).await && self.leap(voter).await
+        self.open_log(voter).await && self.arbiters.may_decide(voter).await && self.leap(voter).await
     }
 
     async fn look_for_voters(&self) {

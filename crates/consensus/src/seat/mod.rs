@@ -11,6 +11,7 @@ mod leftovers;
 mod model;
 mod outlived;
 pub(crate) mod rejoin;
+mod restored;
 mod serve;
 pub(crate) mod survey;
 mod unfinished;

@@ -53,6 +53,10 @@ impl Peer {
             return std::future::pending().await;
         }
         _ = self.0.catalog.watch().wait_for(|view| view.common().lost.offset() > incarnation.0).await;
+        // The leap did not need the arbiters, and a read does.
+        while self.0.net.is_being_restored() && self.0.catalog.latest().await.is_err() {
+            sleep(PAUSE).await;
+        }
         loop {
             let mut saved = saved.lock().await;
             *saved = Saved::of(incarnation, Stage::Serving);

@@ -110,7 +110,7 @@ impl State {
     }
 
     /// One version at a time, so that each has the effects that an administrator's step would have had.
-    fn finalize_up_to(&mut self, last: Version) {
+    pub(super) fn finalize_up_to(&mut self, last: Version) {
         for version in (self.common.gate.floor.0 + 1..=last.0).map(Version) {
             self.common.gate.active = version;
             self.move_gate(UpgradeStep::Finalize(version)).expect("the active version can be finalized");
