@@ -3,15 +3,16 @@ import json
 import time
 
 import pytest
-from golden_cluster import FIRST_RELEASE, RELEASES, Golden, running_total, tended
+from golden_cluster import NEWEST, SECOND_RELEASE, THIRD_RELEASE, Golden, running_total, tended
 
 from cluster import eventually
-from listeners.datagrams import data
+from listeners.datagrams import data, template
+from listening import documented
 from trash.trash_helpers import FAKETIME
 
 pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
 STEPS = {"opened": [], "activated": ["activate"], "finalized": ["activate", "finalize"]}
-CASES = [(release, stage) for release in RELEASES if release != FIRST_RELEASE for stage in STEPS]
+CASES = [(SECOND_RELEASE, "opened"), *((THIRD_RELEASE, stage) for stage in STEPS)]
 ERAS = ["checkpointed", "logged"]
 
 
@@ -25,15 +26,12 @@ def golden(request, binary, tmp_path_factory):
                  "FAKETIME_FORCE_MONOTONIC_FIX=0")
         cluster.launch(*cluster.members, under=clock)
         cluster.await_serving()
-        newest = max(it["version"] for it in eventually(lambda: cluster.request("/v1/upgrade"), "the versions")["binaries"])
-        for step in STEPS[stage]:
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": newest})), step)
+        cluster.take(*STEPS[stage])
         if STEPS[stage]:
             cluster.stop()
             cluster.launch(*cluster.members, under=clock)
             cluster.await_serving()
-        gate = eventually(lambda: cluster.request("/v1/upgrade"), "the versions")
-        assert (gate["active"] == newest, gate["floor"] == newest) == ("activate" in STEPS[stage], "finalize" in STEPS[stage])
+        assert [it == NEWEST for it in cluster.gate()] == [release == SECOND_RELEASE or step in STEPS[stage] for step in STEPS["finalized"]]
         yield cluster
 
 
@@ -45,11 +43,10 @@ def test_old_snapshots_give_their_old_answers(golden, keys):
 def test_the_trash_the_zones_and_the_volumes_are_as_they_were_left(golden):
     eventually(lambda: golden.trash() == golden.facts["trash"], "both cells to report their trash")
     assert golden.zones() == golden.facts["zones"]
-    # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again once the upgrade is final.
+    # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again.
     [calm] = [cell for cell in golden.facts["cells"] if golden.facts["draining"] not in cell]
     assert all(golden.metric(peer, "folded_stripes") >= golden.facts["folded"][str(peer)] > 0 for peer in calm)
-    if golden.request("/v1/upgrade")["floor"] >= 3:
-        eventually(lambda: all(golden.metric(peer, "folded_stripes") for peer in golden.members), "both cells to have folded stripes")
+    eventually(lambda: all(golden.metric(peer, "folded_stripes") for peer in golden.members), "both cells to have folded stripes")
 
 
 def test_the_append_that_was_in_flight_is_stored_once(golden):
@@ -58,9 +55,17 @@ def test_the_append_that_was_in_flight_is_stored_once(golden):
 
 def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_counts_once(golden):
     peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
-    golden.export(peer, data(300, running_total(start, 3000)), sequence=2, sent=int(time.time()) + golden.clock_offset)
-    eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flow to be stored")
-    assert golden.answer("SELECT bytes, sampling, count(*) FROM flows GROUP BY 1, 2 ORDER BY 1")["rows"] == [[10_000, 10, 1], [20_000, 10, 1]]
+    for statement in documented("ADD COLUMN").splitlines():
+        golden.answer(statement)
+    time.sleep(5)  # so that a flow which begins now is plainly younger than the upgrade
+    now, ends = int(time.time()) + golden.clock_offset, {(136, 1): 3}
+    old, new = running_total(start, 4000) | ends, running_total(now, 70) | ends
+    golden.export(peer, data(300, running_total(start, 3000)), template(10, 301, old), data(301, old, new), sequence=2, sent=now)
+    eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flows to be stored")
+    is_active = golden.request("/v1/upgrade")["active"] >= 4
+    rows = golden.answer("SELECT reported_bytes, bytes, sampling, count(*) FROM flows GROUP BY 1, 2, 3 ORDER BY 1")["rows"]
+    assert rows == [[70, 700 if is_active else None, 10, 1], [3000, None, 10, 1], [4000, None, 10, 1], [None, 10_000, 10, 1]]
+    assert not list(golden.peers[peer]["dir"].glob("listeners/*.totals"))
 
 
 @pytest.mark.parametrize("era", ERAS)

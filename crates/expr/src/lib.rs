@@ -23,6 +23,7 @@ mod spelling;
 mod steady;
 mod subnet;
 mod substitute;
+mod time_zone;
 mod types;
 mod unit;
 pub mod words;
@@ -33,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::address::show_addresses;
 pub use self::address::{Address, Inside};
-pub use self::calendar::{split_at_the_microsecond, without_offset};
+pub use self::calendar::{lacks_zone, split_at_the_microsecond, without_offset};
 pub use self::cast::{compact, conform, logical};
 pub use self::cast::{comparable, distinguishable};
 pub use self::error::{Error, Result};
@@ -46,6 +47,7 @@ pub use self::map::{Index, KeyColumns, MapName, PrefixList, Search, Sought, push
 pub use self::numeric::{Numeric, Numerics};
 pub use self::steady::Clock;
 pub use self::subnet::Subnet;
+pub use self::time_zone::TimeZone;
 pub use self::types::ValueType;
 pub use self::zone::{aligned_since, is_utc};
 
@@ -254,26 +256,6 @@ impl Expr {
             _ => self.ty != ValueType::Varchar,
         };
         !is_blind && self.operands().iter().any(|operand| operand.ty == ValueType::Double)
-    }
-
-    /// Whether its value stays the same when the column `time` is floored to the hour.
-    pub fn needs_only_hour_of(&self, time: ColumnId) -> bool {
-        let Node::Apply(op, operands) = &self.node else { return self.as_column() != Some(time) };
-        let is_time = |operand: &Self| operand.as_column() == Some(time);
-        let coarse = match (op, &operands[..]) {
-            (Op::Floor { width, origin }, [t]) => is_time(t) && width % HOUR == 0 && origin % HOUR == 0,
-            (Op::Cast { .. }, [t]) => is_time(t) && self.ty == ValueType::Date,
-            (Op::IsNull, [t]) => is_time(t),
-            (Op::Compare(Comparison::Less | Comparison::AtLeast), [t, edge]) => {
-                is_time(t) && edge.as_number().is_some_and(|edge| edge % i128::from(HOUR) == 0)
-            }
-            (Op::Call(name), [unit, t]) if matches!(&**name, "date_trunc" | "date_part") => {
-                is_time(t)
-                    && unit.as_text().is_some_and(|unit| unit.parse().is_ok_and(unit::Unit::is_whole_hours))
-            }
-            _ => false,
-        };
-        coarse || operands.iter().all(|operand| operand.needs_only_hour_of(time))
     }
 
     pub fn operands(&self) -> &[Self] {

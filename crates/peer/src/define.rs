@@ -5,6 +5,7 @@ use catalog::{Command, Outcome, Refusal, View};
 use futures::future::join_all;
 use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
 use rollup::Definition;
+use sql::{Alteration, Statement, Store, Target};
 
 use crate::access::Asked;
 use crate::{Error, Peer};
@@ -19,17 +20,48 @@ pub(crate) fn name_taken(name: &str) -> Error {
     Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {}", Refusal::TableExists))
 }
 
+/// Whether the statement makes something only if that does not exist, and it does.
+pub(crate) fn is_in_place(statement: &Statement, view: &View) -> bool {
+    match statement {
+        Statement::CreateTable { name, if_not_exists: true, .. }
+        | Statement::Store(Store { target: Target::New { name, if_not_exists: true, .. }, .. }) => {
+            view.table(name).is_some() || view.sql_view(name).is_some()
+        }
+        Statement::CreateRollup { name, if_not_exists: true, .. } => {
+            view.rollups().any(|it| it.name == *name)
+        }
+        Statement::AlterTable { name, change: Alteration::AddColumn { column, .. }, .. } => {
+            view.table(name).is_none_or(|table| table.schema.find(&column.name).is_some())
+        }
+        _ => false,
+    }
+}
+
+/// When a dropped table is deleted.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Disposal {
+    AtOnce,
+    AgeOut,
+    AwaitPurge,
+}
+
+impl Disposal {
+    pub fn of(purges: bool, is_dated: bool) -> Disposal {
+        match (purges, is_dated) {
+            (true, true) => Disposal::AtOnce,
+            (false, true) => Disposal::AgeOut,
+            (_, false) => Disposal::AwaitPurge,
+        }
+    }
+}
+
 impl Peer {
     /// Makes an operator's change.
     pub(crate) async fn change(&self, asked: Asked, command: Command) -> Result<(Snapshot, Outcome), Error> {
         match self.0.catalog.propose_as_of(asked.at, command, self.warrant_for(asked).await).await? {
             (_, Outcome::Refused(Refusal::Forbidden)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
-            (snapshot, outcome) => {
-                // Whatever is asked for after this answer comes after it, even if a pause follows.
-                self.look_for_a_pause(snapshot);
-                Ok((snapshot, outcome))
-            }
+            decided => Ok(decided),
         }
     }
 
@@ -69,13 +101,17 @@ impl Peer {
         name: String,
         if_exists: bool,
         cascade: bool,
-        to_trash: bool,
+        disposal: Disposal,
     ) -> Result<Snapshot, Error> {
         if view.sql_view(&name).is_some() {
             return Err(Error::BadSql(format!("{name} is a view; use DROP VIEW")));
         }
-        let command =
-            view.table(&name).map(|table| Command::DropTable { table: table.id, cascade, to_trash });
+        let command = view.table(&name).map(|table| match disposal {
+            Disposal::AgeOut if view.gate().floor >= format::V4 => {
+                Command::Discard { table: table.id, cascade }
+            }
+            _ => Command::DropTable { table: table.id, cascade, to_trash: disposal != Disposal::AtOnce },
+        });
         self.drop_relation(asked, command, name, if_exists).await
     }
 

@@ -134,8 +134,9 @@ fn describe(status: &Value) {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
         let cause = cause.replace('_', " ").replace("uncertain", "kept apart as uncertain");
         let minutes = entry["age_seconds"].as_u64().unwrap_or(0) / 60;
+        let kept = if entry["awaits_purge"] == true { ", kept until a PURGE" } else { "" };
         println!(
-            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago",
+            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago{kept}",
             table.escape_debug(),
             entry["id"],
             entry["rows"]

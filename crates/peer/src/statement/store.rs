@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Answer, Options, halt};
 use crate::access::Asked;
 use crate::define::{name_taken, too_many_columns};
-use crate::{Ack, Envelope, Error, Peer, Permit, Sent, names};
+use crate::{Ack, Envelope, Error, Peer, Permit, names};
 
 const INSERT: &str = "INSERT 0";
 
@@ -40,13 +40,14 @@ impl Request<'_> {
         Envelope { permit: Some(self.permit), last_recovery, ..Envelope::default() }
     }
 
-    /// Of the statement and its parameters. The catalog stores it, so the function must never change.
-    fn digest(&self) -> u64 {
+    /// Of the statement, its parameters, and the time zone that it reads. The catalog stores it, so the function must never change.
+    fn digest(&self, zone: Option<&str>) -> u64 {
         let add = |digest: u64, text: Option<&String>| {
             text.map_or(!digest, |it| xxh3_64_with_seed(it.as_bytes(), digest))
         };
         let text = self.text.trim_matches(|end: char| end == ';' || end.is_whitespace());
-        self.options.session.parameters.iter().fold(xxh3_64(text.as_bytes()), |digest, parameter| {
+        let first = xxh3_64_with_seed(text.as_bytes(), zone.map_or(0, |zone| xxh3_64(zone.as_bytes())));
+        self.options.session.parameters.iter().fold(first, |digest, parameter| {
             let digest = xxh3_64(&digest.to_le_bytes());
             match &parameter.value {
                 Value::Text(text) => add(digest, Some(text)),
@@ -104,11 +105,18 @@ impl Peer {
         let read = move |tables: &dyn Tables| Planner::shared().target_of_insert(&session, &text, tables);
         let (target, _) = names::read_at(&self.0.host, request.view, request.snapshot, read).await;
         let Ok(Some(Target::Old { table, producer })) = target else { return Ok(None) };
-        let envelope = Envelope { producer, body: Some(request.digest()), ..request.envelope() };
-        match self.recall(&table, &envelope).await {
-            Err(Error::StaleSequence { .. }) => Ok(None),
-            first => Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
+        // Only a plan would tell whether it reads its zone.
+        for zone in [None, Some(request.options.session.time_zone())] {
+            let body = Some(request.digest(zone));
+            match self
+                .recall(&table, &Envelope { producer: producer.clone(), body, ..request.envelope() })
+                .await
+            {
+                Err(Error::StaleSequence { .. }) => {}
+                first => return Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
+            }
         }
+        Ok(None)
     }
 
     async fn insert(
@@ -121,10 +129,10 @@ impl Peer {
         if request.view.defined_since(table.id) > request.asked.at {
             return Err(Error::Overtaken);
         }
-        let (sequence, Options { once, sent, .. }) = (producer.as_ref().map(|it| it.1), request.options);
-        let body = sequence.map(|_| request.digest());
-        let sent_after = sent.filter(|_| once.is_none()).map(Sent::date_of_rows);
-        let envelope = Envelope { producer, body, sent_after, ..request.envelope() };
+        let sequence = producer.as_ref().map(|it| it.1);
+        let body = sequence.map(|_| request.digest(store.time_zone.as_deref()));
+        let is_by_name = request.options.once.is_none();
+        let envelope = Envelope { producer, body, is_by_name, ..request.envelope() };
         match self.recall(&table, &envelope).await {
             Ok(Some(first)) => return Ok((first, Report::default())),
             // Another wording may give the same rows.
@@ -161,7 +169,6 @@ impl Peer {
             (Arc::new(Table { id, ..table }), Envelope { creates: Some(creation), ..request.envelope() });
         match self.append_in(&table, rows, &envelope).await {
             Ok(ack) => {
-                self.look_for_a_pause(ack.snapshot);
                 if plain {
                     self.declare_defaults(Asked { at: ack.snapshot, ..request.asked }, &table).await;
                 }
