@@ -12,7 +12,7 @@ All four want one fact: did this piece commit, and in which entry of which histo
 | --- | --- | --- |
 | A. Five members sync a receipt before the client is answered | a round trip, five messages and five syncs | cannot be, with four bad disks |
 | B. Members note what the feed tells them, and sync once a second | none on its path | the last second before a power cut, and the last tens of milliseconds before all peers are killed |
-| **C. As B, and the writer notes its reply too** | one small write that nobody waits for | the last second before a power cut |
+| **C. As B, and the writer notes its reply too** | one small write, without a sync | the last second before a power cut |
 
 A was measured with a prototype that only sent and synced, on 14 peers of one machine, three times in turn. The median append went from 6.7–8.2 ms to 7.5–8.4 ms, with up to 9% more processor time. A real network adds a round trip.
 A retry that the catalog answers would have to send receipts too, so each producer's record would have to name its group and append. The main job makes about 1,850 appends a second, and so would get 9,250 more messages a second, each waiting for a sync.
@@ -34,6 +34,8 @@ So the given-up rows have only committed appends either way. The difference is t
 That entry is reached only by its id, so that `UNDROP TABLE t AS lost` never gives such rows, and no timer purges it. Its price is that an operator has two tables to look at, and must purge one.
 
 With B, a client that kills all peers just after its acknowledgement would find its append among the uncertain ones as a rule, since members look at the feed every 30 ms. The writer knows sooner, and a write without a sync outlasts a process. So C was built.
+At first nobody waited for that write. On a crowded machine a test then killed the writer between its answer and the write, and the append came back as uncertain. The answer now waits for it, which is one hop to another thread.
+It does not wait for a disk whose last write took 100 ms, or failed. The cost was not measured.
 
 ## What a receipt says
 
@@ -60,5 +62,6 @@ A hash rules out a committed append only after the alarm, when the retry in the 
 
 ## What is left
 
+- If all members stop before they hear of a commit, its only receipt is the writer's. The append is then uncertain if that peer is off during the search, has lost its disk, or is put back into another cell by the recovery.
 - An append that was committed in a forgotten history, and again after the blackout, is in its table and among the given-up rows, if the retry went to another cell or came after the alarm. After `recover` that holds for every retry.
 - If a recovery goes back to before an earlier search's report, after that search has ended, its sealed uncertain rows count as given up. Their receipts are gone by then. That was only reasoned.

@@ -1,10 +1,11 @@
 //! What this peer has heard of commits, for the day on which the catalog has lost them.
 //!
-//! No append waits for a receipt. It is written at once, and so outlasts the process, and it is synced within a second or two.
+//! A receipt is written at once, and so outlasts the process. It is synced within a second or two, and no append waits for that.
 //! A receipt therefore proves a commit, and its absence proves nothing. So a file that cannot be read or written fails nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::{Kind, record};
 use host::{Disk, File};
@@ -12,6 +13,8 @@ use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use crate::envelope::{self, Unreadable};
 use crate::notes::Notes;
@@ -24,6 +27,8 @@ const SINCE: Notes<Snapshot> = Notes { dir: "receipted", kind: Kind::first("rece
 const SINCE_NAME: &str = "since";
 /// A disk that is further behind gets no more.
 const MOST_WAITING: usize = 1 << 18;
+/// A write without a sync takes microseconds. Nobody waits for a disk on which it takes this long.
+const LONGEST_WRITE: Duration = Duration::from_millis(100);
 
 /// An entry of the catalog's log has put the append into a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +110,12 @@ struct Head {
 #[derive(Default)]
 struct Waiting {
     receipts: Vec<Receipt>,
+    /// To be dropped once those have been written.
+    waiters: Vec<oneshot::Sender<()>>,
     has_writer: bool,
+    /// Whether the last write was slow.
+    is_late: bool,
+    has_failed: bool,
 }
 
 impl Book {
@@ -151,12 +161,17 @@ impl Shared {
     /// After a failure the receipts go on waiting, and are still told to a search.
     fn write_receipts(&self) -> Result<(), StoreError> {
         let mut head = self.book.head.lock();
-        let receipts = std::mem::take(&mut self.book.waiting.lock().receipts);
+        let (receipts, _waiters) = {
+            let mut waiting = self.book.waiting.lock();
+            (std::mem::take(&mut waiting.receipts), std::mem::take(&mut waiting.waiters))
+        };
         if receipts.is_empty() {
             return Ok(());
         }
         let written = head.write(&**self.host.disk(), &receipts);
-        written.inspect_err(|_| self.book.waiting.lock().receipts.extend(receipts))
+        let mut waiting = self.book.waiting.lock();
+        waiting.has_failed = written.is_err();
+        written.inspect_err(|_| waiting.receipts.extend(receipts))
     }
 
     /// With `closes`, later receipts go to another file. No writing waits for the sync.
@@ -227,21 +242,40 @@ impl Store {
         let mut waiting = self.0.book.waiting.lock();
         let room = MOST_WAITING.saturating_sub(waiting.receipts.len());
         waiting.receipts.extend(receipts.into_iter().take(room));
-        if !waiting.receipts.is_empty() && !std::mem::replace(&mut waiting.has_writer, true) {
+        if !waiting.receipts.is_empty()
+            && !waiting.has_failed
+            && !std::mem::replace(&mut waiting.has_writer, true)
+        {
             tokio::spawn(self.clone().write_receipts());
         }
     }
 
-    /// After a failure it keeps its turn, so that only [`Store::sync_receipts`] tries again.
-    async fn write_receipts(self) {
-        loop {
-            let shared = self.0.clone();
-            if let Err(error) = self.0.host.blocking(move || shared.write_receipts()).await {
-                tracing::debug!(%error, "cannot write receipts");
+    /// Returns once the receipt would outlast the process, unless the disk is slow or fails.
+    pub async fn write_receipt(&self, receipt: Receipt) {
+        self.note_receipts([receipt]);
+        let (waiter, written) = oneshot::channel();
+        {
+            let mut waiting = self.0.book.waiting.lock();
+            if waiting.is_late || !waiting.has_writer {
                 return;
             }
+            waiting.waiters.push(waiter);
+        }
+        if timeout(LONGEST_WRITE, written).await.is_err() {
+            self.0.book.waiting.lock().is_late = true;
+        }
+    }
+
+    /// After a failure, only [`Store::sync_receipts`] tries again until one has succeeded.
+    async fn write_receipts(self) {
+        loop {
+            let (shared, began) = (self.0.clone(), Instant::now());
+            let written = self.0.host.blocking(move || shared.write_receipts()).await;
             let mut waiting = self.0.book.waiting.lock();
-            if waiting.receipts.is_empty() {
+            waiting.is_late = began.elapsed() >= LONGEST_WRITE;
+            let written = written.inspect_err(|error| tracing::debug!(%error, "cannot write receipts"));
+            if written.is_err() || waiting.receipts.is_empty() {
+                waiting.waiters.clear();
                 waiting.has_writer = false;
                 return;
             }
@@ -252,15 +286,10 @@ impl Store {
     pub async fn sync_receipts(&self) -> Result<(), StoreError> {
         let (book, shared) = (&self.0.book, self.0.clone());
         let is_idle = book.head.try_lock().is_some_and(|head| head.unsynced.is_none());
-        if is_idle && !book.waiting.lock().has_writer {
+        if is_idle && book.waiting.lock().receipts.is_empty() {
             return Ok(());
         }
-        let sync = move || {
-            shared.write_receipts()?;
-            shared.book.waiting.lock().has_writer = false;
-            shared.sync_receipts(false)
-        };
-        self.0.host.blocking(sync).await.inspect(|()| self.note_receipts([]))
+        self.0.host.blocking(move || shared.write_receipts().and_then(|()| shared.sync_receipts(false))).await
     }
 
     /// An append may have several.

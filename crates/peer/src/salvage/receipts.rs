@@ -1,7 +1,7 @@
 //! Knowing which pieces were committed, without the catalog.
 //!
 //! A member notes a [`Receipt`] when the feed puts an append into a stripe of its group, and a writer when its commit is answered.
-//! The client waits for neither. A search asks all peers for them, and so learns each append's [`Fate`].
+//! The client waits for no sync of either. A search asks all peers for them, and so learns each append's [`Fate`].
 //! After a power cut the last second's commits may have none, so an append without one is *uncertain*, and is never just dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -143,10 +143,12 @@ impl Peer {
     }
 
     /// For this peer's own commit, which the members may not hear of before all of them stop.
-    pub(crate) fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
+    pub(crate) async fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
         let view = self.0.catalog.view();
-        if view.gate().floor >= V4 {
-            self.0.store.note_receipts(receipt(&view, append, snapshot, Source::Reply));
+        let receipt = receipt(&view, append, snapshot, Source::Reply).filter(|_| view.gate().floor >= V4);
+        drop(view);
+        if let Some(receipt) = receipt {
+            self.0.store.write_receipt(receipt).await;
         }
     }
 

@@ -92,6 +92,14 @@ async fn those_of_an_earlier_process_can_be_spared_and_no_file_is_left_in_the_en
 }
 
 #[tokio::test]
+async fn a_receipt_that_was_waited_for_outlasts_the_process() {
+    let (disk, noted) = (MemoryDisk::new(), receipt(AppendId(1), 1, 5));
+    open(&disk).await.write_receipt(noted).await;
+    assert!(disk.bytes_under("receipts") > 0);
+    assert_eq!(all(&open(&disk).await).await, [noted]);
+}
+
+#[tokio::test]
 async fn only_the_first_beginning_counts() {
     let store = open(&MemoryDisk::new()).await;
     assert_eq!(store.receipts_since().await, None);
