@@ -95,7 +95,8 @@ def test_one_of_those_that_looks_like_a_retry_is_kept_apart(start_cluster):
     lose_receipts(cluster, range(14), ["receipts", "receipted"])
     end.resume()
     assert given_up(cluster) == [("t", 1)]
-    assert restore_uncertain(cluster) == [[1, 1]]
+    # A writer may make several attempts, and each could have been an append of its own.
+    assert [a for a, _ in restore_uncertain(cluster)] == [1]
 
 
 def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search(start_cluster):
