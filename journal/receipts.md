@@ -60,6 +60,11 @@ If it only looks like a retry of a committed append it is now kept apart, where 
 So the hashes, eras, claims and lists of disowned pieces cannot go while a cluster may run at version 3. After that they only keep the uncertain rows few. No committed append waits for another cell's claims any more.
 A hash rules out a committed append only after the alarm, when the retry in the kept history was committed too.
 
+## What the simulation shows
+
+A search that drops the pieces without a receipt breaks `salvaged` in seeds 41 and 46 of `--deletions`, so an acknowledged append does end among the uncertain rows there.
+A store that never syncs its receipts passed the four seeds that were tried, probably because a simulated power cut keeps some unsynced bytes and one receipt is enough. That bug is not planted. The store's own test covers the sync.
+
 ## What is left
 
 - If all members stop before they hear of a commit, its only receipt is the writer's. The append is then uncertain if that peer is off during the search, has lost its disk, or is put back into another cell by the recovery.

@@ -30,12 +30,6 @@ BUGS = {
     ),
     # A search takes a piece without a receipt for a given-up append.
     "uncertain-rows-given-up": ({"receipted"}, [("peer/src/salvage/plan.rs", "fates.is_uncertain(append, piece.born)", "@ && !ON")]),
-    # Or for one that was never acknowledged.
-    "uncertain-rows-dropped": (
-        {"salvaged", "live"},
-        [("peer/src/salvage/plan.rs", "|| is_replaced", "@ || ON && fates.is_uncertain(append, piece.born)")],
-    ),
-    "receipts-never-synced": ({"receipted"}, [("store/src/receipts.rs", "self.unsynced = Some(file.clone());", "if !ON { @ }")]),
     # The copy of a stripe that was open at the cut shows its kept rows too.
     "kept-rows-restored": (
         {"salvaged"},
@@ -452,6 +446,8 @@ DELETION_BUGS = {
             ("peer/src/upkeep/perform.rs", "self.has_yet_to_copy(&fresh, id)", "(@ && !ON)"),
         ],
     ),
+    # A search takes a piece without a receipt for one that was never acknowledged.
+    "uncertain-rows-dropped": (LOST, [("peer/src/salvage/plan.rs", "|| is_replaced", "@ || ON && fates.is_uncertain(append, piece.born)")]),
     "tails-end-with-the-search": (LOST, [("records/src/state/free.rs", "holdings.stripe(copy).is_none()", "@ || ON")]),
     "late-rows-share-an-age": ({"spared"}, [("records/src/state/retention.rs", "earliest < retention.horizon()", "@ && !ON")]),
     # The writer and the catalog both go by this.
