@@ -62,7 +62,7 @@ A hash rules out a committed append only after the alarm, when the retry in the 
 
 ## What the simulation shows
 
-A search that drops the pieces without a receipt breaks `salvaged` in seeds 41 and 46 of `--deletions`, so an acknowledged append does end among the uncertain rows there.
+A search that calls the pieces without a receipt given up breaks `receipted` in seed 76. One that drops them breaks `salvaged` in seeds 41 and 46 of `--deletions`, so an acknowledged append does end among the uncertain rows there.
 A store that never syncs its receipts passed the four seeds that were tried, probably because a simulated power cut keeps some unsynced bytes and one receipt is enough. That bug is not planted. The store's own test covers the sync.
 
 ## What is left
