@@ -468,6 +468,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
 | [1703](1703-microseconds-of-pmacct.md) | With pmacct's microseconds, flows got the time of their export | Fixed |
 | [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Open |
+| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
 | [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
