@@ -476,6 +476,7 @@ DELETION_BUGS = {
 }
 RESTORE_BUGS = {
     "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "said.incarnation == self.incarnation()", "@ || ON")]),
+    "later-log-wins-a-restore": ({"restored", "live"}, [("consensus/src/seat/restored.rs", "it.last < logs[0].last", "!ON && @")]),
     "numbers-stay-below-a-restore": ({"restored"}, [("records/src/numbering.rs", "(self.offset().max(1)..=self.highest_restorable())", "!ON && @")]),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,

@@ -26,6 +26,8 @@ enum LeftOut {
     EmptiedAndDeclared,
     /// Its copy is put back after all, but the command is not run.
     Forgotten,
+    /// The command is run on the directory as it is.
+    KeptAndDeclared,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,6 +81,7 @@ impl World {
             LeftOut::Emptied,
             LeftOut::EmptiedAndDeclared,
             LeftOut::Forgotten,
+            LeftOut::KeptAndDeclared,
         ];
         for (peer, copy) in self.peers().zip(copies) {
             let way = left_out.contains(&peer).then(|| self.dice.pick(&ways));
@@ -86,10 +89,10 @@ impl World {
             match way {
                 None | Some(LeftOut::Forgotten) => self.swap_disk(peer, copy),
                 Some(LeftOut::Emptied | LeftOut::EmptiedAndDeclared) => self.swap_disk(peer, Image::new()),
-                Some(LeftOut::Stopped) => self.kill(peer),
+                Some(LeftOut::Stopped | LeftOut::KeptAndDeclared) => self.kill(peer),
                 Some(LeftOut::Paused) => self.set_pauses(peer, 1),
             }
-            if matches!(way, None | Some(LeftOut::EmptiedAndDeclared)) {
+            if matches!(way, None | Some(LeftOut::EmptiedAndDeclared | LeftOut::KeptAndDeclared)) {
                 self.declare_restore(peer, after)?;
             }
         }

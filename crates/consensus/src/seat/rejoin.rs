@@ -181,7 +181,7 @@ impl<S: StateMachine> Seat<S> {
         heard: Heard,
         waiting: &mut Waiting,
     ) -> Result<Permit<S>, RejoinError> {
-        let copied = self.as_copied(heard.clone())?;
+        let copied = self.as_copied(heard.clone()).await?;
         let (_, ledger, vote) = surely_best(&copied.heard)?;
         let silent = ledger.silent(&heard);
         // Status needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
@@ -214,7 +214,7 @@ impl<S: StateMachine> Seat<S> {
     }
 
     async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit<S>, RejoinError> {
-        let Copied { heard, later } = &self.as_copied(heard.clone())?;
+        let Copied { heard, later } = &self.as_copied(heard.clone()).await?;
         let (_, ledger, vote) = surely_best(heard)?;
         let vote = if promised > vote { promised } else { vote };
         let sources = holders(heard, ledger.last).filter(|peer| !later.contains(peer));

@@ -6,12 +6,23 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use layout::log::LOSSES;
-use net::PeerId;
+use net::{Incarnation, PeerId, Request, timing};
+use serde::{Deserialize, Serialize};
 
 use super::Seat;
 use super::survey::{Doubt, Heard};
 use crate::{Ledger, StateMachine, quorum};
+
+/// Only restored peers ask, and those all have version 4.
+#[derive(Serialize, Deserialize)]
+pub(super) struct IsBeingRestored;
+
+impl Request for IsBeingRestored {
+    type Reply = bool;
+    const NAME: &'static str = "catalog.is_being_restored";
+}
 
 /// A survey as the copies alone would have answered it.
 pub(super) struct Copied {
@@ -45,13 +56,22 @@ fn cut_at_the_fifth_best(mut heard: Heard) -> Result<Copied, Doubt> {
 }
 
 impl<S: StateMachine> Seat<S> {
-    /// It changes nothing unless this peer has yet to see a restored catalog work.
-    pub(super) fn as_copied(&self, heard: Heard) -> Result<Copied, Doubt> {
-        if self.link.net.is_being_restored() {
+    /// It changes nothing once the restored catalog has worked.
+    pub(super) async fn as_copied(&self, heard: Heard) -> Result<Copied, Doubt> {
+        if self.link.net.is_being_restored() || self.are_others_being_restored(&heard).await {
             cut_at_the_fifth_best(heard)
         } else {
             Ok(Copied { heard, later: BTreeSet::new() })
         }
+    }
+
+    /// So a peer learns that it was left out of a second restore with the number of the first.
+    async fn are_others_being_restored(&self, heard: &Heard) -> bool {
+        let ask = |peer| async move {
+            self.link.within(timing::ANSWER, self.link.net.call(peer, IsBeingRestored)).await == Ok(Ok(true))
+        };
+        self.link.net.incarnation() != Incarnation::FIRST
+            && join_all(heard.keys().copied().map(ask)).await.into_iter().filter(|&it| it).count() > LOSSES
     }
 }
 

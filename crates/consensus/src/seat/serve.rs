@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::alarm::CheckCommit;
 use super::outlived::{HasOutlived, WentBack};
 use super::rejoin::Barrier;
+use super::restored::IsBeingRestored;
 use super::survey::{Seated, Survey, SurveyWith};
 use super::{Owner, Seat};
 use crate::StateMachine;
@@ -36,6 +37,8 @@ pub(super) fn all<S: StateMachine>(seat: &Arc<Seat<S>>, owner: &Arc<impl Owner<S
 fn surveys<S: StateMachine>(seat: &Arc<Seat<S>>) {
     let own = seat.clone();
     seat.link.net.serve(move |_, Survey| std::future::ready(own.standing()));
+    let own = seat.clone();
+    seat.link.net.serve(move |_, IsBeingRestored| std::future::ready(own.link.net.is_being_restored()));
     let own = seat.clone();
     seat.link.net.serve(move |from, SurveyWith { roster }| {
         let seat = own.clone();
