@@ -29,7 +29,7 @@ A date is always local. It has no offset that an append could have removed.
 
 - A **view** stores `SET TIME ZONE '...'; ` before its query. No older view can begin so, which a comment could. A view that does not read the zone is stored as before, so JDBC can make most views during an upgrade.
 - A **rollup** holds expressions, which name the zone. Its buckets stay UTC's: one by Oslo's day is hourly, and one by India's is by half hours. Buckets by local days would be 24 times fewer, but need a new format, and serve one zone only.
-- An **`INSERT`'s digest** takes in the zone only if the statement reads it. So other statements keep the digests that version 3 stored.
+- An **`INSERT`'s digest** takes in the zone only if the statement reads it. So other statements keep the digests that version 3 stored, and all do [until version 4 is final](bugs/1844-retried-insert-across-an-upgrade.md).
 - An **errand** already carried the session's settings. A peer of version 3 plans it in UTC, finds another digest, and leaves it to the root.
 - A **`TIMESTAMPTZ` column** is a last variant of `layout::Type`, and is stored as a `TIMESTAMP` is.
 

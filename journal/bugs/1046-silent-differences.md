@@ -13,7 +13,7 @@ A rollback after DDL ends the transaction and then fails, with the statements th
 DDL with `IF NOT EXISTS` that had nothing to do does not count, since pools roll back after it at every start.
 
 A literal or a parameter loses its digits below the microsecond as an append does, so a time is found by the text that it was sent in. Rounding appends was weighed: a time could leave its hour and day, and a retry would get another digest after an upgrade.
-A cast of a column's text still rounds, as in PostgreSQL, since rollups have stored such values.
+So does [any other text](1843-one-text-two-times.md) that becomes a timestamp.
 
 **What failed.** Version 3 bound each expression in both zones, and refused it if the two readings differed. An independent tester found more readings each time: `now() - date_trunc('day', now())`, `left(now() || '', 13)`, and forms with `LIKE`, `IN` or `greatest`.
 Another attempt honoured the zone wherever no column is involved. But what is converted can meet a column later: `ts < least(DATE '2026-01-05', now())` counted 53 rows, where both PostgreSQL and UTC count 48. So a statement must honour the zone everywhere or nowhere.
@@ -27,6 +27,9 @@ Another attempt honoured the zone wherever no column is involved. But what is co
 | The *n* of `VARCHAR(n)` is not enforced | makes its table from existing DDL, and sends longer strings | no row is refused, and none is cut |
 | `-0` is `0` as a key or an aggregate | asks again at an old snapshot, whose rollups hold one zero | the numbers are equal |
 | A decimal has its type's scale, so `coalesce(price, 0)` is `0.00` | reads the column's scale from the answer | the numbers are equal |
+
+**A second reader** tried to tell the two programs apart. The login's zone cannot, since JDBC sends one for both. A zone for each column could, but `TIMESTAMPTZ` is that already, and older tables would still need a default.
+Refusing an offset, a long string or a `TIMESTAMP` beside an instant ends the silence only by stopping programs that follow the manual. The last two rows could be built, at the price of new formats for keys and decimals, but their values are equal as numbers, and old snapshots must answer as before.
 
 **Cost.** A statement that underflows fails. A program that rolls back after DDL, as a pool does for one that never commits, gets an error.
 

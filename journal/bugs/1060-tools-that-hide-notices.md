@@ -8,6 +8,8 @@
 No fix is possible for such a tool. It shows only names, rows and errors, and the interface fixes all three: an extra row or another name would be a wrong answer to every other program, and the port cannot know what a client will show.
 Grafana and a program that reads its warnings send the same bytes. So the safest default is the right rows, with a warning.
 
+A second reader looked for another channel. `application_name` and `client_min_messages` are the client's to choose, and say nothing of what it shows. Run-time parameters and command tags are hidden by the same tools, and a column's name is what programs look it up by. So the argument stands.
+
 **What is left.** A tool that shows no warnings, such as Grafana, does not say that a column is approximate, or that earlier rows have expired. **Meanwhile.** Say so in the panel's title, or read `SHOW shardcount.bounds`.
 
 **Cost.** Their SQLSTATE is 01000, and only `client_min_messages = error` hides them.

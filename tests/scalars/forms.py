@@ -129,7 +129,9 @@ def casts():
         "TIME": ["timestamp"], "INTERVAL": ["interval"], "INTEGER": ["boolean"], "INET": ADDRESSES, "CIDR": ADDRESSES}
     for to, domains in sources.items():
         yield Form(f"cast to {to}", f"CAST({{0}} AS {to})", [domains])
-        yield Form(f"cast of a string to {to}", f"({{0}})::{to}", [["written_address" if domains == ADDRESSES else "spelling"]])
+        # As docs/sql.md says, a timestamp loses the digits that PostgreSQL would round.
+        oracle = r"regexp_replace({0}, '(\.\d{{6}})\d+', '\1')::TIMESTAMP" if to == "TIMESTAMP" else None
+        yield Form(f"cast of a string to {to}", f"({{0}})::{to}", [["written_address" if domains == ADDRESSES else "spelling"]], oracle)
 
 
 FORMS = [*map(function, signatures()), *operators(), *casts()]

@@ -4,12 +4,15 @@ import os
 
 import pytest
 
+from analyst import log_in
 from cluster import Cluster, eventually, refused
 
 pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
 DAYS = "SELECT ts::TIMESTAMPTZ::DATE AS day, count(*) AS n FROM t GROUP BY 1"
 LATEST = "CREATE OR REPLACE VIEW latest AS SELECT max(ts) AT TIME ZONE 'UTC' AS at FROM t"
 INSERT = "INSERT INTO counts PRODUCER 'p' SEQUENCE 1 SELECT count(*) FROM counts"
+# It reads the zone, and would give other rows each time.
+NIGHTLY = "INSERT INTO runs PRODUCER '{}' SEQUENCE 1 SELECT now() - INTERVAL '1 day'"
 
 
 def in_tokyo(cluster, sql):
@@ -46,3 +49,25 @@ def test_old_peers_serve_a_local_day_and_what_they_stored_stays_in_utc(binary, t
             eventually(lambda sql=sql: in_tokyo(cluster, sql), "version 4")
         assert cluster.rows("SELECT * FROM days ORDER BY 1") == local_days
         assert in_tokyo(cluster, "SELECT * FROM utc_days")["rows"] == [["2027-01-04", 24 * 60]]
+
+
+def test_an_insert_that_reads_its_zone_is_stored_once_whichever_version_gets_its_retry(binary, tmp_path, monkeypatch):
+    """Bug 1844. JDBC gives its zone at login, which version 3 passed over."""
+    monkeypatch.setenv("PGTZ", "Asia/Tokyo")
+    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster") as cluster:
+        def insert(producer, *peers):
+            for peer in peers:
+                with log_in(cluster, peer=peer) as session:
+                    session.execute(NIGHTLY.format(producer))
+
+        cluster.ask("CREATE LOOKUP TABLE runs (since TIMESTAMP)")
+        upgrade(cluster, binary, [0])
+        insert("old_first", 1, 0)
+        insert("new_first", 0, 1)
+        upgrade(cluster, binary, range(1, 14))
+        for step in "activate", "finalize":
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+        eventually(lambda: in_tokyo(cluster, "CREATE TABLE u (at TIMESTAMPTZ, n INT)"), "version 4")
+        insert("old_first", 0)
+        insert("new_first", 0)
+        assert cluster.rows("SELECT count(*) FROM runs") == [[2]]

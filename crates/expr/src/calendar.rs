@@ -192,24 +192,16 @@ pub fn lacks_zone(text: &str) -> bool {
 pub fn without_offset(text: &str) -> Option<String> {
     let zoned =
         text.trim().rsplit_once(' ').filter(|(_, zone)| zone.contains('/') && zone.parse::<Zone>().is_ok());
-    let (local, finer) = split_at_the_microsecond(zoned.map_or(text.trim(), |(local, _)| local));
-    let (date, time, offset) = date_and_time(&local)?.ok()?;
-    let local = date.at(time).ok().filter(|_| offset.unwrap_or(0) != 0 || zoned.is_some())?;
-    if finer.is_empty() {
-        return Some(local.to_string());
-    }
-    // A cast of computed text rounds these digits.
-    let (micros, shown) = (local.0.rem_euclid(SECOND), local.to_string());
-    let (clock, era) = shown.split_at(shown.find(" BC").unwrap_or(shown.len()));
-    Some(format!("{}.{micros:06}{finer}{era}", clock.split('.').next()?))
+    let (date, time, offset) =
+        date_and_time(&to_the_microsecond(zoned.map_or(text.trim(), |it| it.0)))?.ok()?;
+    date.at(time).ok().filter(|_| offset.unwrap_or(0) != 0 || zoned.is_some()).map(|local| local.to_string())
 }
 
-/// A time's text without its digits below the microsecond, and those.
-pub fn split_at_the_microsecond(time: &str) -> (String, &str) {
-    let Some((whole, fraction)) = time.split_once('.') else { return (time.into(), "") };
+/// A time's text without its digits below the microsecond.
+pub fn to_the_microsecond(time: &str) -> String {
+    let Some((whole, fraction)) = time.split_once('.') else { return time.into() };
     let (digits, rest) = fraction.split_at(fraction.bytes().take_while(u8::is_ascii_digit).count());
-    let (kept, finer) = digits.split_at(digits.len().min(6));
-    (format!("{whole}.{kept}{rest}"), finer)
+    format!("{whole}.{digits:.6}{rest}")
 }
 
 /// PostgreSQL reads many spellings besides ISO 8601's. What may be one of those is not called a mistake.

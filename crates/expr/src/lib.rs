@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::address::show_addresses;
 pub use self::address::{Address, Inside};
-pub use self::calendar::{lacks_zone, split_at_the_microsecond, without_offset};
+pub use self::calendar::{lacks_zone, to_the_microsecond, without_offset};
 pub use self::cast::{compact, conform, logical};
 pub use self::cast::{comparable, distinguishable};
 pub use self::error::{Error, Result};
@@ -197,7 +197,29 @@ impl Expr {
         match self.node {
             _ if self.ty == ty => self,
             Node::Literal(Literal::Null) => Self { ty, ..self },
-            _ => Self::apply(ty, Op::Cast { or_null: false }, vec![self]),
+            _ => self.converted(ty, false),
+        }
+    }
+
+    /// A cast, even to its own type. Text that becomes a timestamp loses its digits below the microsecond, as in an append.
+    pub fn converted(self, ty: ValueType, or_null: bool) -> Self {
+        let is_read_as_time = (self.ty, ty) == (ValueType::Varchar, ValueType::Timestamp);
+        let operand = if is_read_as_time { self.cut_at_the_microsecond() } else { self };
+        Self::apply(ty, Op::Cast { or_null }, vec![operand])
+    }
+
+    /// [`Op::Cast`] rounds, and must go on doing so for the rollups that have stored its values. So the digits go before it.
+    fn cut_at_the_microsecond(self) -> Self {
+        let text = |text: &str| Self::literal(ValueType::Varchar, Literal::Text(text.into()));
+        if let Some(constant) = self.as_text() {
+            return text(&to_the_microsecond(constant));
+        }
+        let (call, arguments) =
+            (Op::Call("regexp_replace".into()), [text("([.][0-9]{6})[0-9]+"), text(r"\1")]);
+        match &self.node {
+            // So it is in a rollup that has been written back as SQL.
+            Node::Apply(op, operands) if *op == call && operands[1..] == arguments => self,
+            _ => Self::apply(self.ty, call, [self].into_iter().chain(arguments).collect()),
         }
     }
 

@@ -34,7 +34,7 @@ pub enum Refusal {
     )]
     TimeKey,
     #[error(
-        "a short bucket often has only one row, so a peer could see complete records: leave out a column of every family, or go by 'hour'"
+        "a short bucket often has only one row, so a peer could see complete records: leave out a column of every family, or go by 'hour' in a time zone that is whole hours from UTC"
     )]
     ShortBuckets,
     #[error("these keys name every family, so a peer could see complete records: leave one family out")]

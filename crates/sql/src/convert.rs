@@ -125,9 +125,7 @@ impl Converter<'_> {
                 }
                 (operand, ty) => self.convert(operand)?.cast(ty),
             },
-            L::TryCast(cast) => {
-                Expr::apply(ty()?, Op::Cast { or_null: true }, vec![self.convert(&cast.expr)?])
-            }
+            L::TryCast(cast) => self.convert(&cast.expr)?.converted(ty()?, true),
             L::InList(list) => test(Op::In, self.alike([&*list.expr].into_iter().chain(&list.list))?)
                 .negated_if(list.negated),
             L::ScalarFunction(call) => self.call(call, ty()?)?,

@@ -310,7 +310,7 @@ impl Planner {
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
         Ok(Description {
-            parameters: unbound.types.take().into_iter().map(name).collect(),
+            parameters: unbound.into_types().into_iter().map(name).collect(),
             columns: gives_rows.then_some(columns),
         })
     }

@@ -5,13 +5,14 @@
 use std::rc::Rc;
 
 use super::kernel::{Overload, overloads};
-use crate::calendar::Timestamp;
+use crate::calendar::{Timestamp, to_the_microsecond};
 use crate::zone::Zone;
 use crate::{Error, Interval, Result};
 
 pub(super) const ALL: &[Overload] = overloads! {
     "add_in_zone"(instant: Timestamp, span: Interval, zone: Rc<Zone>) -> Timestamp = zone.plus(instant, span)?;
-    "instant_of_text"(text: &str, zone: Rc<Zone>) -> Timestamp = Timestamp::read_in(&zone, text.trim_ascii())?;
+    "instant_of_text"(text: &str, zone: Rc<Zone>) -> Timestamp =
+        Timestamp::read_in(&zone, &to_the_microsecond(text.trim_ascii()))?;
     "text_of_instant"(instant: Timestamp, zone: Rc<Zone>) -> String = zone.text_of(instant);
     "key_of_range"(instant: Timestamp, zone: Rc<Zone>) -> Timestamp = key_of_range(&zone, instant)?;
 };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use catalog::{Command, Creation, Outcome, Purged, View};
+use format::V4;
 use futures::TryFutureExt;
 use layout::{Labels, Snapshot, Table, TableId};
 use query::Report;
@@ -106,17 +107,29 @@ impl Peer {
         let (target, _) = names::read_at(&self.0.host, request.view, request.snapshot, read).await;
         let Ok(Some(Target::Old { table, producer })) = target else { return Ok(None) };
         // Only a plan would tell whether it reads its zone.
-        for zone in [None, Some(request.options.session.time_zone())] {
-            let body = Some(request.digest(zone));
-            match self
-                .recall(&table, &Envelope { producer: producer.clone(), body, ..request.envelope() })
-                .await
-            {
-                Err(Error::StaleSequence { .. }) => {}
-                first => return Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
-            }
+        let (zone, envelope) =
+            (request.options.session.time_zone(), Envelope { producer, ..request.envelope() });
+        match self.recall_statement(&table, &envelope, &request, Some(zone)).await {
+            Err(Error::StaleSequence { .. }) => Ok(None),
+            first => Ok(first?.map(|ack| Answer::stored(INSERT, ack, Report::default()))),
         }
-        Ok(None)
+    }
+
+    /// The first reply to this statement, which reads `zone`. Until version 4 was final, no digest took that in.
+    async fn recall_statement(
+        &self,
+        table: &Arc<Table>,
+        envelope: &Envelope,
+        request: &Request<'_>,
+        zone: Option<&str>,
+    ) -> Result<Option<Ack>, Error> {
+        let under = |zone| Envelope { body: Some(request.digest(zone)), ..envelope.clone() };
+        match self.recall(table, &under(None)).await {
+            Ok(None) | Err(Error::StaleSequence { .. }) if zone.is_some() => {
+                self.recall(table, &under(zone)).await
+            }
+            first => first,
+        }
     }
 
     async fn insert(
@@ -130,10 +143,12 @@ impl Peer {
             return Err(Error::Overtaken);
         }
         let sequence = producer.as_ref().map(|it| it.1);
-        let body = sequence.map(|_| request.digest(store.time_zone.as_deref()));
+        // A retry may yet reach a peer of version 3, which knows no zones.
+        let zone = store.time_zone.as_deref();
+        let body = sequence.map(|_| request.digest(zone.filter(|_| request.view.gate().floor >= V4)));
         let is_by_name = request.options.once.is_none();
         let envelope = Envelope { producer, body, is_by_name, ..request.envelope() };
-        match self.recall(&table, &envelope).await {
+        match self.recall_statement(&table, &envelope, request, zone).await {
             Ok(Some(first)) => return Ok((first, Report::default())),
             // Another wording may give the same rows.
             Err(Error::StaleSequence { latest }) if Some(latest) == sequence => {}

@@ -11,11 +11,13 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use expr::{ValueType, argument_type};
+use itertools::Itertools;
+use layout::Type;
 
 use super::nodes::Nodes;
 use super::{Binder, wrong};
 use crate::syntax::parameter_place;
-use crate::typing::{HUGEINT, Kind, TIMESTAMP};
+use crate::typing::{HUGEINT, Kind, TIMESTAMP, column_type};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
@@ -28,6 +30,8 @@ pub(crate) struct Unbound {
     uses: RefCell<Vec<Use>>,
     /// Those in windows' keys, which PostgreSQL comes to at the end of their `SELECT`.
     in_windows: RefCell<Vec<Use>>,
+    /// The columns of a table that each fills by itself.
+    filled: RefCell<BTreeMap<usize, Vec<Type>>>,
 }
 
 /// The place of a parameter, and the type that one use of it calls for.
@@ -71,6 +75,18 @@ impl Unbound {
     fn call_for(&self, place: usize, ty: &DataType) -> DataType {
         self.uses.borrow_mut().push((place, ty.clone()));
         self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
+    }
+
+    pub(super) fn note_filled(&self, place: usize, column: Type) {
+        self.filled.borrow_mut().entry(place).or_default().push(column);
+    }
+
+    /// One that no other use gives a type has that of the columns it fills. If those differ it is text, which all can read.
+    pub fn into_types(self) -> BTreeMap<usize, DataType> {
+        let of_columns = |(place, columns): (usize, Vec<Type>)| {
+            Some((place, column_type(columns.into_iter().all_equal_value().ok()?)))
+        };
+        self.filled.take().into_iter().filter_map(of_columns).chain(self.types.take()).collect()
     }
 
     /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.

@@ -12,7 +12,7 @@ use layout::Type;
 
 use super::{Binder, wrong};
 use crate::store::stored_constant;
-use crate::syntax::constant_real;
+use crate::syntax::{constant_real, parameter_place};
 use crate::typing::fold_all;
 
 /// The name and type of the table's column that each of a query's fills, where there is one.
@@ -44,6 +44,11 @@ impl Binder<'_> {
                 if matches!(ty, Type::Timestamp | Type::Date) && self.times_with_offsets.contains(text) =>
             {
                 *text = without_offset(text).expect("it has an offset");
+            }
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                if let (Some(unbound), Some(place)) = (self.unbound, parameter_place(name)) {
+                    unbound.note_filled(place, ty);
+                }
             }
             _ if let (Some(real), Type::Decimal { .. }) = (constant_real(value), ty) => {
                 *value = ast::Expr::value(ast::Value::SingleQuotedString(real.to_string()));

@@ -9,7 +9,7 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{and, cast as relabel, concat};
 use arrow::datatypes::{Date32Type, Field, Fields, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
-use expr::{DAY, ValueType, checkpoint, comparable, split_at_the_microsecond};
+use expr::{DAY, ValueType, checkpoint, comparable, to_the_microsecond};
 use layout::{Column, DAYS, MAX_STRING_BYTES, Schema, Type};
 
 use crate::output::{cast, sql_name};
@@ -144,7 +144,7 @@ fn stored(values: &ArrayRef, field: &Field, column: &Column) -> Result<ArrayRef,
     let values = match values.as_string_opt::<i32>() {
         // As in an append, further digits are dropped. A cast would round them, perhaps into the next day.
         Some(texts) if from == ValueType::Timestamp => {
-            Arc::new(StringArray::from_iter(texts.iter().map(|text| Some(split_at_the_microsecond(text?).0))))
+            Arc::new(StringArray::from_iter(texts.iter().map(|text| Some(to_the_microsecond(text?)))))
         }
         _ if own.is_address() => expr::show_addresses(values, own)?,
         _ => values.clone(),

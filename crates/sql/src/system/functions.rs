@@ -401,6 +401,10 @@ impl Rewriter<'_> {
             ("regtype", Some(name)) => type_oid(&name),
             ("regtype", None) => type_name(),
             ("regclass", Some(name)) => self.table_oid(&name).ok_or(SqlError::UnknownTable(name))?,
+            // It is being described, and will be a name once it has its value.
+            ("regclass", None) if matches!(value, Expr::Value(it) if matches!(it.value, Value::Placeholder(_))) => {
+                "length($1::text)::bigint".into()
+            }
             ("regclass", None) => {
                 let cases = self.relations().map(|(oid, name, _)| format!("WHEN {oid} THEN {name}"));
                 format!("CASE $1 WHEN 0 THEN '-' {} END", cases.format(" "))

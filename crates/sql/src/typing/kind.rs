@@ -31,7 +31,7 @@ pub(crate) enum Kind {
     Double,
     /// A `TIMESTAMP` that is not made from a table's. Beside an instant it is a time in the session's zone, as in PostgreSQL.
     Local,
-    /// A table's `TIMESTAMP`, and any that is made from one.
+    /// A table's `TIMESTAMP`, an instant that was cast in UTC, and any that is made from one of those.
     Utc,
 }
 

@@ -14,10 +14,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use expr::ValueType;
 
-use super::fold::{computed, cut_at_the_microsecond, fold, is_finer, is_local_time};
+use super::fold::{fold, is_local_time};
 use super::numbers::{has_fraction, is_number, kind_of, need_numeric, rounded_cast, type_by_kind};
 use super::union::cast_columns;
-use super::zone::is_local_if_timestamp;
 use super::{
     Budget, HUGEINT, Kind, NUMERIC, StatementZone, TIMESTAMP, built_in, cast_to, decimal, is_address,
     is_instant, marked, reading, trimmed,
@@ -147,7 +146,7 @@ impl Typer<'_> {
             kinds.push(if is_logic { None } else { Kind::of(operand, self.schema)? });
             Ok(TreeNodeRecursion::Continue)
         })?;
-        let is_local = is_local_if_timestamp(&node, &kinds);
+        let is_local = self.is_local_if_timestamp(&node, &kinds)?;
         kinds.iter_mut().for_each(|kind| *kind = kind.filter(Kind::is_number));
         let node = self.in_zone(node)?.map_children(|operand| Ok(Transformed::yes(operand.unalias())))?;
         let kind = match &node.data {
@@ -221,7 +220,7 @@ impl Typer<'_> {
             {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
-            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr).map(computed),
+            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
             other => self.coerce(other),
         }
     }
@@ -414,25 +413,19 @@ impl Typer<'_> {
         self.coerce(binary_expr(left, op, right))
     }
 
-    /// A function would read a string by itself. It would count a local time's offset, and round to the microsecond.
-    fn read_times(&self, call: &mut ScalarFunction) -> Result<()> {
-        let has_digits =
-            |argument: &Expr| argument.as_literal().and_then(|it| it.try_as_str()?).is_some_and(is_finer);
-        if !call.args.iter().any(|argument| is_local_time(argument) || has_digits(argument)) {
+    /// A function would read a string by itself, and count its offset.
+    fn read_local_times(&self, call: &mut ScalarFunction) -> Result<()> {
+        if !call.args.iter().any(is_local_time) {
             return Ok(());
         }
         let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
-        let (name, has_instant) = (call.func.name(), types.iter().any(is_instant));
+        let (name, is_local) =
+            (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(is_instant));
         for (place, argument) in call.args.iter_mut().enumerate() {
             let is_time = matches!(name, "-" | "nullif" | "time_bucket")
                 || expr::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
-            if !is_time || !has_instant && !types.contains(&TIMESTAMP) {
-                continue;
-            }
-            if is_local_time(argument) && !has_instant {
+            if is_local && is_time && is_local_time(argument) {
                 *argument = self.cast(take(argument), &TIMESTAMP)?;
-            } else {
-                cut_at_the_microsecond(argument);
             }
         }
         Ok(())
@@ -445,7 +438,7 @@ impl Typer<'_> {
 
     fn call(&self, mut call: ScalarFunction, kind: Option<Kind>) -> Result<Expr> {
         let function = call.func.clone();
-        self.read_times(&mut call)?;
+        self.read_local_times(&mut call)?;
         if let Some(ty) = rounded_cast(&call) {
             return self.cast(call.args.swap_remove(0), &ty);
         }

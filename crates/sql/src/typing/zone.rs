@@ -83,21 +83,31 @@ fn is_among(unit: &Expr, units: &[&str]) -> bool {
     text_of(unit).is_some_and(|unit| units.contains(&unit.to_ascii_lowercase().trim_end_matches('s')))
 }
 
-/// Whether a node whose operands have these kinds takes its value from no table's `TIMESTAMP`.
-pub(super) fn is_local_if_timestamp(node: &Expr, operands: &[Option<Kind>]) -> bool {
-    let is_utc = |kind: &Option<Kind>| *kind == Some(Kind::Utc);
-    match node {
-        Expr::Case(case) => {
-            !operands[usize::from(case.expr.is_some())..].chunks(2).filter_map(<[_]>::last).any(is_utc)
-        }
-        Expr::AggregateFunction(_) | Expr::WindowFunction(_) => operands.first() == Some(&Some(Kind::Local)),
-        Expr::ScalarFunction(call) if call.name() == "local_time" => true,
-        Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarFunction(_) => !operands.iter().any(is_utc),
-        _ => false,
-    }
-}
-
 impl Typer<'_> {
+    /// Whether a node whose operands have these kinds takes its value from no `TIMESTAMP` that is known to be in UTC.
+    pub(super) fn is_local_if_timestamp(&self, node: &Expr, operands: &[Option<Kind>]) -> Result<bool> {
+        let is_utc = |kind: &Option<Kind>| *kind == Some(Kind::Utc);
+        Ok(match node {
+            Expr::Case(case) => {
+                !operands[usize::from(case.expr.is_some())..].chunks(2).filter_map(<[_]>::last).any(is_utc)
+            }
+            // It may give its default.
+            Expr::WindowFunction(call) if call.params.args.len() == 3 && is_utc(&operands[2]) => false,
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
+                operands.first() == Some(&Some(Kind::Local))
+            }
+            Expr::ScalarFunction(call) if call.name() == "local_time" => true,
+            // This may be a view, which is read in another zone than its own.
+            Expr::Cast(Cast { expr: time, .. }) | Expr::TryCast(TryCast { expr: time, .. })
+                if self.zone.is_utc() && self.gives_instant(time)? =>
+            {
+                false
+            }
+            Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarFunction(_) => !operands.iter().any(is_utc),
+            _ => false,
+        })
+    }
+
     /// A node that means in UTC what this one means in the zone. Its operands have been typed, and still have their kinds.
     pub(super) fn in_zone(&self, mut node: Expr) -> Result<Expr> {
         if self.zone.is_utc() {

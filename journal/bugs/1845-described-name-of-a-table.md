@@ -1,0 +1,11 @@
+# 1845. SQLAlchemy could not reflect a table through pg8000
+
+**Fixed.** It failed with "'pg_catalog.pg_constraint' is not an integer".
+
+**Cause.** pg8000 describes a statement before it sends the values. In `CAST($1 AS REGCLASS)` the parameter was then no name, and so was taken for a table's number.
+
+**Fix.** It is described as text.
+
+**Cost.** To get a table's name from its number, such a driver must write `$1::OID::REGCLASS`.
+
+**Tests.** `tests/clients/test_a_described_name_of_a_table.py`.

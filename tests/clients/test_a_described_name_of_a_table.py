@@ -1,0 +1,11 @@
+"""Bug 1845. SQLAlchemy reflects a table with `CAST($1 AS REGCLASS)`, which pg8000 and asyncpg describe before they send its value."""
+from clients_tools import connect, texts
+
+
+def test_a_described_parameter_can_name_a_table(cluster):
+    cluster.ask("CREATE TABLE flows (a INT, b INT)")
+    with connect(cluster) as connection:
+        link = connection.pgconn
+        link.prepare(b"", b"SELECT relname FROM pg_class WHERE oid = CAST($1 AS REGCLASS)")
+        link.describe_prepared(b"")
+        assert [texts(link.exec_prepared(b"", [name])) for name in (b"flows", b"pg_catalog.pg_constraint")] == [["flows"], []]
