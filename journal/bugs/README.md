@@ -291,7 +291,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
-| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
 | [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Fixed |
 | [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
@@ -478,6 +478,10 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
 | [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
 | [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
+| [1843](1843-one-text-two-times.md) | One text was two times | Fixed |
+| [1844](1844-retried-insert-across-an-upgrade.md) | A retried `INSERT` was taken for another during an upgrade | Fixed |
+| [1845](1845-described-name-of-a-table.md) | SQLAlchemy could not reflect a table through pg8000 | Fixed |
+| [1846](1846-view-in-utc-read-elsewhere.md) | A view's times shifted for a reader outside UTC | Fixed |
 | [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |

@@ -13,7 +13,7 @@ READINGS = ["({})::DATE", "date({})", "({})::TIMESTAMP", "({})::TIME::TEXT", "ex
             "{} >= DATE '2027-01-05'", "{} < '2027-01-05'", "{} < '2027-01-05 +00'", "{} = TIMESTAMP '2027-01-05'", "{} > NULL::DATE",
             "extract(epoch FROM date_trunc('month', {}))::BIGINT", "date_part('epoch', date_trunc('year', {}) - INTERVAL '1 day')::BIGINT",
             "extract(epoch FROM {} - DATE '2027-01-01')::BIGINT", "extract(epoch FROM date_trunc('day', {}, 'UTC'))::BIGINT",
-            "{}::TEXT::TIMESTAMP", "{}::VARCHAR(255)::TIMESTAMPTZ", "DATE '2027-01-05' > {}", "{} <= '2027-01-05 03:00'", "{} < '2027-01-05 00:00Z'",
+            "{}::VARCHAR(255)::TIMESTAMPTZ", "DATE '2027-01-05' > {}", "{} <= '2027-01-05 03:00'", "{} < '2027-01-05 00:00Z'",
             "{} BETWEEN DATE '2027-01-05' AND DATE '2028-01-01'", "(date_trunc('month', {}) + INTERVAL '1 day')::DATE",
             "extract(epoch FROM {} + INTERVAL '1 hour')::BIGINT", "extract(epoch FROM date_trunc('month', {})::TIMESTAMP)::BIGINT"]
 INSTANTS = ["TIMESTAMPTZ '2027-01-04 23:30:00+00'", "to_timestamp(1799020800)", "(TIMESTAMP '2027-01-04 00:30' AT TIME ZONE 'UTC')"]

@@ -309,8 +309,10 @@ impl Planner {
             };
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
+        let left_to_columns = unbound.type_by_columns();
         Ok(Description {
-            parameters: unbound.into_types().into_iter().map(name).collect(),
+            parameters: unbound.types.take().into_iter().map(name).collect(),
+            left_to_columns,
             columns: gives_rows.then_some(columns),
         })
     }

@@ -69,6 +69,8 @@ pub enum Value {
 pub struct Description {
     /// The SQL types that parameters without one were found to need, by their places from 0. An array's ends in `[]`.
     pub parameters: BTreeMap<usize, String>,
+    /// Those that have their type only from a column that they fill. Their text is best left to it, since a cast may cut or round.
+    pub left_to_columns: Vec<usize>,
     /// `None` if it gives no rows.
     pub columns: Option<Vec<OutputColumn>>,
 }

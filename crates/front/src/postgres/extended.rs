@@ -37,6 +37,8 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// The places of the parameters that are written once, and have a type only because the statement was described.
     guessed: BTreeSet<usize>,
+    /// See [`Description::left_to_columns`].
+    left_to_columns: BTreeSet<usize>,
     /// A digest of its columns, if the client was told them. It will read its rows by those.
     promised: Option<u64>,
     /// A digest of the columns that its last portal to be described had. The client may read later portals by those.
@@ -257,6 +259,7 @@ impl Session<'_> {
             text: text.into(),
             parameter_types,
             guessed: BTreeSet::new(),
+            left_to_columns: BTreeSet::new(),
             promised: None,
             announced: Arc::default(),
         };
@@ -285,6 +288,9 @@ impl Session<'_> {
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let mut parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
         statement.guessed.iter().for_each(|&place| parameters[place].leave_offset_open());
+        for (place, parameter) in parameters.iter_mut().enumerate() {
+            parameter.ty.take_if(|_| statement.left_to_columns.contains(&place) && !sent_as.is_binary(place));
+        }
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
         self.kept.open(name.into(), Progress::Bound(statement, parameters), formats, bytes)?;
         self.wire.put(Backend::BindComplete(BindComplete::new()));
@@ -310,6 +316,7 @@ impl Session<'_> {
             (statement.parameter_types.iter().enumerate(), statement.repeated_without_type());
         let open = types.filter(|&(place, &oid)| values::is_unspecified(oid) && !repeated.contains(&place));
         statement.guessed.extend(open.map(|(place, _)| place));
+        statement.left_to_columns.extend(&description.left_to_columns);
         fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
         let parameters = ParameterDescription::new(statement.parameter_types.clone());

@@ -81,12 +81,16 @@ impl Unbound {
         self.filled.borrow_mut().entry(place).or_default().push(column);
     }
 
-    /// One that no other use gives a type has that of the columns it fills. If those differ it is text, which all can read.
-    pub fn into_types(self) -> BTreeMap<usize, DataType> {
-        let of_columns = |(place, columns): (usize, Vec<Type>)| {
-            Some((place, column_type(columns.into_iter().all_equal_value().ok()?)))
-        };
-        self.filled.take().into_iter().filter_map(of_columns).chain(self.types.take()).collect()
+    /// Gives each that has no type yet that of the columns it fills, and says which did. If those differ it stays text.
+    pub fn type_by_columns(&self) -> Vec<usize> {
+        let (mut types, mut typed) = (self.types.borrow_mut(), Vec::new());
+        for (place, columns) in self.filled.take() {
+            if let (false, Ok(ty)) = (types.contains_key(&place), columns.into_iter().all_equal_value()) {
+                types.insert(place, column_type(ty));
+                typed.push(place);
+            }
+        }
+        typed
     }
 
     /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
