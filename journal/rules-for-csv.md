@@ -23,6 +23,9 @@ Two narrowings cost nothing in safety. A line of another width is set aside, sin
 Two rules remain beside that one. A line of words that fits is a header if most are columns' names. Without this rule, `site,src,via` under `site,src,dst` would have become a row again.
 And a bad line with a name among its pieces ends the load, since `cat` joins a header to a line that has numbers.
 
+A tester found that neither rule saw a joined header of unknown names, as in `a,1,2place,sent,lost`. So the first rule now looks at a line's last fields.
+That also stops at `2,failed, retry` under `n,msg`, a common bad row. No rule tells the two apart, but the user can: `--one-header` sets all such lines aside.
+
 The sums that find lines of totals stay as they were. They only refuse, with the line, and without them `All sites,7035` would double a sum.
 
 ## Quoting between tabs and bars
@@ -35,9 +38,10 @@ The sums that find lines of totals stay as they were. They only refuse, with the
 | **Store what all writers agree on, and ask for the rest** | Chosen. Text with no leading quote and no possible escape needs nothing, and neither does any number or date |
 
 One disagreement is not refused: an empty field is NULL, though `COPY` means the empty string by it. Refusing it would refuse most files between tabs.
+It is [refused only beside `\N`](bugs/1828-empty-strings-of-copy.md), and otherwise gets a note.
 
 ## What `load` sends
 
 `load` rewrote its text in four ways so that a peer would read it as the loader had: it spelt out unclear numbers, deleted empty rows, moved seeming totals to the top, and changed the header's line end.
 It now sends the text only if that is plain, and otherwise the rows that it has read, as Arrow. That also carries a quoting and a partition's values to peers of any version.
-Arrow had been [rejected](one-reading-for-a-file.md) because short numbers outgrow the largest body. Rows of over 32 MiB are therefore compressed. Digests are still of the file's text, so earlier loads can be resumed.
+Arrow had been [rejected](one-reading-for-a-file.md) because short numbers outgrow the largest body. Rows of over 16 MiB are therefore compressed, and columns of only NULLs are left out. With those columns, 3 of 40 between semicolons took a peer to 130 MiB, where commas took it to 97. Digests are still of the file's text, so earlier loads can be resumed. They [include the quoting](bugs/1827-resumed-with-another-quoting.md) where that decides a value.

@@ -73,12 +73,12 @@ def test_a_file_grows_again_and_again_but_may_not_change(cluster, tmp_path, exte
 
 def test_bad_rows_on_both_sides_of_a_former_end_are_set_aside_once(cluster, tmp_path):
     path, aside, bad = tmp_path / "rows.csv", tmp_path / "bad.csv", (120, 149, 150, 170)
-    load = Load(cluster, "sifted", path, "--bad-rows", aside)
+    load = Load(cluster, "sifted", path, "--bad-rows", aside, "--one-header")
     for rows in (150, 180, 250):
-        path.write_text("n\n" + "".join(f"{n}oops\n" if n in bad else f"{n}\n" for n in range(rows)))
+        path.write_text("n\n" + "".join(f"oops{n}\n" if n in bad else f"{n}\n" for n in range(rows)))
         report = load.run()
         assert load.numbers() == [n for n in range(rows) if n not in bad]
-        assert aside.read_text().split() == ["n"] + [f"{n}oops" for n in bad if n < rows]
+        assert aside.read_text().split() == ["n"] + [f"oops{n}" for n in bad if n < rows]
         assert re.findall(r"line (\d+)", report) == [str(n + 2) for n in bad if n < rows]
 
 

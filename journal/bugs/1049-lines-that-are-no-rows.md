@@ -26,4 +26,7 @@ A program gets `bad_rows` for a row of only NULLs in CSV. So does `load --empty-
 
 **The limit.** A line that fits the table is a row. `c,3` below `a,1` and `b,2` may be totals or a true row. It is stored, as are totals under an unknown label over HTTP, and in `load` if their sum is small or round. Delete lines of totals.
 
+**An attempt to refute it.** A tester looked for evidence outside the line. CSV keeps no formula or style, and the file `a,1`, `b,2`, `c,3` is byte for byte the same from a counter and from a sum.
+Refusing every last line that is a sum would refuse that ordinary file, so the argument holds.
+
 **Tests.** `tests/files/test_title_taken_for_the_header.py`, `test_one_reading_for_a_file.py`, `test_unused_lines_over_http.py` and `test_files_stored_wrongly.py`. That tester's cases are in `tests/files/test_totals_and_guesses_across_appends.py`, and the later one's in `test_files_misread.py`.

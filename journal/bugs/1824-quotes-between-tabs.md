@@ -6,6 +6,6 @@
 
 **Fix.** Between tabs or bars each line is a row, and a text that quotes or escapes would give another meaning is refused. `--quoting`, or `quoting` over HTTP, says how the file was written. See [the options](../rules-for-csv.md#quoting-between-tabs-and-bars).
 
-**Cost.** A spreadsheet's tab-separated file with a text in quotes now needs `--quoting csv`. Without `--quoting backslash`, `COPY`'s empty strings are NULL, as every empty field is.
+**Cost.** A spreadsheet's tab-separated file with a text in quotes now needs `--quoting csv`. For `COPY`'s empty strings, see [1828](1828-empty-strings-of-copy.md).
 
 **Tests.** `tests/files/test_tab_separated_text.py`.

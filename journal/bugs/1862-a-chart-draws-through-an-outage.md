@@ -4,7 +4,7 @@
 
 **Cause.** A group without rows is not in the answer, and the chart joined all points of a series.
 
-**Fix.** A line breaks wherever a bucket is missing. The answer does not name its buckets' width, so that is taken as the least distance between two of its times, over all series.
-An answer in which no two buckets are neighbours thus has its closest ones joined. Each point is marked if there are few, or if it stands alone.
+**Fix.** A line breaks wherever a bucket is missing. The answer does not name its buckets' width, so that is [read from the statement](1830-buckets-that-are-never-neighbours.md).
+Each point is marked if there are few, or if it stands alone.
 
 **Tests.** The two tests of charts in `clients/test_the_console_does_not_mislead.py`.

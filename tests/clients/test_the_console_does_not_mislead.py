@@ -83,3 +83,20 @@ def test_months_of_unequal_length_leave_no_gap(cluster, console):
     cluster.deliver("months", "ts,bytes\n" + "".join(f"2026-{month:02}-15,{month}\n" for month in (1, 2, 3, 4, 6)))
     console.run("SELECT date_trunc('month', ts), sum(bytes) FROM months GROUP BY 1")
     assert console.chart()[2][0][1] == [1, 2, 3, 4, None, 6]
+
+
+def is_joined(console):
+    return console.driver.execute_async_script("""import("./console/vendor/libraries.min.js").then(({ Chart }) =>
+        arguments[0](Chart.getChart(document.querySelector("canvas")).data.datasets[0].showLine !== false))""")
+
+
+def test_buckets_that_are_never_neighbours_are_not_joined(cluster, console):
+    cluster.ask("CREATE TABLE sparse (ts TIMESTAMP, bytes INT)")
+    cluster.deliver("sparse", "ts,bytes\n" + "".join(f"2027-01-04 {hour:02}:00,5\n" for hour in (0, 2, 4)))
+    apart, joined = [5, None, 5, None, 5], [5, 5, 5]
+    for bucket, heights in [("date_trunc('hour', ts)", apart), ("time_bucket(INTERVAL '5 minutes', ts)", apart),
+                            ("date_bin('2 hours', ts, TIMESTAMP '2027-01-01')", joined)]:
+        console.run(f"SELECT {bucket}, sum(bytes) FROM sparse GROUP BY 1")
+        assert console.chart()[2][0][1] == heights and is_joined(console), bucket
+    console.run("SELECT ts, sum(bytes) FROM sparse GROUP BY 1")
+    assert console.chart()[2][0][1] == joined and not is_joined(console)

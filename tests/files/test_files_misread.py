@@ -129,6 +129,11 @@ def test_a_title_with_commas_over_semicolons(cluster, tmp_path, padding):
     pytest.param(COUNTERS, "rx,tx,site\n1,2,a\nsum,count,name\n77,1,b\n", id="like_totals"),
     pytest.param(COUNTERS, "site,rx,tx\na,1,2site,tx,lost\nb,1,77\n", id="joined_with_an_unknown_name"),
     pytest.param(COUNTERS, "rx,tx,site\n1,2,a\n2tx,rx,site\n77,1,b\n", id="joined_to_a_first_value"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1,2place,sent,lost\nb,1,77\n", id="joined_with_only_unknown_names"),
+    pytest.param(COUNTERS, "site,rx,tx\na,1place,sent,lost\nb,1,77\n", id="unknown_names_joined_to_a_torn_line"),
+    pytest.param(COUNTERS, "rx,tx,site\n1,2,a\n2ip4,sent,place\n77,1,b\n", id="unknown_names_joined_to_a_first_value"),
+    pytest.param(COUNTERS, '"site";"rx";"tx"\r\n"a";"1";"2"\ufeff"Ort";"ein";"aus"\r\n"b";"1";"77"\r\n', id="unknown_names_joined_to_a_quote"),
+    pytest.param(COUNTERS, "site\trx\ttx\na\t1\t2#place\tsent\tlost\nb\t1\t77\n", id="unknown_names_joined_between_tabs"),
 ])
 def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, columns, text):
     table, _ = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -147,7 +152,7 @@ def test_nothing_below_a_header_with_other_names_is_stored(cluster, tmp_path, co
     pytest.param(COUNTERS, '"site","rx","tx"\r\n"z","1","2"\r\n"a","1","2"\ufeff"site","rx","tx"\r\n"b","3","4"\r\n', id="the_same_joined_to_a_quote"),
     pytest.param(COUNTERS, "site,rx,tx\nz,1,2\nc,3site,rx,tx\nb,3,4\n", id="the_same_joined_to_a_torn_line"),
     pytest.param(COUNTERS, "site,rx,tx,drops\nz,1,2,0\nsite,rx,,\nb,3,,\n", id="the_same_but_narrower"),
-    pytest.param(COUNTERS, "rx\n1\nRX\n1x\n2\n", id="the_same_of_one_column"),
+    pytest.param(COUNTERS, "rx\n1\nRX\n1?\n2\n", id="the_same_of_one_column"),
 ])
 def test_these_have_no_other_header(cluster, tmp_path, columns, text):
     table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
@@ -174,11 +179,16 @@ def test_a_second_header_of_the_tables_columns_ends_a_load(cluster, tmp_path, te
     pytest.param("host VARCHAR, kind VARCHAR, rx INT, tx INT", "host,kind,rx,tx\na,vm,1,2\nb,host,error,timeout\nc,vm,3,4\n", 3, id="a_name_as_text"),
     pytest.param("host VARCHAR, msg VARCHAR, retry INT", "host,msg\na,ok\nb,failed, retry\nc,ok\n", 3, id="a_surplus_name"),
     pytest.param(COUNTERS, "rx\n1\nfailed\n2\n", 3, id="one_column"),
+    pytest.param(COUNTERS, "rx\n1\n2tx\n2\n", 3, id="joined_in_one_column"),
+    pytest.param("n INT, msg VARCHAR", "n,msg\n1,ok\n2,failed, retry\n3,ok\n", 3, id="ends_in_words"),
 ])
 def test_a_bad_row_that_may_be_a_header_ends_a_load_and_is_named(cluster, tmp_path, capfd, columns, text, line):
     table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", tmp_path / "bad.csv")
     assert not is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[0]]
     assert f"line {line}: this line may be a second header" in capfd.readouterr().err
+    table, is_loaded = load(cluster, tmp_path, columns, text, "--bad-rows", aside := tmp_path / "aside.csv", "--one-header")
+    assert is_loaded and cluster.rows(f"SELECT count(*) FROM {table}") == [[2]]
+    assert aside.read_text().splitlines()[-1] == text.splitlines()[line - 1]
 
 
 @pytest.mark.parametrize("columns, text", [

@@ -4,6 +4,7 @@ import itertools
 import re
 import subprocess
 
+import duckdb
 import pyarrow as pa
 import pyarrow.dataset
 import pytest
@@ -88,3 +89,28 @@ def test_a_load_is_resumed_only_in_the_same_partitions(cluster, tmp_path, table,
     assert "nothing was added" in load(bergen, oslo, *resume).stderr
     assert load(write(oslo, "bytes,port\n1,80\n2,80\n"), bergen, *resume).returncode == 0
     assert cluster.rows(BY_SITE.format(table)) == [["Bergen", 1], ["Oslo", 3]]
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv"])
+def test_what_duckdb_wrote(cluster, tmp_path, table, load, form):
+    with duckdb.connect() as writer:
+        writer.register("traffic", ROWS)
+        writer.execute(f"COPY traffic TO '{tmp_path}/out' (FORMAT {form}, PARTITION_BY (site, day, rack))")
+    done = load(*sorted(tmp_path.rglob(f"*.{form}")))
+    assert done.returncode == 0 and done.stderr.count("the column site is filled from the folder") == 1, done.stderr
+    assert cluster.rows(BY_SITE.format(table)) == [["", 8], ["Oslo", 17], ["São Paulo/Sul=1%", 2], [None, 4]]
+
+
+def test_a_link_has_the_folders_of_its_file(cluster, tmp_path, table, load):
+    day, rows = tmp_path / "day=2027-01-04", "bytes,port\n{},80\n".format
+    (tmp_path / "latest").symlink_to(write(day / "site=Oslo/a.csv", rows(1)).parent)
+    (tmp_path / "b.csv").symlink_to(write(day / "site=Bergen/b.csv", rows(2)))
+    (day / "site=Oslo/c.csv").symlink_to(write(tmp_path / "store/c.csv", rows(4)))
+    (day / "site=Oslo/away").symlink_to(write(day / "site=Lima/d.csv", rows(8)).parent)
+    done = load("latest/a.csv", "b.csv", day / "site=Oslo/c.csv", day / "site=Oslo/away/../site=Lima/d.csv")
+    assert cluster.rows(BY_SITE.format(table)) == [["Bergen", 2], ["Lima", 8], ["Oslo", 5]], done.stderr
+
+
+def test_a_folder_is_no_input(tmp_path, load):
+    write(tmp_path / "out.parquet/site=Oslo/a.csv", "bytes\n1\n")
+    assert "out.parquet is a folder; name its files" in load("out.parquet").stderr

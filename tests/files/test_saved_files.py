@@ -158,21 +158,21 @@ def test_totals_are_known_under_other_labels(cluster, tmp_path, label, rows, bat
 def test_a_saved_file_may_be_cut_anywhere_and_resumed(cluster, tmp_path, batch_rows):
     table, path, aside = next(NAMES), tmp_path / "in.csv", tmp_path / "bad.csv"
     cluster.ask(f"CREATE TABLE {table} (n INT, note VARCHAR, unused INT)")
-    start = 'Title\n\nn; note\n1; "a;\nb "\n1x; c\nn; note\n2; d\nSummary\nflows,bytes,packets,avg_bps\n1,2,3,4\n'
-    command = ["load", table, path, "--batch-rows", batch_rows, "--bad-rows", aside]
+    start = 'Title\n\nn; note\n1; "a;\nb "\noops; c\nn; note\n2; d\nSummary\nflows,bytes,packets,avg_bps\n1,2,3,4\n'
+    command = ["load", table, path, "--batch-rows", batch_rows, "--bad-rows", aside, "--one-header"]
     path.write_text(start)
     said = cluster.command(*command)
     assert "line 6, column n" in said and "line 7: a repeated header is skipped" in said
     path.write_text(start + "3; e\n")
     assert "all 3 rows" in cluster.command(*command, "--resume", re.search(r"--resume (\w+)", said)[1])
     assert cluster.rows(f"SELECT n, min(note), count(*) FROM {table} GROUP BY n ORDER BY n") == [[1, "a;\nb ", 1], [2, "d", 1], [3, "e", 1]]
-    assert aside.read_text() == "n; note\n1x; c\n"
+    assert aside.read_text() == "n; note\noops; c\n"
 
 
 def test_short_numbers_between_semicolons_outgrow_no_body(cluster, tmp_path):
     """They are sent as Arrow, in which these take 72 MB."""
     table, names = next(NAMES), [f"c{n}" for n in range(90)]
     cluster.ask(f"CREATE TABLE {table} ({', '.join(f'{name} BIGINT' for name in names)})")
-    (file := tmp_path / "in.csv").write_text(";".join(names) + "\n" + ("1" + ";" * 88 + ";2\n") * 100_000)
+    (file := tmp_path / "in.csv").write_text(";".join(names) + "\n" + ("1" + ";" * 88 + ";2\n") * 99_999 + "1;" * 89 + "2\n")
     cluster.command("load", table, file)
-    assert cluster.rows(f"SELECT sum(c0), count(c1), sum(c89) FROM {table}") == [[100_000, 0, 200_000]]
+    assert cluster.rows(f"SELECT sum(c0), count(c1), sum(c89) FROM {table}") == [[100_000, 1, 200_000]]

@@ -17,7 +17,7 @@ export async function request(path, options = {}) {
   if (response.ok) return reply;
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reply.error.message }));
   const ranges = (reply.error.ranges ?? []).map((range) => `\n${range.table}: ${range.from} to ${range.to}`);
-  throw new Error(`${reply.error.code}: ${reply.error.message}${ranges.join("")}`);
+  throw Object.assign(new Error(`${reply.error.code}: ${reply.error.message}${ranges.join("")}`), { status: response.status });
 }
 
 /** Whether a statement surely changes nothing. */

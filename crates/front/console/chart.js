@@ -1,6 +1,7 @@
 // An answer as a chart: lines over time, or else bars.
 
 import { clipped, html, number } from "./dom.js";
+import { bucketWidthIn, isGroupedBy } from "./statement.js";
 import { boundOf, isNumeric } from "./table.js";
 import * as library from "./vendor/libraries.min.js";
 
@@ -23,15 +24,16 @@ export function disposeChart() {
 }
 
 /** Null if there is nothing to draw. */
-export function chartOf({ columns, rows }) {
-  const keys = keysOf(columns, rows.slice(0, MAX_POINTS));
-  const measures = [...columns.keys()].filter((place) => place >= keys.length && isNumeric(columns[place]));
+export function chartOf({ columns, rows, sql }, tables) {
+  const keys = keysOf(columns, rows.slice(0, MAX_POINTS), (name) => isGroupedBy(sql, name, tables));
+  const measures = [...columns.keys()].filter((place) => isNumeric(columns[place]) && !keys.includes(place));
   if (rows.length < 2 || measures.length === 0) return null;
   const time = keys.find((place) => ["TIMESTAMP", "TIMESTAMPTZ", "DATE"].includes(columns[place].type));
+  const width = bucketWidthIn(sql) ?? (columns[time]?.type === "DATE" ? DAY : undefined);
   const canvas = html("canvas", { role: "img", "aria-label": "The answer as a chart" });
   const note = html("span", { class: "hint" });
   const draw = (measure) => {
-    const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure);
+    const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure, width);
     const omission = drawn < rows.length && `${number(drawn)} of ${number(rows.length)} rows are drawn`;
     note.textContent = [boundOf(columns[measure]), omission].filter(Boolean).join("; ");
     disposeChart();
@@ -44,12 +46,18 @@ export function chartOf({ columns, rows }) {
   return card;
 }
 
-/** An answer does not say what it was grouped by. So take the fewest leading columns that tell its rows apart. */
-function keysOf(columns, rows) {
-  const areDistinct = (count) => new Set(rows.map((row) => JSON.stringify(row.slice(0, count).map(String)))).size === rows.length;
-  let count = 1;
-  while (count < columns.length - 1 && !(isNumeric(columns[count]) && areDistinct(count))) count += 1;
-  return [...Array(count).keys()];
+/** An answer does not say what it was grouped by. So take what cannot be a measure, and the fewest first numbers that tell its rows apart. */
+function keysOf(columns, rows, isGrouped) {
+  const places = [...columns.keys()];
+  const numbers = places.filter((place) => isNumeric(columns[place]));
+  const computed = numbers.filter((place) => !isGrouped(columns[place].name));
+  const measures = computed.length > 0 ? computed : numbers;
+  const keys = () => places.filter((place) => !measures.includes(place));
+  const areDistinct = (some) => new Set(rows.map((row) => JSON.stringify(some.map((place) => String(row[place]))))).size === rows.length;
+  while (measures.length > 1 && !areDistinct(keys())) measures.shift();
+  // A column such as max(ts) tells no more rows apart.
+  const leading = places.slice(0, measures[0]);
+  return areDistinct(leading) ? leading : keys().length > 0 ? keys() : [0];
 }
 
 const nameOf = (row, keys) => keys.map((place) => row[place] ?? "NULL").join(", ");
@@ -63,8 +71,9 @@ function bars(rows, keys, measure) {
   return { type: "bar", labels, datasets: [{ data: first.map((row) => height(row[measure])) }], drawn: first.length };
 }
 
-/** One line for each value of the other keys. If there are too many, those that reach highest. */
-function lines(rows, keys, time, measure) {
+/** One line for each value of the other keys. If there are too many, those that reach highest. Without the `width` of
+ * the buckets no two points are known to be neighbours, so none are joined. */
+function lines(rows, keys, time, measure, width) {
   const series = new Map();
   const others = keys.filter((place) => place !== time);
   for (const row of rows) {
@@ -76,19 +85,20 @@ function lines(rows, keys, time, measure) {
     line.peak = Math.max(line.peak, Math.abs(point.y));
   }
   const datasets = [...series.values()].sort((a, b) => b.peak - a.peak).slice(0, COLORS.length);
-  const step = stepOf([...series.values()].flatMap(({ data }) => data.map(({ x }) => x)));
+  const step = Math.min(width ?? Infinity, stepOf([...series.values()].flatMap(({ data }) => data.map(({ x }) => x))));
   const times = [];
   for (const line of datasets) {
     const points = thinned(inStretches(line.data.sort((a, b) => a.x - b.x), step), MAX_POINTS / datasets.length);
     times.push(...points.map(({ x }) => x));
     line.data = withGaps(points);
     const isAlone = (place) => line.data[place - 1]?.y == null && line.data[place + 1]?.y == null;
-    line.pointRadius = line.data.map((_, place) => (points.length <= 40 || isAlone(place) ? 2 : 0));
+    line.showLine = width !== undefined;
+    line.pointRadius = line.data.map((_, place) => (!line.showLine || points.length <= 40 || isAlone(place) ? 2 : 0));
   }
   return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times)) };
 }
 
-/** An answer does not say how wide its buckets are, but none is wider than the least distance between two of them. */
+/** No bucket is wider than the least distance between two of them. */
 function stepOf(times) {
   const sorted = Float64Array.from(new Set(times)).sort();
   return sorted.reduce((least, time, place) => (place > 0 ? Math.min(least, time - sorted[place - 1]) : least), Infinity);

@@ -64,6 +64,12 @@ export class Editor {
     return state.sliceDoc(from, to) || state.doc.toString();
   }
 
+  /** All the text, and where in it the statement begins. */
+  get source() {
+    const { doc, selection } = this.#view.state;
+    return { text: doc.toString(), from: selection.main.empty ? 0 : selection.main.from };
+  }
+
   replace(text) {
     this.#view.dispatch({ changes: { from: 0, to: this.#view.state.doc.length, insert: text }, selection: { anchor: 0 } });
     this.#view.focus();

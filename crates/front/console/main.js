@@ -9,7 +9,9 @@ async function signIn() {
   try {
     byId("peer").textContent = `at ${(await request("v1/queries")).peer}`;
   } catch (error) {
-    return signOut(error.message);
+    // A cluster that is in trouble has not refused the token, and its page says what the trouble is.
+    if (error.status !== 503) return signOut(error.message);
+    location.hash = "#cluster";
   }
   byId("sign-in").hidden = true;
   document.querySelector("nav").hidden = false;

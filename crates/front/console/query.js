@@ -10,8 +10,10 @@ import { tableOf } from "./table.js";
 
 const HINT = "Ctrl-Enter runs the statement, or the selection. Tab completes";
 const EXPLAIN = /^\s*explain\b/i;
+const PLACE = / at Line: (\d+), Column: (\d+)$/;
 
 let editor;
+let tables = [];
 /** The controller of the statement that is under way. */
 let running;
 /** While a change is under way no other statement begins, so that its outcome is shown, and it is sent once. */
@@ -22,7 +24,7 @@ export function openQueryPage() {
   // A change can have ended before the second half of a double click, or before a key that is held down repeats.
   byId("run").addEventListener("click", (event) => event.detail > 1 || runStatement());
   byId("query").addEventListener("keydown", ignoreHeldRun, { capture: true });
-  byId("explain").addEventListener("click", () => run(`EXPLAIN ${editor.statement.replace(EXPLAIN, "")}`));
+  byId("explain").addEventListener("click", () => run(EXPLAIN.test(editor.statement) ? "" : "EXPLAIN "));
   byId("cancel").addEventListener("click", () => running?.abort(new Error("The query was cancelled.")));
   byId("progress").textContent = HINT;
   refreshTables();
@@ -37,7 +39,7 @@ function ignoreHeldRun(event) {
 
 async function refreshTables() {
   try {
-    const tables = await fetchTables();
+    tables = await fetchTables();
     editor.complete(tables);
     showTables(tables, editor, runStatement);
   } catch (error) {
@@ -45,10 +47,12 @@ async function refreshTables() {
   }
 }
 
-const runStatement = () => run(editor.statement);
+const runStatement = () => run("");
 
-async function run(sql) {
+/** Runs the editor's statement with these words before it. */
+async function run(prefix) {
   if (isChanging || !byId("snapshot").reportValidity()) return;
+  const [sql, source] = [prefix + editor.statement, editor.source];
   isChanging = !isQuery(sql);
   running?.abort();
   const mine = (running = new AbortController());
@@ -57,8 +61,8 @@ async function run(sql) {
   showOutcome({ busy: true });
   const snapshot = byId("snapshot").value === "" ? undefined : Number(byId("snapshot").value);
   const outcome = await ask(sql, { snapshot, trace: true, signal: mine.signal }).then(
-    (answer) => ({ answer: { ...answer, isPlan: EXPLAIN.test(sql) } }),
-    (error) => ({ error }),
+    (answer) => ({ answer: { ...answer, sql, isPlan: EXPLAIN.test(sql) } }),
+    (error) => located(error, source, prefix),
   );
   clearInterval(clock);
   if (running === mine) {
@@ -68,12 +72,28 @@ async function run(sql) {
   if (outcome.answer?.columns.length === 0) refreshTables();
 }
 
-function showOutcome({ busy = false, answer, error }) {
+/** A peer counts from the start of what it was sent. This gives an error with its place in the editor, and that line with a mark. */
+function located(error, { text, from }, prefix) {
+  const [, sentLine, sentColumn] = error.message.match(PLACE)?.map(Number) ?? [];
+  if (!sentLine) return { error };
+  const above = text.slice(0, from).split("\n");
+  const line = above.length - 1 + sentLine;
+  const column = Math.max(1, sentLine > 1 ? sentColumn : [...above.at(-1)].length + sentColumn - prefix.length);
+  const letters = [...(text.split("\n")[line - 1] ?? "")];
+  const [, word, rest] = letters.slice(column - 1).join("").match(/^(\w+|.?)(.*)$/su);
+  return {
+    error: new Error(error.message.replace(PLACE, ` at Line: ${line}, Column: ${column}`)),
+    mistake: [letters.slice(0, column - 1).join(""), html("mark", {}, word || " "), rest],
+  };
+}
+
+function showOutcome({ busy = false, answer, error, mistake = [] }) {
   byId("cancel").hidden = !busy;
   for (const button of ["run", "explain"]) byId(button).ariaDisabled = isChanging;
   byId("answer").ariaBusy = busy;
   byId("progress").textContent = busy ? "Running" : HINT;
   byId("query-error").textContent = error?.message ?? "";
+  byId("mistake").replaceChildren(...mistake);
   disposeChart();
   byId("answer").replaceChildren(...(answer ? [factsOf(answer), bodyOf(answer), pictureOf(answer.stats)].filter(Boolean) : []));
 }
@@ -94,7 +114,7 @@ function factsOf({ snapshot, rows, stats, stored, retained_from = {} }) {
 function bodyOf(answer) {
   if (answer.columns.length === 0) return html("p", { class: "card" }, "Done.");
   if (answer.isPlan) return planOf(answer.rows.map(([line]) => line));
-  return html("div", { class: "halves" }, tableOf(answer), chartOf(answer));
+  return html("div", { class: "halves" }, tableOf(answer), chartOf(answer, tables));
 }
 
 /** Advice goes to the editor, to be read before it is run. */

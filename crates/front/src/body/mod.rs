@@ -109,6 +109,8 @@ pub enum Flaw {
     SecondHeader,
     #[error("a quote or a backslash in this value may be part of its text, or not")]
     QuotingUnsaid,
+    #[error("this may be the empty string, since other values are written as \\N")]
+    EmptyText,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]
@@ -123,7 +125,7 @@ impl Flaw {
                 "delete it, use `shardcount load`, or send a row of NULLs as `{}` in NDJSON or as Arrow"
             }
             Self::SecondHeader => "send each part by itself, or send such a row as NDJSON",
-            Self::QuotingUnsaid => {
+            Self::QuotingUnsaid | Self::EmptyText => {
                 "add `quoting=csv` for a spreadsheet's quotes, `quoting=backslash` for COPY's escapes, or `quoting=none`"
             }
             _ => "correct it and send the append again",

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = files![
     "picture.js",
     "query.js",
     "schema.js",
+    "statement.js",
     "table.js",
     "vendor/libraries.min.js",
     "vendor/licenses.txt"

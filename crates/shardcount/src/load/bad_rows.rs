@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use arrow::compute::{filter_record_batch, not};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use front::body::csv::part;
+use front::body::csv::{Quoting, part};
 use front::body::{self, BodyError, Flaw, Place};
 use indicatif::HumanCount;
 use ring::digest::Digest;
@@ -48,6 +48,7 @@ pub struct Sifted {
     pub body: Bytes,
     /// See [`super::check::Checked::digest`].
     pub digest: Digest,
+    pub quoting: Option<Quoting>,
     pub unfit: Vec<usize>,
     pub is_only_torn: bool,
     /// The lines of each bad row.
@@ -77,11 +78,12 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
-                let of_the_file = chunk.constants.relax(&rules.reading);
+                let may_be_a_header = flaw == Flaw::SecondHeader
+                    || chunk.layout.is_some()
+                        && part::may_be_a_header(&body, &chunk.reading(&rules.reading))?;
                 ensure!(
-                    flaw != Flaw::SecondHeader
-                        && !(chunk.layout.is_some() && part::may_be_a_header(&body, &of_the_file)?),
-                    "bad_rows: {}, line {line}: {}; {EACH_PART}",
+                    rules.has_one_header || !may_be_a_header,
+                    "bad_rows: {}, line {line}: {}; {EACH_PART}. If the file has no other header, add --one-header",
                     chunk.file,
                     Flaw::SecondHeader
                 );
@@ -93,8 +95,11 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 let more = memchr::memchr_iter(b'\n', bytes.trim_ascii_end()).count();
                 let span =
                     if more > 0 { format!(" (the row ends on line {})", line + more) } else { String::new() };
-                let advice =
-                    if flaw == Flaw::QuotingUnsaid { format!("; {WHICH_QUOTING}") } else { String::new() };
+                let advice = if matches!(flaw, Flaw::QuotingUnsaid | Flaw::EmptyText) {
+                    format!("; {WHICH_QUOTING}")
+                } else {
+                    String::new()
+                };
                 rows.push((
                     bytes.clone(),
                     format!("{}, line {line}, column {column}: {flaw}{span}{advice}", chunk.file),
@@ -118,6 +123,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     Ok(Sifted {
         body: good.into(),
         digest: digest::of_text(&fitting, unfit.len() - usize::from(is_torn)),
+        quoting: chunk.deciding_quoting(&fitting.into(), &rules.reading),
         unfit,
         is_only_torn: is_torn && records.len() == 1,
         taken_out,
@@ -142,6 +148,7 @@ fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     Ok(Sifted {
         body,
         digest,
+        quoting: None,
         unfit: Vec::new(),
         is_only_torn: false,
         taken_out: Vec::new(),

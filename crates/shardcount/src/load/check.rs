@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
-use front::body::csv::{Remark, Remarks};
+use front::body::csv::{Quoting, Remark, Remarks};
 use front::body::{self, BodyError, Flaw, Place, Reading};
 use layout::Type;
 use ring::digest::Digest;
@@ -24,6 +24,8 @@ pub struct Checked {
     pub rows: u64,
     /// See [`digest::of_text`]. Closed times can change before a load is resumed, so they have no part in it.
     pub digest: Digest,
+    /// See [`Chunk::deciding_quoting`].
+    pub quoting: Option<Quoting>,
     /// The lines on which the rows begin that do not fit the columns.
     pub unfit: Vec<usize>,
     /// Whether it had nothing but a file's half-written last line.
@@ -43,6 +45,8 @@ pub struct Checked {
 pub struct Rules {
     pub reading: Reading,
     pub closed_times: Option<ClosedTimes>,
+    /// Whether the user has said that no bad row is a second header.
+    pub has_one_header: bool,
 }
 
 impl Rules {
@@ -89,6 +93,7 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
             let closed = rules.closed(&rows).map_or(0, |(closed, _)| closed.true_count() as u64);
             let digest = digest::of_chunk(&chunk)?;
             Ok(Checked {
+                quoting: chunk.deciding_quoting(&chunk.body, &rules.reading),
                 chunk: if is_plain { chunk } else { chunk.with_rows(&rows)? },
                 rows: rows.num_rows() as u64,
                 digest,
@@ -119,7 +124,7 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 Flaw::Unknown => "correct the name, add the column, or pass over it with --ignore",
                 Flaw::EmptyRow => "add `--empty-rows skip` or `--empty-rows store`",
                 Flaw::SecondHeader => EACH_PART,
-                Flaw::QuotingUnsaid => WHICH_QUOTING,
+                Flaw::QuotingUnsaid | Flaw::EmptyText => WHICH_QUOTING,
                 _ => advice,
             };
             Err(anyhow!("bad_rows: {}, {place}, column {column}: {flaw}; {advice}", chunk.file))
@@ -129,11 +134,11 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {
-    let Sifted { body, digest, unfit, is_only_torn, taken_out, bad_rows } = sift(&chunk, rules)?;
+    let Sifted { body, digest, quoting, unfit, is_only_torn, taken_out, bad_rows } = sift(&chunk, rules)?;
     let mut rest = check(Chunk { body, ..chunk }, rules, false)?;
     for line in rest.remarks.values_mut() {
         *line =
             taken_out.iter().fold(*line, |line, gap| if gap.start <= line { line + gap.len() } else { line });
     }
-    Ok(Checked { digest, unfit, is_only_torn, bad_rows: Some(bad_rows), ..rest })
+    Ok(Checked { digest, quoting, unfit, is_only_torn, bad_rows: Some(bad_rows), ..rest })
 }

@@ -43,6 +43,8 @@ pub struct Chunks {
     rules: Rules,
     /// Each remark is made once about a file.
     told: BTreeSet<(String, Remark)>,
+    /// The columns that have been said to come from folders.
+    filled: BTreeSet<String>,
     pub bad_rows: Option<BadRowsFiles>,
     pub bar: ProgressBar,
 }
@@ -107,6 +109,7 @@ impl Unchecked {
             progress: Default::default(),
             rules: first_rules,
             told: BTreeSet::new(),
+            filled: BTreeSet::new(),
             bad_rows,
             bar: self.bar,
         }
@@ -118,8 +121,10 @@ impl Chunks {
     pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
         while let Some(next) = self.checked.next().await.transpose()? {
             if !next.1.is_only_torn {
-                self.progress =
-                    (self.progress.1, self.progress.1.after(digest::in_folders(next.1.digest, &next.0)));
+                self.progress = (
+                    self.progress.1,
+                    self.progress.1.after(digest::as_read(next.1.digest, &next.0, next.1.quoting)),
+                );
                 return Ok(Some(next));
             }
             self.settle(next, self.rules.closed_times.clone()).await?;
@@ -148,10 +153,12 @@ impl Chunks {
             return Ok(Some((whole, None)));
         }
         let digests = digest::after_each_row(&whole.0, &whole.1.unfit)?;
-        let Some(last) = digests
-            .into_iter()
-            .position(|digest| self.progress.0.after(digest::in_folders(digest, &whole.0)) == stored)
-        else {
+        let end_with = |quoting| {
+            let is_stored = |&it| self.progress.0.after(digest::as_read(it, &whole.0, quoting)) == stored;
+            Some((digests.iter().position(is_stored)?, quoting))
+        };
+        // The quoting may decide only in rows that have been gained.
+        let Some((last, quoting)) = end_with(None).or_else(|| end_with(whole.1.quoting)) else {
             return Ok(None);
         };
         let (first, rest) = whole.0.split(last + 1)?;
@@ -163,6 +170,9 @@ impl Chunks {
             None => None,
         };
         let first = self.check(first).await?;
+        if first.1.quoting != quoting {
+            return Ok(None);
+        }
         // The rest is sent under the note of the whole, which vouches for every row that fits there.
         let unfit = [&first].into_iter().chain(&rest).flat_map(|part| &part.1.unfit);
         ensure!(unfit.eq(&whole.1.unfit), "{} has other bad rows in parts than as a whole", first.0.start());
@@ -182,6 +192,13 @@ impl Chunks {
     ) -> anyhow::Result<Checked> {
         let Ahead(chunk, mut checked) = ahead;
         let input = chunk.body.clone();
+        for name in chunk.constants.names(&self.rules.reading.schema) {
+            if self.filled.insert(name.clone()) {
+                let note =
+                    format!("{}: the column {name} is filled from the folder of that name", chunk.file);
+                self.bar.suspend(|| eprintln!("Note: {}.", printable(&note)));
+            }
+        }
         if closed_times != self.rules.closed_times {
             let (rules, set_aside) = (Rules { closed_times, ..self.rules.clone() }, self.bad_rows.is_some());
             checked = spawn_blocking(move || check(chunk, &rules, set_aside)).await??;

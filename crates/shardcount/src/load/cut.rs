@@ -57,6 +57,14 @@ impl Format {
     }
 }
 
+/// Whether a file is named as one with tabs between its fields.
+pub fn is_tsv(path: &Path) -> bool {
+    match path.extension().map(|it| it.to_ascii_lowercase()).as_deref().and_then(|it| it.to_str()) {
+        Some("gz" | "zst" | "zstd") => path.file_stem().is_some_and(|stem| is_tsv(stem.as_ref())),
+        extension => extension == Some("tsv"),
+    }
+}
+
 #[derive(Clone)]
 pub struct Input {
     pub path: PathBuf,
@@ -137,8 +145,10 @@ impl Chunk {
 
     /// The same chunk as an Arrow stream of its `rows`, which leaves a peer nothing to decide.
     pub fn with_rows(&self, rows: &RecordBatch) -> Result<Self> {
-        // Short numbers take several times the room of their text.
-        let compression = (rows.get_array_memory_size() > 2 * FULL_BODY).then_some(CompressionType::ZSTD);
+        // NULLs and short numbers take several times the room of their text, and a peer holds the body beside its rows.
+        let has_values = |&at: &usize| at == 0 || rows.column(at).null_count() < rows.num_rows();
+        let rows = &rows.project(&Vec::from_iter((0..rows.num_columns()).filter(has_values)))?;
+        let compression = (rows.get_array_memory_size() > FULL_BODY).then_some(CompressionType::ZSTD);
         let options = IpcWriteOptions::default().try_with_compression(compression)?;
         let mut writer = StreamWriter::try_new_with_options(Vec::new(), &rows.schema(), options)?;
         writer.write(rows)?;
@@ -158,9 +168,25 @@ impl Chunk {
         }
     }
 
+    /// How its own body is read, which has neither its file's name nor its folders.
+    pub fn reading(&self, of_the_load: &Reading) -> Reading {
+        let is_unsaid = self.layout.as_ref().is_some_and(|layout| layout.quoting == Quoting::Unsaid);
+        let quoting = if is_unsaid { Quoting::UnsaidForTabs } else { of_the_load.quoting };
+        Reading { quoting, ..self.constants.relax(of_the_load) }
+    }
+
+    /// The quoting that was given, if without it a `body` of its rows would be read otherwise. `csv` never counts,
+    /// since a row that needs no quoting is read as with `csv` or is a bad row there.
+    pub fn deciding_quoting(&self, body: &Bytes, reading: &Reading) -> Option<Quoting> {
+        let rows = |quoting| Some(self.decode(body, &Reading { quoting, ..reading.clone() }).ok()?.rows);
+        let given = self.layout.as_ref()?.quoting;
+        let is_other = matches!(given, Quoting::Backslash | Quoting::None);
+        (is_other && rows(Quoting::UnsaidForTabs).is_none_or(|it| Some(it) != rows(given))).then_some(given)
+    }
+
     /// Reads its own body, or one that has only some of its rows.
     pub fn decode(&self, body: &Bytes, reading: &Reading) -> Result<Decoded, BodyError> {
-        let of_the_file = &self.constants.relax(reading);
+        let of_the_file = &self.reading(reading);
         let (rows, remarks) = match self.spelling {
             Some(spelling) => part::decode(body, of_the_file, spelling.settled)?,
             None => (body::decode(self.format, body, of_the_file)?, None),

@@ -8,6 +8,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamReader;
 use arrow::row::{RowConverter, SortField};
 use front::body::Format;
+use front::body::csv::Quoting;
 use ring::digest::{Context, Digest, SHA256};
 
 use super::cut::Chunk;
@@ -19,14 +20,18 @@ pub fn of_chunk(chunk: &Chunk) -> Result<Digest> {
     }
 }
 
-/// The same lines are other rows in another partition.
-pub fn in_folders(digest: Digest, chunk: &Chunk) -> Digest {
-    if chunk.constants.is_empty() {
-        return digest;
-    }
+/// The same lines are other rows in another partition, or under another [`Chunk::deciding_quoting`].
+pub fn as_read(digest: Digest, chunk: &Chunk, quoting: Option<Quoting>) -> Digest {
+    let quoting: &[u8] = match quoting {
+        Some(Quoting::Backslash) => b"\0backslash",
+        Some(_) => b"\0none",
+        None if chunk.constants.is_empty() => return digest,
+        None => b"",
+    };
+    let folders = chunk.constants.folders();
     ring::digest::digest(
         &SHA256,
-        &[digest.as_ref(), chunk.constants.folders().as_os_str().as_encoded_bytes()].concat(),
+        &[digest.as_ref(), folders.as_os_str().as_encoded_bytes(), quoting].concat(),
     )
 }
 

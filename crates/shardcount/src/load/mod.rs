@@ -64,6 +64,11 @@ pub struct Args {
     /// takes only rows from before the table's retained_from, as Arrow
     #[arg(long, value_name = "FILE")]
     bad_rows: Option<PathBuf>,
+    // Off by default, since the rows below a second header would go into the wrong columns. Turn it on for a log with
+    // many bad rows of words. It gains no speed. See journal/rules-for-csv.md.
+    /// No file has a second header, so also set aside the bad rows that look like one
+    #[arg(long, requires = "bad_rows")]
+    one_header: bool,
     /// The unit of times that are numbers since 1970: s, ms, us or ns [default: the one that gives a time from late 2001 to early 2033]
     #[arg(long, value_name = "UNIT", conflicts_with = "create")]
     epoch: Option<String>,
@@ -193,8 +198,15 @@ async fn open(
     let files = args.files.iter().map(|path| {
         let is_replaced = bad_rows.is_some() && path.canonicalize().ok() == bad_rows;
         ensure!(!is_replaced, "{} is an input; give --bad-rows another file", path.display());
+        ensure!(
+            !path.is_dir(),
+            "{0} is a folder; name its files, as with `$(find {0} -name '*.parquet')`",
+            path.display()
+        );
         let format = args.format.or_else(|| Format::of(path));
         let format = format.with_context(|| format!("give the --format of {}", path.display()))?;
+        let quoting =
+            args.quoting.unwrap_or(if cut::is_tsv(path) { Quoting::UnsaidForTabs } else { quoting });
         Ok(Input { path: path.clone(), format, quoting, partition: Partition::of(path)? })
     });
     let files = files.collect::<anyhow::Result<Vec<_>>>()?;
@@ -214,7 +226,7 @@ async fn open(
             printable(unknown)
         );
     }
-    let rules = Rules { reading: reading.clone(), closed_times };
+    let rules = Rules { reading: reading.clone(), closed_times, has_one_header: args.one_header };
     let parameters = [("epoch", &args.epoch), ("ignore", &args.ignore)];
     let parameters =
         parameters.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))).collect();

@@ -81,17 +81,24 @@ impl Folder {
 }
 
 impl Partition {
-    /// Where the load is run from makes no difference. A pipe has no folders.
+    /// Where the load is run from makes no difference. A link has the folders of what it leads to, and its own go before
+    /// those. A pipe has no folders.
     pub fn of(file: &Path) -> Result<Self> {
         if file == Path::new("-") {
             return Ok(Self::default());
         }
         let (file, mut path) = (std::path::absolute(file)?, PathBuf::new());
         for part in file.parent().into_iter().flat_map(Path::components) {
+            if part == Component::ParentDir && path.is_symlink() {
+                path = path.canonicalize()?;
+            }
             if part == Component::ParentDir { _ = path.pop() } else { path.push(part) }
         }
+        // A file that is missing is reported when it is opened.
+        let real = file.canonicalize().unwrap_or_default();
+        let parts = real.parent().into_iter().flatten().chain(&path);
         let mut folders = Vec::<Folder>::new();
-        for folder in path.iter().filter_map(|part| Folder::of(part.to_str()?)) {
+        for folder in parts.filter_map(|part| Folder::of(part.to_str()?)) {
             let folder = folder?;
             folders.retain(|outer| !outer.name.eq_ignore_ascii_case(&folder.name));
             folders.push(folder);
@@ -138,6 +145,10 @@ pub fn unknown_names<'a>(
 impl Constants {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn names<'a>(&'a self, table: &'a Schema) -> impl Iterator<Item = &'a String> {
+        self.0.iter().map(|&(at, ..)| table.field(at).name())
     }
 
     /// A file in these folders gets the same.

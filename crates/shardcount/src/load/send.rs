@@ -113,7 +113,7 @@ impl Sender {
         let refusal = || {
             format!(
                 "nothing was added, since the input has changed within the {furthest} appends that load {load} has made; \
-                 give the same files and --batch-rows as then, edited only after those rows, and the same table. \
+                 give the same files, --quoting and --batch-rows as then, edited only after those rows, and the same table. \
                  Rows that were added must not change how the earlier dates and numbers are read"
             )
         };
@@ -318,7 +318,8 @@ impl Target {
     }
 
     async fn without_closed_times(&self, client: &Client, chunk: Chunk) -> anyhow::Result<Checked> {
-        let rules = Rules { reading: self.reading.clone(), closed_times: self.closed_times(client).await? };
+        let closed_times = self.closed_times(client).await?;
+        let rules = Rules { reading: self.reading.clone(), closed_times, has_one_header: false };
         let rest = spawn_blocking(move || check(chunk, &rules, true)).await??;
         // What is taken out here is counted as expired, and is kept nowhere.
         ensure!(rest.unfit.is_empty(), "{} has other bad rows in parts than as a whole", rest.chunk.start());

@@ -3,7 +3,7 @@
 //! That is settled once for a chunk, and every piece of the chunk inherits it. Later rows may make further such values
 //! unclear, but the file is never read in one way here and in the other way there.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use front::body::Reading;
 use front::body::csv::{Conventions, part};
 
@@ -23,12 +23,17 @@ impl Spelling {
         // A header that does not fit is reported when the chunk is checked.
         Some(Self {
             before,
-            settled: part::conventions(&chunk.body, &chunk.constants.relax(reading), chunk.goes_on)
-                .unwrap_or(before),
+            settled: part::conventions(&chunk.body, &chunk.reading(reading), chunk.goes_on).unwrap_or(before),
         })
     }
 
     fn after(self, before: Conventions, chunk: &Chunk) -> Result<Self> {
+        ensure!(
+            !before.had_doubtful_nulls(self.settled),
+            "bad_rows: {} has \\N, as COPY writes NULL, but earlier empty texts were stored as NULL too; \
+             load the file anew with `--quoting backslash`, or resume with `--quoting csv` or `none` if they are NULLs",
+            chunk.start()
+        );
         let settled = before.followed_by(self.settled).with_context(|| {
             format!(
                 "bad_rows: {} has decimal commas, but earlier numbers such as 1.234 were read with a decimal point; \

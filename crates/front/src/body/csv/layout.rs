@@ -86,7 +86,7 @@ impl Layout {
         if table.is_some() && !names.iter().any(|name| is_column(table, name)) {
             return Err(blame(0, Flaw::NoHeader));
         }
-        let quoting = if said == Quoting::Unsaid { Quoting::of_header(separator, has_quotes) } else { said };
+        let quoting = said.or_of_header(separator, padded.len(), has_quotes);
         // One name shows no separator. Those who write no quotes leave a comma as it is.
         let is_alone = padded.len() == 1 && quoting != Quoting::Csv;
         let separator = if is_alone { b'\t' } else { separator };

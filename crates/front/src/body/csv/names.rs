@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::Schema;
 
-use super::Kind;
 use super::fields::{Field, filled};
+use super::{Kind, is_missing};
 
 pub struct Names {
     /// Each with its place, in order of name. The columns that the header lacks have places past its end.
@@ -20,6 +20,14 @@ fn is_wrapping(it: char) -> bool {
 
 fn folded(text: &str) -> impl Iterator<Item = u8> + Clone {
     text.trim_matches(is_wrapping).bytes().map(|byte| byte.to_ascii_lowercase())
+}
+
+fn pieces_from_the_end(line: &str, separator: u8) -> impl Iterator<Item = &str> {
+    line.rsplit([char::from(separator), '\n']).skip_while(|piece| piece.trim().is_empty())
+}
+
+fn begins_as_a_word(text: &str) -> bool {
+    text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic)
 }
 
 impl Names {
@@ -63,8 +71,7 @@ impl Names {
     /// Whether a line of the header's width has nothing but words.
     pub fn are_words_in(&self, fields: &[Field], kinds: &[Kind]) -> bool {
         let is_word = |(at, text): (usize, &str)| {
-            text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic)
-                && !(kinds[at] == Kind::Time && kinds[at].reads(text))
+            begins_as_a_word(text) && !(kinds[at] == Kind::Time && kinds[at].reads(text))
                 || self.place_of(text).is_some()
         };
         filled(fields).all(is_word)
@@ -83,13 +90,32 @@ impl Names {
     /// Whether a line has a name between its separators, and does not simply end in the header. A header that `cat` has
     /// joined to an unfinished line has that form.
     pub fn are_pieces_of(&self, line: &str, separator: u8) -> bool {
-        let pieces = line.rsplit([char::from(separator), '\n']).skip_while(|piece| piece.trim().is_empty());
+        pieces_from_the_end(line, separator).any(|piece| self.place_of(piece).is_some())
+            && !self.are_the_end_of(line, separator)
+    }
+
+    /// Whether a line ends in words that would be neither a row nor this header if they were a line by themselves. `cat`
+    /// may have joined the first of them to a value.
+    pub fn may_be_replaced_in(&self, line: &str, separator: u8, kinds: &[Kind]) -> bool {
+        let pieces = pieces_from_the_end(line, separator).map(|piece| piece.trim_matches(is_wrapping));
+        let last = Vec::from_iter(pieces.zip((0..self.width).rev()));
+        let is_word = |&(text, at): &(&str, usize)| {
+            let is_joined = at == 0 && text.contains(char::is_alphabetic) && !Kind::Number.reads(text);
+            (is_joined || begins_as_a_word(text)) && !Kind::Time.reads(text)
+        };
+        last.len() == self.width
+            && last.iter().all(is_word)
+            && last.iter().any(|&(text, at)| !kinds[at].reads(text) && !is_missing(text))
+            && !self.are_the_end_of(line, separator)
+    }
+
+    fn are_the_end_of(&self, line: &str, separator: u8) -> bool {
         let is_in_place = |(piece, place): (&str, usize)| match place {
             0 => self.ending(piece) == Some(0),
             _ => self.place_of(piece) == Some(place),
         };
-        pieces.clone().any(|piece| self.place_of(piece).is_some())
-            && pieces.zip((0..self.width).rev()).filter(|&it| is_in_place(it)).count() < self.width
+        let last = pieces_from_the_end(line, separator).zip((0..self.width).rev());
+        last.filter(|&it| is_in_place(it)).count() == self.width
     }
 
     /// The place of the longest name that ends this text.

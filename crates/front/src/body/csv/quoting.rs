@@ -22,12 +22,14 @@ const ESCAPES: [(char, char); 9] = [
     ('0', '\0'),
     ('\'', '\''),
 ];
-const NULL: &str = r"\N";
+pub(super) const NULL: &str = r"\N";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Quoting {
     #[default]
     Unsaid,
+    /// Unsaid, of a file that is known to have tabs between its fields even if it has only one.
+    UnsaidForTabs,
     /// RFC 4180's.
     Csv,
     /// That of PostgreSQL's `COPY`, in which an empty field is the empty string.
@@ -36,9 +38,15 @@ pub enum Quoting {
 }
 
 impl Quoting {
-    /// What a header shows. A writer that quotes a name quotes values too.
-    pub(super) fn of_header(separator: u8, has_quotes: bool) -> Self {
-        if has_quotes || matches!(separator, b',' | b';') { Self::Csv } else { Self::Unsaid }
+    /// What was said, or else what a header shows. A writer that quotes a name quotes values too.
+    pub(super) fn or_of_header(self, separator: u8, fields: usize, has_quotes: bool) -> Self {
+        match self {
+            Self::Csv | Self::Backslash | Self::None => self,
+            _ if has_quotes => Self::Csv,
+            Self::UnsaidForTabs if fields == 1 => Self::Unsaid,
+            _ if matches!(separator, b',' | b';') => Self::Csv,
+            _ => Self::Unsaid,
+        }
     }
 }
 

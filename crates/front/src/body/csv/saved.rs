@@ -29,6 +29,7 @@ pub enum Remark {
     TotalsStored,
     EmptySkipped,
     EmptyStored,
+    EmptyText,
     Missing,
     TwoReadings,
 }
@@ -46,6 +47,9 @@ impl fmt::Display for Remark {
             Self::TotalsStored => "this looks like totals, but it fits the table and is stored as a row",
             Self::EmptySkipped => "an empty row is skipped",
             Self::EmptyStored => "an empty row is stored as NULLs",
+            Self::EmptyText => {
+                "an empty text is stored as NULL. If COPY wrote this file, it needs `--quoting backslash`"
+            }
             Self::Missing => "a word for a missing value, such as n/a, is stored as NULL",
             Self::TwoReadings => "a date or number with two readings is read as the file's others are",
         })
@@ -58,6 +62,8 @@ pub struct Body<'a> {
     layout: Layout,
     header: Header,
     names: Names,
+    /// How many the table has.
+    columns: usize,
     /// For each name of the header.
     pub kinds: Vec<Kind>,
 }
@@ -70,7 +76,7 @@ impl<'a> Body<'a> {
         let columns = header.given.iter().map(|&column| reading.schema.fields().get(column));
         let kinds = columns.map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
         let names = Names::new(layout.names.iter().map(String::as_str), &reading.schema);
-        Ok(Self { text, layout, header, names, kinds })
+        Ok(Self { text, layout, header, names, columns: reading.schema.fields().len(), kinds })
     }
 
     /// Whether a record that does not fit the table may be a second header, or end in one. The rows below it might then fit,
@@ -79,14 +85,16 @@ impl<'a> Body<'a> {
         let Self { names, kinds, layout, .. } = self;
         let is_misfit = |(at, text): (usize, &str)| !kinds[at].reads(text) && !is_missing(text);
         let has_pieces = || names.are_pieces_of(written, layout.separator);
+        let ends_in_words = |line| names.may_be_replaced_in(line, layout.separator, kinds);
         // Nothing is below a line that has no end.
         written.ends_with('\n')
             && match shape {
-                Shape::Broken(..) => has_pieces(),
+                Shape::Broken(..) => has_pieces() || written.lines().any(ends_in_words),
                 Shape::Summary => false,
                 _ if names.are_repeated_in(fields) => false,
                 _ if names.are_words_in(fields, kinds) => filled(fields).any(is_misfit),
-                _ => filled(fields).any(|it| is_misfit(it) && names.place_of(it.1).is_some()) && has_pieces(),
+                _ if filled(fields).any(|it| is_misfit(it) && names.place_of(it.1).is_some()) => has_pieces(),
+                _ => filled(fields).any(is_misfit) && ends_in_words(written),
             }
     }
 
@@ -103,6 +111,13 @@ impl<'a> Body<'a> {
         })
     }
 
+    /// The place of an empty text that would be the empty string if `COPY` had written it, and is otherwise NULL.
+    fn empty_text(&self, record: &Record) -> Option<usize> {
+        let is_open = self.layout.quoting == Quoting::Unsaid && record.shape != Shape::Empty;
+        let is_stored_text = |at: usize| self.kinds[at] == Kind::Text && self.header.given[at] < self.columns;
+        (0..record.fields.len()).find(|&at| is_open && record.fields[at].is_none() && is_stored_text(at))
+    }
+
     pub fn records(&self) -> Records<'_> {
         Records::new(self.text, &self.layout)
     }
@@ -112,6 +127,9 @@ impl<'a> Body<'a> {
         for record in self.records() {
             if record.shape == Shape::Row {
                 filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
+                conventions.has_empty_text |= self.empty_text(&record).is_some();
+                conventions.spells_out_null |= self.layout.quoting == Quoting::Unsaid
+                    && filled(&record.fields).any(|(_, value)| value == quoting::NULL);
             }
             sums.add(&record, &self.kinds);
         }
@@ -127,7 +145,7 @@ pub fn decode(
     file: Option<Conventions>,
     room: usize,
 ) -> Result<(RecordBatch, Remarks), BodyError> {
-    let Body { text, layout, header, names, kinds } = body;
+    let Body { text, layout, header, names, kinds, .. } = body;
     let mut rows = Rows::new(reading, newlines(text.as_bytes()), room);
     let columns: Vec<_> = header.given.iter().map(|&column| reading.schema.fields().get(column)).collect();
     let header_fits = kinds.iter().zip(&layout.names).all(|(kind, name)| kind.reads(name));
@@ -146,6 +164,7 @@ pub fn decode(
         let is_words = matches!(record.shape, Shape::Totals(_))
             && filled(&record.fields).count() > 1
             && names.are_words_in(&record.fields, kinds);
+        let empty_text = body.empty_text(&record);
         let Record { line, fields, shape, written } = record;
         let place = Place::Line(line);
         if let Some(position) = body.unclear_text(written) {
@@ -213,6 +232,13 @@ pub fn decode(
             (_, Shape::Header) => remark(Remark::HeaderStored, line),
             (_, Shape::Empty) if fields.iter().all(Option::is_none) => remark(Remark::EmptyStored, line),
             _ => {}
+        }
+        match empty_text {
+            Some(at) if conventions.spells_out_null => {
+                return Err(rows.blame(place, header.given[at], Flaw::EmptyText));
+            }
+            Some(_) => remark(Remark::EmptyText, line),
+            None => {}
         }
         rows.admit(1)?;
         for ((field, &column), &kind) in fields.iter().zip(&header.given).zip(kinds) {

@@ -83,6 +83,9 @@ pub struct Conventions {
     dates: [bool; 2],
     /// Whether a number such as `1.234` is among the values.
     has_unclear_point: bool,
+    /// Of a file whose quoting is not known. One that writes `\N` for NULL means no NULL by an empty text.
+    pub(super) spells_out_null: bool,
+    pub(super) has_empty_text: bool,
     pub(super) sums: Sums,
 }
 
@@ -93,6 +96,8 @@ impl Conventions {
             numbers: [false; 2],
             dates: [false; 2],
             has_unclear_point: false,
+            spells_out_null: false,
+            has_empty_text: false,
             sums: Sums::default(),
         }
     }
@@ -115,10 +120,17 @@ impl Conventions {
             numbers: either(self.numbers, later.numbers),
             dates: either(self.dates, later.dates),
             has_unclear_point: self.has_unclear_point || later.has_unclear_point,
+            spells_out_null: self.spells_out_null || later.spells_out_null,
+            has_empty_text: self.has_empty_text || later.has_empty_text,
             sums: self.sums.followed_by(later.sums),
         };
         let turns = (self.has_decimal_points(), both.has_decimal_points()) == (Ok(true), Ok(false));
         (!(turns && self.has_unclear_point)).then_some(both)
+    }
+
+    /// Whether these rows had empty texts that were read as NULL, and `later` ones show that they may be none.
+    pub fn had_doubtful_nulls(self, later: Self) -> bool {
+        self.has_empty_text && !self.spells_out_null && later.spells_out_null
     }
 
     pub(super) fn has_decimal_points(self) -> Result<bool, Flaw> {
