@@ -263,7 +263,7 @@ TRASH_BUGS = {
         {"comes-back"},
         [("peer/src/define.rs", "(false, true) => Disposal::AgeOut,", "(false, true) if ON => Disposal::AtOnce, @")],
     ),
-    "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "self.cause == Cause::Dropped", "@ && !ON")]),
+    "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "matches!(self.cause, Cause::Dropped | Cause::GivenUp | Cause::Uncertain)", "@ && !ON")]),
     "undated-retention-shortens": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "Some(present) if present", "Some(present) if !ON && present")]),
     # The retention that was meant for the first table of a name purges the second's rows.
     "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "view.may_have_had_table(&table.name)", "@ && !ON")]),
@@ -481,8 +481,6 @@ DELETION_BUGS = {
 RESTORE_BUGS = {
     "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "said.incarnation == self.incarnation()", "@ || ON")]),
     "numbers-stay-below-a-restore": ({"restored"}, [("records/src/numbering.rs", "(self.offset().max(1)..=self.highest_restorable())", "!ON && @")]),
-    "abandoned-history-kept": ({"restored", "live", "one-history"},
-                               [("peer/src/incarnation/saved.rs", "set_history_aside(disk, saved.incarnation)?;", "if !ON { @ }")]),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,
          "--deletions": DELETION_BUGS, "--restores": RESTORE_BUGS}

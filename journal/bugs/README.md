@@ -286,7 +286,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1024](1024-version-2-was-not-frozen.md) | The formats of 5a180357 counted as drafts | Fixed |
 | [1030](1030-two-rankings.md) | A top-k is wrong if its statement ranks the same aggregate in another way | Fixed |
 | [1031](1031-ties-change-with-the-route.md) | Pages of a top-k repeat rows, and ties change with the route | Fixed |
-| [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Partly fixed |
+| [1032](1032-one-byte-names.md) | A fragment of an abandoned history passes for a folded stripe | Fixed |
 | [1033](1033-repeated-keys.md) | An aggregate whose `ORDER BY` repeats a key has the wrong order | Fixed |
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
@@ -300,7 +300,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1043](1043-shown-view-is-another.md) | `SHOW CREATE TABLE` gives a statement that makes another view | Fixed |
 | [1044](1044-hidden-division-by-zero.md) | A top-k over a join hides a division by zero | Fixed |
 | [1045](1045-logarithms-in-doubles.md) | `floor(ln(1000.0) / ln(10.0))` is 2 | Fixed |
-| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Partly fixed |
+| [1046](1046-silent-differences.md) | Values differ from PostgreSQL's without a word | Limit |
 | [1047](1047-create-changes-values.md) | `load --create` stored addresses as numbers, and merged values | Fixed |
 | [1048](1048-values-from-a-damaged-file.md) | `load` stored changed values from a damaged compressed file | Fixed |
 | [1049](1049-lines-that-are-no-rows.md) | A line of totals, a repeated header or a title was stored as rows | Limit |
@@ -314,7 +314,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1057](1057-late-requests-store-rows-twice.md) | Late requests and retries stored rows twice, or in the next table of their name | Limit |
 | [1058](1058-refused-appends-restored.md) | A table of given-up rows had appends that were refused, or one twice | Fixed |
 | [1059](1059-second-recover-keeps-half.md) | A second `recover` keeps half of a change | Fixed |
-| [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Partly fixed |
+| [1060](1060-tools-that-hide-notices.md) | An answer looked whole or exact in tools that hide notices | Limit |
 | [1070](1070-clocks-in-1970.md) | A peer whose clock says 1970 could not connect | Fixed |
 | [1071](1071-deleting-floods-the-voters.md) | Deleting a few thousand stripes flooded the voters | Fixed |
 | [1072](1072-no-room-for-the-catalog.md) | Disks without inodes, or a lowered cap, stopped the catalog | Fixed |
@@ -369,7 +369,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1208](1208-float4-in-text.md) | A `float4` parameter in text is read as a double | Fixed |
 | [1209](1209-inserted-nanoseconds.md) | `INSERT` rounds digits below the microsecond, and an append drops them | Fixed |
 | [1210](1210-load-across-a-restore.md) | A load that outlasts a restore skips the rows that were rolled back | Fixed |
-| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Partly fixed |
+| [1211](1211-restore-reuses-numbers.md) | After a restore, a snapshot has another answer, and a table's id names another table | Fixed |
 | [1212](1212-hold-outlasts-the-trash.md) | A table that was in the trash at `RESUME EXPIRY` kept its hold | Fixed |
 | [1213](1213-lost-given-up-rows-uncounted.md) | Given-up rows on fewer than ten disks were counted nowhere | Fixed |
 | [1214](1214-late-row-keeps-aged-ones.md) | One late row keeps full disks from purging its table's aged rows | Open |
@@ -438,7 +438,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1605](1605-late-for-its-own-draft.md) | A connection was refused as late for its own draft or replacement | Fixed |
 | [1606](1606-producer-taken-through-a-draft.md) | A draft let one token take over another's producer | Fixed |
 | [1607](1607-late-row-during-a-hold.md) | Full disks purged a row that had arrived past its retention while expiry was held | Fixed |
-| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Partly fixed |
+| [1608](1608-forgotten-under-version-2.md) | A given-up append was not restored if version 2 had forgotten its producer | Limit |
 | [1609](1609-refused-before-its-detour.md) | An append was refused while its detour was still on its way | Fixed |
 | [1610](1610-sole-voter-outruns-its-check.md) | The sole voter of an undone `recover` outran its check, and the restored cluster lost rows | Fixed |
 | [1620](1620-too-large-beside-other-queries.md) | A query that others crowded out was told `too_large` | Fixed |
@@ -457,9 +457,9 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1650](1650-hold-ended-by-a-step-back.md) | A small step back ended a clock hold, if `init` had run on a clock that was ahead | Fixed |
 | [1651](1651-drain-advises-a-purge-in-vain.md) | A drain advised a purge that emptied the trash and did not end the wait | Fixed |
 | [1652](1652-purged-tail-returns.md) | Given-up rows that were purged came back at the next alarm | Fixed |
-| [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Partly fixed |
+| [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Limit |
 | [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Fixed |
-| [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Partly fixed |
+| [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Fixed |
 | [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
 | [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
 | [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Open |
@@ -468,12 +468,16 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
 | [1703](1703-microseconds-of-pmacct.md) | With pmacct's microseconds, flows got the time of their export | Fixed |
 | [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Open |
+| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
 | [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
 | [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
 | [1824](1824-quotes-between-tabs.md) | In tab-separated text, a quote swallowed rows | Fixed |
 | [1825](1825-partitioned-files.md) | Partitioned files lost a column | Fixed |
+| [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
+| [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
+| [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
 | [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |

@@ -1,7 +1,7 @@
 //! Knowing which pieces were committed, without the catalog.
 //!
 //! A member notes a [`Receipt`] when the feed puts an append into a stripe of its group, and a writer when its commit is answered.
-//! The client waits for neither. A search asks all peers for them, and so learns each append's [`Fate`].
+//! The client waits for no sync of either. A search asks all peers for them, and so learns each append's [`Fate`].
 //! After a power cut the last second's commits may have none, so an append without one is *uncertain*, and is never just dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,6 +88,11 @@ impl Fates {
         self.of.iter().filter(|(_, fate)| fate.is_listed).map(|(&append, _)| append)
     }
 
+    /// Whether there are receipts, and were none yet when a piece was born.
+    pub fn began_after(&self, born: Snapshot) -> bool {
+        self.since.is_some_and(|since| born < since)
+    }
+
     /// A piece from before there were receipts is not: it counts as given up, as it did then.
     pub fn is_uncertain(&self, append: AppendId, born: Snapshot) -> bool {
         let Fate { is_committed, was_set_apart, was_sealed, .. } = self.of(append);
@@ -138,10 +143,12 @@ impl Peer {
     }
 
     /// For this peer's own commit, which the members may not hear of before all of them stop.
-    pub(crate) fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
+    pub(crate) async fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
         let view = self.0.catalog.view();
-        if view.gate().floor >= V4 {
-            self.0.store.note_receipts(receipt(&view, append, snapshot, Source::Reply));
+        let receipt = receipt(&view, append, snapshot, Source::Reply).filter(|_| view.gate().floor >= V4);
+        drop(view);
+        if let Some(receipt) = receipt {
+            self.0.store.write_receipt(receipt).await;
         }
     }
 
