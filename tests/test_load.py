@@ -152,7 +152,7 @@ def test_bad_rows_are_set_aside_once_and_can_be_corrected_and_loaded(cluster, tm
 def test_any_flaw_of_a_row_is_set_aside_but_not_one_of_the_header(cluster, tmp_path):
     table, path, aside = Table(cluster), tmp_path / "rows.csv", tmp_path / "bad.csv"
     path.write_bytes(b'n,k\r\n1,a\r\n2\r\n3,\xff\r\n\r\n4,b,c\r\n5,e\r\n6,"open')
-    table.load(path, "--bad-rows", aside)
+    table.load(path, "--bad-rows", aside, "--one-header")
     assert (table.numbers(), aside.read_bytes()) == ([1, 5], b'n,k\r\n2\r\n3,\xff\r\n4,b,c\r\n6,"open\n')
     path.write_text("n,unknown\n1,a\n")
     assert "no such column" in table.load(path, "--bad-rows", tmp_path / "other.csv", ok=False)

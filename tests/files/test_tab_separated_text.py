@@ -62,9 +62,11 @@ def test_text_with_one_reading_needs_no_option(cluster, load, separator):
     assert stored(cluster, table) == messages
 
 
-def test_only_the_unclear_line_is_set_aside(load, tmp_path):
-    good, bad = ["up", "down", 'user "ops" left', "up"], tmp_path / "bad.tsv"
-    assert load(as_they_are(['"uplink to', *good]), "--bad-rows", bad) == (good, None)
+@pytest.mark.parametrize("batch_rows", ["1", "100"])
+@pytest.mark.parametrize("good", [["up", "down", 'user "ops" left', "up"], ["up", "down"]], ids=["other_quotes", "never_closed"])
+def test_only_the_unclear_line_is_set_aside(load, tmp_path, good, batch_rows):
+    bad = tmp_path / "bad.tsv"
+    assert load(as_they_are(['"uplink to', *good]), "--bad-rows", bad, "--batch-rows", batch_rows) == (good, None)
     assert bad.read_text() == 'n\tmessage\n0\t"uplink to\n'
 
 
@@ -72,6 +74,12 @@ def test_only_the_unclear_line_is_set_aside(load, tmp_path):
 def test_the_rest_of_a_quoted_value_is_no_row(load, tmp_path, batch_rows):
     rows, failure = load('message\tn\n"two\nlines"\t1\n', "--bad-rows", tmp_path / "bad.tsv", "--batch-rows", batch_rows)
     assert rows == [] and "lines 2 to 3" in failure and "--quoting csv" in failure
+
+
+@pytest.mark.parametrize("batch_rows", ["1", "2"])
+def test_nor_is_its_middle_when_an_append_ends_there(load, tmp_path, batch_rows):
+    rows, failure = load('n\tmessage\n1\t"pasted:\n5\tup\n6\tdown\nend"\n', "--bad-rows", tmp_path / "bad.tsv", "--batch-rows", batch_rows)
+    assert rows == [] and "lines 2 to 5" in failure
 
 
 @either_separator

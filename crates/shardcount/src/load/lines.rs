@@ -77,6 +77,7 @@ fn cut(
     let (mut header, title_lines) = (Vec::new(), csv.map_or(0, |layout| layout.title_lines));
     let header_lines = if csv.is_some() { record(&mut input, csv, &mut header)? } else { 0 };
     let (mut lines_read, mut open_quote) = (title_lines + header_lines, OpenQuote::default());
+    let (mut held, mut held_bytes) = (Vec::new(), 0);
     loop {
         let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
         while rows < most_rows && body.len() < FULL_BODY {
@@ -95,13 +96,22 @@ fn cut(
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             // A pipe is not waited for.
             let goes_on = is_file && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
-            sink(Chunk {
+            held_bytes += body.len();
+            held.push(Chunk {
                 layout: csv.cloned(),
                 header_lines,
                 skipped,
                 goes_on,
                 ..Chunk::new(format, body.into(), name)
-            })?;
+            });
+        }
+        // Lines below an open quote may turn out to be part of its value. No value is as long as a body.
+        let is_in_doubt = open_quote.0.is_some_and(|first| first < lines_read);
+        if !is_in_doubt {
+            held_bytes = 0;
+        }
+        if !is_in_doubt || held_bytes > FULL_BODY || rows == 0 {
+            held.drain(..).try_for_each(&mut *sink)?;
         }
         if rows == 0 {
             return Ok(());

@@ -94,6 +94,10 @@ impl<'a> Body<'a> {
                 _ if names.are_repeated_in(fields) => false,
                 _ if names.are_words_in(fields, kinds) => filled(fields).any(is_misfit),
                 _ if filled(fields).any(|it| is_misfit(it) && names.place_of(it.1).is_some()) => has_pieces(),
+                // What is within quotes is no piece of a header.
+                _ if fields.iter().flatten().any(|it| it.contains([char::from(layout.separator), '\n'])) => {
+                    false
+                }
                 _ => filled(fields).any(is_misfit) && ends_in_words(written),
             }
     }
