@@ -7,7 +7,6 @@ from golden_cluster import NEWEST, SECOND_RELEASE, THIRD_RELEASE, Golden, runnin
 
 from cluster import eventually
 from listeners.datagrams import data, template
-from listening import documented
 from trash.trash_helpers import FAKETIME
 
 pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
@@ -55,8 +54,6 @@ def test_the_append_that_was_in_flight_is_stored_once(golden):
 
 def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_counts_once(golden):
     peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
-    for statement in documented("ADD COLUMN").splitlines():
-        golden.answer(statement)
     time.sleep(5)  # so that a flow which begins now is plainly younger than the upgrade
     now, ends = int(time.time()) + golden.clock_offset, {(136, 1): 3}
     old, new = running_total(start, 4000) | ends, running_total(now, 70) | ends

@@ -8,24 +8,35 @@ import pytest
 from golden_cluster import Golden, running_total, tended
 
 from cluster import eventually
-from known_issues import open_bug
 from listeners.datagrams import INTERVAL, data, template
 
 
-@pytest.mark.parametrize("steps", [["activate"], pytest.param(["activate", "finalize"], marks=open_bug(1704))], ids=lambda steps: steps[-1])
-def test_it_is_not_counted_again(binary, tmp_path, steps):
+@pytest.mark.parametrize("steps", [["activate"], ["activate", "finalize"]], ids=lambda steps: steps[-1])
+@pytest.mark.parametrize("listens_meanwhile", [True, False], ids=["listening", "away"])
+def test_it_is_not_counted_again_and_a_later_flow_is(binary, tmp_path, steps, listens_meanwhile):
     with tended(Golden(binary, tmp_path, Path(__file__).parent / "80fad5c5")) as golden:
         peer, start = golden.facts["listener"]["peer"], golden.facts["listener"]["start"]
-        golden.launch(*golden.members)
-        golden.await_serving()
-        for step in steps:
-            eventually(lambda step=step: golden.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
-        golden.stop()
+        file = golden.peers[peer]["file"]
+        settings = file.read_text()
+        if not listens_meanwhile:
+            file.write_text(json.dumps(json.loads(settings) | {"listeners": []}))
+        golden.serve()
+        golden.take(*steps)
+        time.sleep(5)
+        later = int(time.time())
+        golden.kill(peer)
         shutil.rmtree(golden.peers[peer]["dir"] / "listeners")
-        golden.launch(*golden.members)
+        file.write_text(settings)
+        forgetting = {"prefix": "", "as_of": golden.answer("SELECT 1")["snapshot"]}
+        if "finalize" in steps:
+            eventually(lambda: golden.request("/v1/tables/flows/producers/forget", json.dumps(forgetting)), "the producers to be forgotten")
+        golden.launch(peer)
         golden.await_serving()
-        time.sleep(3)
-        last = running_total(start, 3000) | {(136, 1): 3, INTERVAL: 10}
-        golden.export(peer, template(10, 301, last), data(301, last), sequence=2, sent=int(time.time()))
-        eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flow to be stored")
-        assert golden.answer("SELECT count(*), sum(bytes) FROM flows")["rows"] == [[2, 10_000]]
+        if not listens_meanwhile:
+            # No listener has seen the upgrade, so the first one that starts gives it its date.
+            time.sleep(5)
+            later = int(time.time())
+        old, new = (running_total(*flow) | {(136, 1): 3, INTERVAL: 10} for flow in [(start, 3000), (later, 7)])
+        golden.export(peer, template(10, 301, old), data(301, old, new), sequence=2, sent=int(time.time()))
+        eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flows to be stored")
+        assert golden.answer("SELECT count(*), sum(bytes), sum(reported_bytes) FROM flows")["rows"] == [[3, 10_070, 3007]]

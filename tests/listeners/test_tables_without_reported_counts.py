@@ -1,4 +1,4 @@
-"""A table from before the `reported_` columns loses no row, and no count unnoticed. The manual's statements bring it up to date."""
+"""A table from before the `reported_` columns loses no row and no count. It gets the columns when a record needs them."""
 import pytest
 
 from listeners.datagrams import BYTES, FLOW, INTERVAL, NOW, PACKETS, flows
@@ -18,14 +18,38 @@ def listener_of(cluster, columns):
     return listener
 
 
-def test_the_loss_is_counted_until_the_columns_are_added(cluster):
-    listener = listener_of(cluster, "dst_ip VARCHAR, bytes BIGINT, packets BIGINT, FAMILY (ts, src_ip), FAMILY (dst_ip), FAMILY (bytes, packets)")
-    assert listener.settled() == COUNTED | {"no_column": 3}
+def columns_of(listener):
+    sql = f"SELECT column_name FROM information_schema.columns WHERE table_name = '{listener.table}' ORDER BY ordinal_position"
+    return [name for [name] in listener.cluster.rows(sql)]
+
+
+@pytest.mark.parametrize("families", ["", ", FAMILY (ts, src_ip), FAMILY (dst_ip), FAMILY (bytes, packets)"], ids=["chosen", "declared"])
+def test_the_columns_are_added_and_the_manuals_statements_then_change_nothing(cluster, families):
+    listener = listener_of(cluster, f"dst_ip VARCHAR, bytes BIGINT, packets BIGINT{families}")
+    assert listener.settled() == COUNTED
+    columns = columns_of(listener)
     cluster.command("sql", input=documented("ADD COLUMN").replace("flows", listener.table))
-    listener.send(*(flows(10, record) for record in RECORDS))
-    assert listener.settled() == {name: 2 * count for name, count in COUNTED.items()} | {"no_column": 3}
+    assert columns_of(listener) == columns
     sums = "sum(bytes), sum(reported_bytes), sum(reported_packets), count(reported_as), sum(reported_out_bytes), count(started)"
-    assert listener.rows(f"SELECT {sums} FROM t") == [[2 * 2700, 4200, 6, 6, 9000, 1]]
+    assert listener.rows(f"SELECT {sums} FROM t") == [[2700, 4200, 6, 6, 9000, 1]]
+
+
+def test_a_table_stays_as_it_is_while_every_count_has_its_place(cluster):
+    listener = Listener(cluster, "netflow", create=False)
+    cluster.ask(f"CREATE TABLE {listener.table} (src_ip VARCHAR, dst_ip VARCHAR, bytes BIGINT)")
+    listener.send(flows(10, FLOW))
+    listener.await_stored(1)
+    assert columns_of(listener) == ["src_ip", "dst_ip", "bytes"]
+    listener.send(flows(10, {TOTAL: 500, REASON: 2}))
+    listener.await_stored(2, deferred=1)
+    assert "started" not in columns_of(listener), "it would have become the table's time"
+    assert listener.rows("SELECT sum(bytes), sum(reported_bytes) FROM t") == [[1000, 500]]
+
+
+def test_a_table_that_can_take_no_more_columns_counts_what_it_loses(cluster):
+    listener = listener_of(cluster, ", ".join(["bytes BIGINT", "sampling BIGINT", *(f"c{n} INT" for n in range(508))]))
+    assert listener.settled() == COUNTED | {"no_column": 2}
+    assert listener.rows("SELECT sampling, sum(bytes) FROM t GROUP BY 1 ORDER BY 1") == [[0, 1000], [1, 2700]]
 
 
 def test_columns_of_those_names_that_mean_something_else_take_nothing(cluster):

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from cluster import eventually, own_address
+from known_issues import open_bug
 from listeners.datagrams import BYTES, NOW, SRC_PORT, data, flows, message, template
 from listening import PEER, PORT, UNSAMPLED, Listener, documented, terminate
 
@@ -128,7 +129,7 @@ def test_what_each_report_said_is_stored(cluster):
     assert listener.rows(f"SELECT {columns} FROM t WHERE src_port = 1 GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1") == [
         [6000, 60, "total", None, 10, THEN], [12_000, 120, "total", None, 10, THEN], [13_000, 130, "final", 130_000, 10, THEN],
     ]
-    assert listener.rows(documented("max(reported_bytes")) == [[250_000]]
+    assert listener.rows(documented("sum(most)")) == [[250_000]]
 
 
 def test_totals_that_never_say_that_they_end_are_counted_as_such(cluster):
@@ -136,7 +137,7 @@ def test_totals_that_never_say_that_they_end_are_counted_as_such(cluster):
     listener.send(flows(10, *({field: value for field, value in report(60 * n).items() if field != REASON} for n in (1, 2, 3))))
     assert listener.settled() == {"received": 3, "stored": 3, "no_end": 3}
     assert listener.rows("SELECT sum(bytes) FROM t") == [[None]]
-    assert listener.rows(documented("max(reported_bytes")) == [[18_000]]
+    assert listener.rows(documented("sum(most)")) == [[18_000]]
 
 
 def test_an_operator_declares_what_each_exporters_counts_are(cluster):
@@ -163,3 +164,20 @@ def test_a_last_report_that_the_network_delivers_twice(cluster):
     listener.send(flows(10, report(60)), last, last)
     assert listener.settled() == {"received": 2, "stored": 2, "deferred": 1, "duplicate": 1}
     assert listener.rows("SELECT sum(bytes) FROM t") == [[9000]]
+
+
+def wrapped(cluster):
+    """A flow of 9 GB, whose total has four bytes."""
+    listener = Listener(cluster, "netflow")
+    reports = ({START: THEN * 1000, END: (THEN + n) * 1000, (85, 4): n * 10**9 % 2**32, REASON: ENDED if n == 9 else ACTIVE} for n in range(1, 10))
+    listener.send(flows(10, *reports))
+    return listener
+
+
+def test_the_manuals_query_finds_the_wraps_of_a_total(cluster):
+    assert wrapped(cluster).answer(documented("lag(")) == [[9 * 10**9 - 9 * 10**9 % 2**32]]
+
+
+@open_bug(1709)
+def test_a_total_that_has_wrapped_counts_whole(cluster):
+    assert wrapped(cluster).answer("SELECT sum(bytes) FROM t") == [[9 * 10**9]]

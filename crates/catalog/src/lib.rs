@@ -43,6 +43,7 @@ pub use error::CatalogError;
 pub use feed::Following;
 pub use gate::{check_saved_gate, demand_version};
 pub use handle::Catalog;
+pub use records::changeover;
 pub use records::{
     Access, AccessChange, AppendRequest, Author, Build, BuildId, CellId, Command, Commit, Condition,
     Fingerprint, Group, Invitation, Loads, MAX_LOOKUP_BYTES, Members, Outcome, Panel, Panels, PeerInfo,

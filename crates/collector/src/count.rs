@@ -51,10 +51,9 @@ impl Count {
 }
 
 impl Flow {
-    /// A final total counts only if `is_new`, which says that no part of this flow can have been counted.
-    pub fn set_counts(&mut self, counts: Counts, rate: Option<Rate>, is_new: bool) -> Result<(), Loss> {
+    pub fn set_counts(&mut self, counts: Counts, rate: Option<Rate>) -> Result<(), Loss> {
         self.sampling = rate.map_or(Ok(0), |rate| rate.scale(1))?;
-        self.reported_as = counts.iter().flatten().next().map(|count| count.meaning);
+        self.meanings = counts.map(|count| Some(count?.meaning));
         let columns =
             [(&mut self.bytes, &mut self.reported_bytes), (&mut self.packets, &mut self.reported_packets)];
         for (count, (counted, reported)) in counts.into_iter().zip(columns) {
@@ -63,15 +62,41 @@ impl Flow {
             match (rate, count.meaning) {
                 (None, _) => self.loss = Some(Loss::NoRate),
                 (Some(_), Meaning::Total | Meaning::Update) => {}
-                (Some(_), Meaning::Final) if !is_new => self.loss = Some(Loss::BeforeUpgrade),
                 (Some(rate), Meaning::Delta | Meaning::Final) => *counted = Some(rate.scale(count.value)?),
             }
         }
         Ok(())
     }
 
+    pub fn reported_as(&self) -> Option<Meaning> {
+        self.meanings[0].or(self.meanings[1])
+    }
+
+    pub fn has_a_final_total(&self) -> bool {
+        self.meanings.contains(&Some(Meaning::Final))
+    }
+
+    /// For a flow that an older listener may have counted in part. Returns whether that takes a count from it.
+    pub fn leave_out_final_totals(&mut self) -> bool {
+        self.is_counted_in_part = true;
+        let counts = [&mut self.bytes, &mut self.packets].into_iter().zip(self.meanings);
+        counts.filter(|(_, it)| *it == Some(Meaning::Final)).filter_map(|(count, _)| count.take()).count() > 0
+    }
+
+    /// The bytes and packets that lack only a rate. A table with no other place for them gets these as its counts, beside
+    /// their `sampling` of 0.
+    pub fn unscaled(&self) -> [Option<i64>; 2] {
+        let would_count = self.meanings.map(|meaning| match meaning {
+            Some(Meaning::Delta) => true,
+            Some(Meaning::Final) => !self.is_counted_in_part,
+            Some(Meaning::Total | Meaning::Update) | None => false,
+        });
+        let reported = [self.reported_bytes, self.reported_packets];
+        [0, 1].map(|unit| reported[unit].filter(|_| self.sampling == 0 && would_count[unit]))
+    }
+
     /// Whether its counts are left to the record that ends it.
     pub fn is_deferred(&self) -> bool {
-        self.loss.is_none() && matches!(self.reported_as, Some(Meaning::Total | Meaning::Update))
+        self.loss.is_none() && matches!(self.reported_as(), Some(Meaning::Total | Meaning::Update))
     }
 }

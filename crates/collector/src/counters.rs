@@ -1,5 +1,6 @@
 //! What became of all that a listener was sent.
 
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -66,7 +67,7 @@ const LOSSES: [(Loss, &str); 14] = [
 
 impl Loss {
     /// What the log tells the operator, beside the exporter's address.
-    pub fn advice(self) -> Option<&'static str> {
+    fn advice(self) -> Option<&'static str> {
         Some(match self {
             Self::NoRate => {
                 "flows are stored without counts, because their sampling rate is not known; give the exporter a \
@@ -94,6 +95,7 @@ impl Loss {
 
 pub struct Counters {
     labels: Vec<(&'static str, String)>,
+    listen: SocketAddr,
     /// Names a datagram socket in the kernel's tables.
     inode: Option<u64>,
     pub received: Counter,
@@ -117,6 +119,7 @@ impl Counters {
             vec![("protocol", listener.protocol.name().into()), ("listen", listener.listen.to_string())];
         Self {
             labels,
+            listen: listener.listen,
             inode,
             trail,
             started: Instant::now(),
@@ -133,6 +136,14 @@ impl Counters {
 
     pub fn lose(&self, why: Loss, count: usize) {
         self.dropped[why as usize].inc_by(count as u64);
+    }
+
+    /// The counters do not name the sender, so the log does where the operator must know it.
+    pub fn lose_one(&self, why: Loss, sender: IpAddr) {
+        self.lose(why, 1);
+        if let Some(advice) = why.advice().filter(|_| self.is_warning_due(why)) {
+            tracing::warn!(listen = %self.listen, exporter = %sender, "{advice}");
+        }
     }
 
     pub fn is_warning_due(&self, why: Loss) -> bool {

@@ -7,17 +7,17 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use layout::Table;
-use peer::{Error, Peer};
+use layout::{Table, TableId};
+use peer::{Changeover, Error, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::counters::{Counters, Loss, Seldom};
 use crate::own_host::OwnHost;
 use crate::queue::Batches;
-use crate::record::{self, Record};
+use crate::record::{self, Content, Flow, Record};
 use crate::{dating, trail};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -50,12 +50,19 @@ pub async fn run(
 ) {
     let (unkept, warnings) = Default::default();
     let (producer, mut next) = (Producer { peer, table, unkept, name, warnings }, None);
+    let mut settled = None;
     while let Some(mut batch) = batches.next().await {
         let mut sequence = match next {
             Some(sequence) => sequence,
             None => producer.first_sequence().await,
         };
-        producer.date(&mut batch, counters.started).await;
+        let started = producer.date(&mut batch, counters.started).await;
+        if batch.iter().filter_map(Record::flow).any(Flow::has_a_final_total) {
+            leave_out_older_flows(&mut batch, producer.changeover(&mut settled).await, started, &counters);
+        }
+        if batch.iter().filter_map(Record::flow).any(Flow::may_need_columns) {
+            producer.make_room_for(&batch).await;
+        }
         _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
         let stored = loop {
             match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
@@ -70,6 +77,22 @@ pub async fn run(
         counters.stored.inc_by(stored);
         counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
         batches.release(batch);
+    }
+}
+
+fn leave_out_older_flows(
+    batch: &mut [Record],
+    changeover: Changeover,
+    started: SystemTime,
+    counters: &Counters,
+) {
+    for record in batch {
+        if let Content::Flow(flow) = &mut record.content
+            && !flow.began.surely_follows(changeover, started)
+            && flow.leave_out_final_totals()
+        {
+            counters.lose_one(Loss::BeforeUpgrade, record.sender);
+        }
     }
 }
 
@@ -102,7 +125,8 @@ where
 }
 
 impl Producer {
-    async fn date(&self, batch: &mut [Record], started: Instant) {
+    /// Returns the listener's start, by the cluster's clocks.
+    async fn date(&self, batch: &mut [Record], started: Instant) -> SystemTime {
         let mut pause = pauses();
         let now = loop {
             match self.peer.checked_now().await {
@@ -114,6 +138,42 @@ impl Producer {
         let (run_for, pace) = (started.elapsed(), self.peer.host().wall_clock_pace());
         let time_after = |elapsed| dating::time_of(now - run_for.saturating_sub(elapsed) * pace);
         batch.iter_mut().for_each(|record| dating::correct(record, time_after));
+        now - run_for
+    }
+
+    /// `settled` is one that cannot change any more, with its table.
+    async fn changeover(&self, settled: &mut Option<(TableId, Changeover)>) -> Changeover {
+        let mut pause = pauses();
+        loop {
+            let table = self.table().await;
+            if let Some((_, changeover)) = settled.filter(|&(id, _)| id == table.id) {
+                return changeover;
+            }
+            match self.peer.changeover(&table).await {
+                Ok((changeover, is_final)) => {
+                    *settled = is_final.then_some((table.id, changeover));
+                    return changeover;
+                }
+                Err(error) => self.warn(&error),
+            }
+            pause().await;
+        }
+    }
+
+    /// Has the table get the columns that keep what these records said, if it needs them.
+    async fn make_room_for(&self, batch: &[Record]) {
+        let mut pause = pauses();
+        loop {
+            let table = self.table().await;
+            if !record::need_more_columns(batch, &table.schema.arrow()) {
+                return;
+            }
+            match self.peer.add_reported_columns(table).await {
+                Ok(()) => return,
+                Err(error) => self.warn(&error),
+            }
+            pause().await;
+        }
     }
 
     /// A missing table is waited for, like missing peers.
@@ -185,8 +245,8 @@ impl Producer {
             tracing::warn!(
                 table = self.table,
                 flows,
-                "what exporters report of flows is lost, because the table has no place for it; add the columns that \
-                 `shardcount schema flows` has, such as reported_bytes"
+                "what exporters report of flows is lost, because the table has no place for it and the cluster cannot \
+                 make one; add the columns that `shardcount schema flows` has, such as reported_bytes"
             );
         }
     }

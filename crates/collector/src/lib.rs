@@ -10,6 +10,7 @@
 //! flows is `saved`. Sockets are read and parsed on a thread of their own, so a flood cannot hold up the peer's pings, nor
 //! a busy peer the sockets. With no listener there is no thread.
 
+mod changeover;
 mod config;
 mod count;
 mod counters;
@@ -102,6 +103,9 @@ impl Listeners {
             Protocol::Netflow => Some(ExportersFile::open(&listener, host).await?),
             _ => None,
         };
+        if exporters.is_some() {
+            tokio::spawn(peer.clone().date_changeover(table.clone()));
+        }
         // Syslog may come by TCP and by UDP to one address and table.
         let extension = if listener.protocol == Protocol::SyslogTcp { "tcp-trail" } else { trail::KIND.name };
         let file = SavedFile::new(&listener, extension, host);

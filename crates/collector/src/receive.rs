@@ -100,11 +100,7 @@ impl Receiver {
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
-                let (view, elapsed) = (self.peer.catalog().view(), self.counters.started.elapsed());
-                if view.snapshot().0 > 0 {
-                    exporters.follow_version(view.gate(), elapsed);
-                }
-                file.save_if_due(exporters, elapsed);
+                file.save_if_due(exporters, self.counters.started.elapsed());
             }
             let arrived = tokio::select! {
                 biased;
@@ -267,11 +263,12 @@ impl Receiver {
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));
         let parsed = parsed.unwrap_or_else(|_| vec![Err(Loss::Malformed)]).into_iter();
-        let records: Vec<_> =
-            parsed.filter_map(|one| one.map_err(|why| self.lose(why, sender)).ok()).collect();
+        let records: Vec<_> = parsed
+            .filter_map(|one| one.map_err(|why| self.counters.lose_one(why, sender.ip())).ok())
+            .collect();
         for record in &records {
             let Content::Flow(flow) = &record.content else { continue };
-            flow.loss.into_iter().for_each(|why| self.lose(why, sender));
+            flow.loss.into_iter().for_each(|why| self.counters.lose_one(why, sender.ip()));
             if flow.is_deferred() {
                 self.counters.deferred.inc();
             }
@@ -279,14 +276,6 @@ impl Receiver {
         self.counters.received.inc_by(records.len() as u64);
         self.counters.trail.arrivals.notify_one();
         records
-    }
-
-    /// The counters do not name the sender, so the log does where the operator must know it.
-    fn lose(&self, why: Loss, sender: SocketAddr) {
-        self.counters.lose(why, 1);
-        if let Some(advice) = why.advice().filter(|_| self.counters.is_warning_due(why)) {
-            tracing::warn!(listen = %self.listener.listen, exporter = %sender.ip(), "{advice}");
-        }
     }
 }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
 use arrow::compute::{cast, filter};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 
+use crate::changeover::Began;
 use crate::count::Meaning;
 use crate::counters::Loss;
 use crate::dating::Supplied;
@@ -77,14 +78,32 @@ pub struct Flow {
     pub started: Option<Time>,
     pub reported_bytes: Option<i64>,
     pub reported_packets: Option<i64>,
-    pub reported_as: Option<Meaning>,
+    /// Of those two.
+    pub meanings: [Option<Meaning>; 2],
     pub reported_out_bytes: Option<i64>,
     pub reported_out_packets: Option<i64>,
-    /// Why something that was reported may count in no row. It is not stored.
+    /// Why something that was reported may count in no row. It is not stored, nor are the rest.
     pub loss: Option<Loss>,
+    /// Whether the outgoing counts may be of replies that no row counts.
+    pub is_undeclared: bool,
+    pub began: Began,
+    pub is_counted_in_part: bool,
 }
 
 impl Flow {
+    pub fn may_need_columns(&self) -> bool {
+        self.needs([true; 2]).contains(&true)
+    }
+
+    /// Which of [`REPORTED`] it needs to lose nothing. A table without `bytes` or `packets` does not want them.
+    fn needs(&self, [has_bytes, has_packets]: [bool; 2]) -> [bool; 3] {
+        [
+            has_bytes && self.bytes.is_none() && self.reported_bytes > Some(0),
+            has_packets && self.packets.is_none() && self.reported_packets > Some(0),
+            has_bytes && self.reported_out_bytes > Some(0) && self.is_undeclared,
+        ]
+    }
+
     /// The way back, without counts or flags.
     pub fn reversed(&self) -> Self {
         Self {
@@ -106,6 +125,10 @@ impl Flow {
 }
 
 impl Record {
+    pub fn flow(&self) -> Option<&Flow> {
+        if let Content::Flow(flow) = &self.content { Some(flow) } else { None }
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let beside = match &self.content {
@@ -137,7 +160,7 @@ impl Record {
             (Content::Message(message), "message") => Some(message.message.clone()),
             (Content::Flow(flow), "src_ip") => flow.src_ip.map(|address| address.to_string()),
             (Content::Flow(flow), "dst_ip") => flow.dst_ip.map(|address| address.to_string()),
-            (Content::Flow(flow), "reported_as") => flow.reported_as.map(|it| it.name().into()),
+            (Content::Flow(flow), "reported_as") => flow.reported_as().map(|it| it.name().into()),
             // Exporters write zeros where there is none.
             (Content::Flow(flow), "next_hop") => {
                 flow.next_hop.filter(|it| !it.is_unspecified()).map(|it| it.to_string())
@@ -188,6 +211,8 @@ const FILLED_IF_THEY_FIT: [&str; 9] = [
     "reported_out_bytes",
     "reported_out_packets",
 ];
+const COUNTS: [&str; 2] = ["bytes", "packets"];
+const REPORTED: [&str; 3] = ["reported_bytes", "reported_packets", "reported_out_bytes"];
 const TIMES: [&str; 2] = ["ts", "started"];
 
 /// It never quotes a value, since it is logged.
@@ -204,12 +229,31 @@ pub struct Rows {
     pub unkept: usize,
 }
 
+fn has(schema: &Schema, column: &str) -> bool {
+    schema.column_with_name(column).is_some()
+}
+
+/// Whether a record has said something that only a column which the table lacks could keep.
+pub fn need_more_columns(records: &[Record], schema: &Schema) -> bool {
+    let (counts, lacks) = (COUNTS.map(|name| has(schema, name)), REPORTED.map(|name| !has(schema, name)));
+    let mut needs =
+        records.iter().filter_map(Record::flow).flat_map(|flow| flow.needs(counts).into_iter().zip(lacks));
+    needs.any(|(needs, lacks)| needs && lacks)
+}
+
 /// Columns are matched by name. One that the records know nothing of is NULL.
 pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows {
     let (mut fits, mut misfit, mut columns) = (vec![true; records.len()], None, Vec::new());
     for field in schema.fields() {
         let (name, ty) = (field.name(), field.data_type());
-        let given = values(records, name, own_host);
+        let given = match COUNTS.iter().position(|it| it == name).filter(|&unit| !has(schema, REPORTED[unit]))
+        {
+            Some(unit) => {
+                let count = |it: &Record| it.number(name).or_else(|| it.flow()?.unscaled()[unit]);
+                Arc::new(records.iter().map(count).collect::<Int64Array>())
+            }
+            None => values(records, name, own_host),
+        };
         let is_essential = !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
         let may_cast = !TIMES.contains(&name.as_str()) || matches!(ty, DataType::Timestamp(..));
@@ -224,18 +268,13 @@ pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows 
         columns.push(column);
     }
     let column = |name| schema.index_of(name).ok().map(|at| &columns[at]);
-    let [bytes, packets, reported @ ..] =
-        ["bytes", "packets", "reported_bytes", "reported_packets", "reported_out_bytes"].map(column);
+    let (counts, reported) = (COUNTS.map(column), REPORTED.map(column));
     let is_unkept = |&(row, record): &(usize, &Record)| {
-        let Content::Flow(flow) = &record.content else { return false };
-        // A table without `bytes` or `packets` does not want them.
-        let needs = [
-            bytes.is_some() && flow.bytes.is_none() && flow.reported_bytes > Some(0),
-            packets.is_some() && flow.packets.is_none() && flow.reported_packets > Some(0),
-            bytes.is_some() && flow.loss == Some(Loss::Undeclared),
-        ];
-        let lacks = reported.map(|column| column.is_none_or(|column| column.is_null(row)));
-        fits[row] && needs.into_iter().zip(lacks).any(|(needs, lacks)| needs && lacks)
+        let Some(flow) = record.flow() else { return false };
+        let lacks = |column: Option<&ArrayRef>| column.is_none_or(|column| column.is_null(row));
+        let [bytes, packets, out] = flow.needs(counts.map(|column| column.is_some()));
+        let needs = [bytes && lacks(counts[0]), packets && lacks(counts[1]), out];
+        fits[row] && needs.into_iter().zip(reported).any(|(needs, column)| needs && lacks(column))
     };
     let unkept = records.iter().enumerate().filter(is_unkept).count();
     let fits = BooleanArray::from(fits);

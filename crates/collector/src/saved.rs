@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::counters::Seldom;
-use crate::parse::{Changeover, Claim, Exporters};
+use crate::parse::{Claim, Exporters};
 use crate::{Listener, StartError};
 
 const DIRECTORY: &str = "listeners";
@@ -26,8 +26,8 @@ const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
 /// The second record of that file. Version 2 neither writes it nor reads so far.
 pub const CLAIMS: Kind<Vec<Claim>> = Kind::first("claims", 1);
-/// The third. Version 3 neither writes it nor reads so far, so its lack shows that an older version ran last.
-pub const CHANGEOVER: Kind<Changeover> = Kind::first("changeover", 1);
+/// The third, which version 3 neither writes nor reads.
+pub const RESTARTS: Kind<Vec<Option<u64>>> = Kind::first("restarts", 1);
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
 /// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.
@@ -175,7 +175,7 @@ impl Writer {
 pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
     let mut bytes = first_record(EXPORTERS, &(wall_clock, &*exporters));
     bytes.extend(first_record(CLAIMS, &Vec::from_iter(exporters.claims())));
-    bytes.extend(first_record(CHANGEOVER, &exporters.changeover));
+    bytes.extend(first_record(RESTARTS, &Vec::from_iter(exporters.restarts())));
     bytes
 }
 
@@ -183,7 +183,8 @@ pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
 pub fn restore_the_rest(exporters: &mut Exporters, rest: &[u8]) -> Result<(), Undecodable> {
     let (claims, rest) = parse(CLAIMS, rest)?.unwrap_or_default();
     exporters.claims().zip(claims).for_each(|(claim, saved)| *claim = saved);
-    exporters.changeover = parse(CHANGEOVER, rest)?.map_or(Changeover::Awaited, |(saved, _)| saved);
+    let (restarts, _) = parse(RESTARTS, rest)?.unwrap_or_default();
+    exporters.restarts().zip(restarts).for_each(|(restart, saved)| *restart = saved);
     Ok(())
 }
 

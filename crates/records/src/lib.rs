@@ -13,6 +13,7 @@
 mod access;
 mod batches;
 mod change;
+pub mod changeover;
 mod clock;
 mod command;
 mod dates;

@@ -6,7 +6,7 @@ use crate::{AccessChange, Command};
 pub enum Proposer {
     /// A peer that shows an administrator's token.
     Administrator,
-    /// That, or any peer if the leader finds the same grounds. These hide or delete rows, or bring that nearer.
+    /// That, or any peer if the leader finds the same grounds. Most of these hide or delete rows, or bring that nearer.
     PeerWithGrounds,
     /// What an append or the upkeep of a cell needs. None of these makes a member delete a fragment that its successor lacks.
     AnyPeer,
@@ -25,7 +25,6 @@ impl Command {
             | Command::Undrop { .. }
             | Command::BeginDraft { .. }
             | Command::Replace { .. }
-            | Command::AddColumn { .. }
             | Command::SetRetention { .. }
             | Command::ResumeExpiry
             | Command::CreateView { .. }
@@ -51,6 +50,7 @@ impl Command {
             | Command::Purge { .. }
             | Command::Tick(_)
             | Command::Widen(_)
+            | Command::AddColumn { .. }
             | Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
                 Proposer::PeerWithGrounds
             }

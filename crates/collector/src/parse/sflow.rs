@@ -245,7 +245,7 @@ impl Sample {
         flow.vlan = vlan.filter(|&vlan| vlan != 0).or(flow.vlan).or(vlan);
         let length = length.or(frame_length.filter(|&length| length > 0)).or(ip_length);
         let counts = [length, Some(1)].map(|count| Some(Count::delta(count?.into())));
-        flow.set_counts(counts, declared.rate(Rate::one_in(self.one_in)), true)?;
+        flow.set_counts(counts, declared.rate(Rate::one_in(self.one_in)))?;
         Ok(flow)
     }
 }

@@ -23,7 +23,7 @@ use store::StoreError;
 use tokio::time::Instant;
 
 use crate::detector::purge::Purger;
-use crate::{Peer, scram};
+use crate::{Peer, reported, scram};
 
 /// Other peers' commits may be waiting in the same batch.
 const ASK_LIMIT: Duration = Duration::from_millis(500);
@@ -134,6 +134,10 @@ impl Leader {
                 .is_some_and(|retention| floor <= self.purger.due_floor(&view, retention, true)),
             Command::Widen(ref names) if !names.is_empty() => {
                 self.peer.agreed_names(&state.view(CellId::of_stripe(names[0].id)), names).await == *names
+            }
+            Command::AddColumn { table, ref name, .. } => {
+                let addition = view.table_by_id(table).and_then(|table| reported::addition(table, name));
+                addition.map(|addition| *command = addition).is_some()
             }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use catalog::{Invitation, Outcome, Purged, Refusal, Tick, UpgradeStep};
 use format::Version;
+use layout::{Family, Schema, TableId, Type};
 
 use super::*;
 use crate::append::tests::{Cluster, order_at};
@@ -43,6 +44,28 @@ fn grant(token: &str, role: Role) -> Command {
     Command::Access(AccessChange::Grant { name, role, token: fingerprint(token), verifier })
 }
 
+fn addition(table: TableId, name: &str) -> Command {
+    Command::AddColumn { table, name: name.into(), ty: Type::Double, family: Family(0), has_more_room: true }
+}
+
+#[tokio::test]
+async fn a_peer_may_add_only_the_reported_columns_and_the_leader_defines_them() {
+    let cluster = Cluster::start(15).await;
+    let columns = ["src_ip", "dst_ip", "bytes"].map(|name| (name.to_owned(), Type::BigInt, true));
+    let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
+    order_at(&cluster.peers[0], Command::CreateTable { name: "flows".into(), schema }).await;
+    let stolen = cluster.without_a_vote();
+    let flows = async || stolen.fresh_view().await.unwrap().table("flows").unwrap().clone();
+    let table = flows().await.id;
+    for name in ["other", "started"] {
+        assert_eq!(outcome(stolen, addition(table, name), None).await, FORBIDDEN);
+    }
+    outcome(stolen, addition(table, "reported_bytes"), None).await;
+    let flows = flows().await;
+    let [_, _, bytes, added] = flows.schema.columns() else { panic!("one column was added") };
+    assert_eq!((added.ty, added.family), (Type::BigInt, bytes.family));
+}
+
 #[tokio::test]
 async fn only_an_administrators_own_token_carries_an_administrators_command() {
     let cluster = Cluster::start(15).await;
@@ -64,6 +87,7 @@ async fn only_an_administrators_own_token_carries_an_administrators_command() {
         Command::Purge { what: Purged::All, seen: before.snapshot() },
         Command::ForgetProducers { table, prefix: String::new() },
         Command::SetDraining { peer, draining: true },
+        addition(table, "reported_bytes"),
         Command::Upgrade(UpgradeStep::Finalize(Version(2))),
         Command::Admit(vec![(PeerId(99), CellId(0))]),
         Command::SetPanels(Arc::default()),

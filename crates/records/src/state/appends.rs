@@ -273,7 +273,7 @@ impl State {
         let name = &self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name;
         let former = self.former_producers.forget(name, prefix, born);
         let only_former = former.iter().filter(|name| self.producers.get(table, name).is_none()).count();
-        let forgotten = self.producers.forget(table, prefix, born, self.snapshot);
+        let forgotten = self.producers.forget(table, prefix, born, self.snapshot, self.common.gate);
         if forgotten > 0 {
             self.mark_forgetting(table);
         }

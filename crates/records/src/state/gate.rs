@@ -66,6 +66,9 @@ impl State {
             self.change_common(CommonChange::Gate(gate));
             self.adopt_last_appends();
         }
+        if floor < format::V4 && gate.floor >= format::V4 {
+            self.producers.mark_changeovers();
+        }
         if floor < format::V3 {
             self.common.tables.clone().keys().for_each(|&table| self.mark_forgetting(table));
         }

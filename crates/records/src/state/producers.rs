@@ -15,7 +15,7 @@ use imbl::OrdMap;
 use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Behind, Commit, Fenced, Generation, Outcome};
+use crate::{Author, Behind, Commit, Fenced, Generation, Outcome, changeover};
 
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
@@ -174,14 +174,39 @@ impl Producers {
         }
     }
 
+    /// Gives each table that has had a listener a [`changeover`] mark, if it has none. Those in the trash get one too.
+    pub fn mark_changeovers(&mut self) {
+        for (table, OfTable { by_name, .. }) in self.0.clone() {
+            let next = by_name.range(Arc::<str>::from(changeover::OF_ANY_LISTENER)..).next();
+            if next.is_some_and(|(name, _)| name.starts_with(changeover::OF_ANY_LISTENER))
+                && !by_name.contains_key(changeover::PRODUCER)
+            {
+                let generation =
+                    Some(Arc::new(Generation { number: changeover::UNDATED, ..Generation::default() }));
+                let mark = Producer { generation, ..Producer::without_appends(Author::Peer) };
+                self.record(table, changeover::PRODUCER, mark);
+            }
+        }
+    }
+
     /// Forgets those whose names begin with `prefix`, and returns how many. It spares any that has committed since this
     /// was `asked` for: nobody has said that no retry of that commit will come.
-    pub fn forget(&mut self, table: TableId, prefix: &str, asked: Snapshot, now: Snapshot) -> u64 {
+    pub fn forget(
+        &mut self,
+        table: TableId,
+        prefix: &str,
+        asked: Snapshot,
+        now: Snapshot,
+        gate: format::Gate,
+    ) -> u64 {
         let Some(of_table) = self.0.get_mut(&table) else { return 0 };
         let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..);
         let with_prefix = from_prefix.take_while(|(name, _)| name.starts_with(prefix));
-        let names: Vec<_> =
-            with_prefix.filter(|(_, it)| it.snapshot <= asked).map(|(name, _)| name.clone()).collect();
+        let is_a_mark = |name: &str| name == changeover::PRODUCER && gate.floor >= format::V4;
+        let names: Vec<_> = with_prefix
+            .filter(|(name, it)| it.snapshot <= asked && !is_a_mark(name))
+            .map(|(name, _)| name.clone())
+            .collect();
         for name in &names {
             of_table.remove(name);
             of_table.forgot_at = now;

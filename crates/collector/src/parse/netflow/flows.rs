@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use super::counts::{Tally, Way};
 use super::fields::{Field, Fields};
 use super::times::Times;
+use crate::changeover::Began;
 use crate::count::{Count, Meaning};
 use crate::counters::Loss;
 use crate::dating::Supplied;
@@ -36,8 +37,6 @@ pub struct Reading<'a> {
     pub arrival: Arrival,
     pub times: Times,
     pub rate: Option<Rate>,
-    /// See [`Flow::set_counts`].
-    pub is_new: bool,
 }
 
 impl Reading<'_> {
@@ -59,6 +58,7 @@ impl Reading<'_> {
             ..flow.reversed()
         });
         if way_back.is_none() || tally.forward.counts.iter().any(Option::is_some) {
+            flow.is_undeclared = tally.needs_a_declaration;
             flow.loss = tally.needs_a_declaration.then_some(Loss::Undeclared);
             rows.push(self.row(flow, tally.forward, tally.tells_of_its_end));
         }
@@ -110,7 +110,10 @@ impl Reading<'_> {
         if !tells_of_its_end && way.counts.iter().flatten().any(|count| count.meaning == Meaning::Total) {
             flow.loss = Some(Loss::NoEnd);
         }
-        flow.set_counts(way.counts, self.rate, self.is_new)?;
+        flow.set_counts(way.counts, self.rate)?;
+        if flow.has_a_final_total() {
+            flow.began = Began::of(self.times.age(), self.arrival.elapsed);
+        }
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record {
             time,

@@ -3,7 +3,6 @@
 //!
 //! No exporter that still sends is ever forgotten to make room for another. Past the bound, the newcomers are refused.
 
-mod changeover;
 mod counts;
 mod fields;
 mod flows;
@@ -19,11 +18,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use format::Gate;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::changeover::Changeover;
 use self::message::{Message, Version};
 pub use self::rates::Claim;
 use self::stream::{Context, Stream};
@@ -61,9 +58,6 @@ pub struct Exporters {
     pub has_news: bool,
     #[serde(skip)]
     pub missed: Missed,
-    /// It is saved apart: see `crate::saved::CHANGEOVER`.
-    #[serde(skip)]
-    pub changeover: Changeover,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -93,15 +87,14 @@ impl Exporters {
         self.known.values_mut().flat_map(|it| &mut it.streams).flat_map(|stream| stream.samplers.claims())
     }
 
+    /// One for each stream, in the order in which the streams are saved.
+    pub fn restarts(&mut self) -> impl Iterator<Item = &mut Option<Moment>> {
+        self.known.values_mut().flat_map(|it| &mut it.streams).map(|stream| &mut stream.restarted_after)
+    }
+
     /// `elapsed` is since the listener started.
     pub fn advance_to(&mut self, elapsed: Duration) {
         self.now = (self.started + elapsed.as_micros() as Moment).max(self.now + 1);
-    }
-
-    pub fn follow_version(&mut self, gate: Gate, elapsed: Duration) {
-        self.advance_to(elapsed);
-        let next = self.changeover.next(gate, self.now);
-        self.has_news |= std::mem::replace(&mut self.changeover, next) != next;
     }
 
     pub fn parse(&mut self, mut datagram: &[u8], arrival: Arrival) -> Vec<Parsed> {
@@ -126,8 +119,8 @@ impl Exporters {
         let exporter = self.known.entry(arrival.sender.ip()).or_default();
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
-        let (now, changeover, may_grow) = (self.now, self.changeover, self.bytes < limit);
-        let context = Context { arrival, now, changeover, may_grow, missed, has_news };
+        let (now, may_grow) = (self.now, self.bytes < limit);
+        let context = Context { arrival, now, may_grow, missed, has_news };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {

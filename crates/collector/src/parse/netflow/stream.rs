@@ -14,7 +14,7 @@ use super::rates::{self, Rates, Samplers};
 use super::restart::{self, Clocks};
 use super::templates::Templates;
 use super::times::Times;
-use super::{Changeover, LIFETIME, MINUTE, Moment, v5};
+use super::{LIFETIME, MINUTE, Moment, v5};
 use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
@@ -47,6 +47,9 @@ pub struct Stream {
     clocks: Option<Clocks>,
     #[serde(skip)]
     before_restart: Option<Box<Life>>,
+    /// When it was last heard before its exporter's latest restart. It is saved apart: see `crate::saved::RESTARTS`.
+    #[serde(skip)]
+    pub restarted_after: Option<Moment>,
     /// Whether another port has used one of its numbers, which shows that they are two exporters.
     #[serde(skip)]
     counts_alone: bool,
@@ -58,14 +61,13 @@ struct Life {
     first_sequence: u32,
     latest: u32,
     booted_ms: Option<u64>,
-    heard: Moment,
+    restarted_after: Option<Moment>,
 }
 
 /// What a message is read with, beside its exporter's streams.
 pub struct Context<'a> {
     pub arrival: Arrival,
     pub now: Moment,
-    pub changeover: Changeover,
     /// Whether there is memory for more templates and rates.
     pub may_grow: bool,
     pub missed: &'a mut Missed,
@@ -89,6 +91,7 @@ impl Stream {
             booted_ms: None,
             clocks: Some(Clocks::of(message)),
             before_restart: None,
+            restarted_after: None,
             counts_alone: false,
         }
     }
@@ -142,9 +145,8 @@ impl Stream {
         !self.sends_templates_alone && self.has_flows()
     }
 
-    /// Whether its exporter has restarted since then, as far as this run of the listener has seen.
     pub fn has_restarted_since(&self, moment: Moment) -> bool {
-        self.before_restart.as_ref().is_some_and(|life| moment <= life.heard)
+        Some(moment) <= self.restarted_after
     }
 
     pub fn bytes(&self) -> usize {
@@ -163,11 +165,19 @@ impl Stream {
                 && number.wrapping_sub(latest)
                     > self.sequence.taken().unwrap_or(restart::reach(message.version))
         };
-        if self.clocks.is_none() && is_before(number, latest) || self.heard + LIFETIME < context.now {
-            *self = Self { samplers: std::mem::take(&mut self.samplers), ..Self::new(message, context) };
+        let (is_new_to_this_run, went_back) = (self.clocks.is_none(), is_before(number, latest));
+        if is_new_to_this_run && went_back || self.heard + LIFETIME < context.now {
+            let restarted_after = if went_back { Some(self.heard) } else { self.restarted_after };
+            *self = Self {
+                samplers: std::mem::take(&mut self.samplers),
+                restarted_after,
+                ..Self::new(message, context)
+            };
+            *context.has_news = true;
             self.samplers.forget_naming();
         } else if let Some(life) = self.before_restart.take_if(goes_on) {
             (self.began, self.first_sequence) = (life.began, life.first_sequence);
+            self.restarted_after = life.restarted_after;
             (self.sequence, self.booted_ms) =
                 (Sequence::starting_at(number), self.booted_ms.or(life.booted_ms));
             *context.has_news = true;
@@ -177,9 +187,15 @@ impl Stream {
     }
 
     fn begin_anew(&mut self, message: &Message, context: &mut Context) {
-        let Self { began, first_sequence, booted_ms, heard, .. } = *self;
-        self.before_restart =
-            Some(Box::new(Life { began, first_sequence, latest: self.sequence.latest, booted_ms, heard }));
+        let Self { began, first_sequence, booted_ms, restarted_after, .. } = *self;
+        self.restarted_after = Some(self.heard);
+        self.before_restart = Some(Box::new(Life {
+            began,
+            first_sequence,
+            latest: self.sequence.latest,
+            booted_ms,
+            restarted_after,
+        }));
         (self.began, self.first_sequence, self.booted_ms) = (context.now, message.sequence, None);
         self.sequence = Sequence::starting_at(message.sequence);
         self.templates.doubt();
@@ -306,7 +322,6 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) {
         let (arrival, times) = (context.arrival, Times::of(fields, message, self.booted_ms));
-        let is_new = context.changeover.precedes(times.age(), context.now);
-        Reading { fields, arrival, times, rate: arrival.declared.rate(announced), is_new }.rows(rows);
+        Reading { fields, arrival, times, rate: arrival.declared.rate(announced) }.rows(rows);
     }
 }

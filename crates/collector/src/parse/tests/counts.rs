@@ -1,6 +1,8 @@
 //! Which of a record's counts go into `bytes`.
 
-use format::{Gate, V3, V4};
+use std::time::UNIX_EPOCH;
+
+use peer::Changeover;
 
 use super::exporters::{Session, described};
 use super::*;
@@ -26,7 +28,11 @@ fn rows(session: &mut Session, fields: &[(u16, u32)]) -> String {
         let way = if flow.src_port.is_some() { "" } else { "<" };
         let bytes = flow.bytes.map_or("none".into(), |bytes| bytes.to_string());
         let loss = flow.loss.map_or(String::new(), |loss| format!(" {loss:?}"));
-        format!("{way}{bytes} of {} {}{loss}", flow.reported_as.unwrap().name(), flow.reported_bytes.unwrap())
+        format!(
+            "{way}{bytes} of {} {}{loss}",
+            flow.reported_as().unwrap().name(),
+            flow.reported_bytes.unwrap()
+        )
     };
     Vec::from_iter(session.0.parse(&datagram, session.1).into_iter().map(describe)).join(", ")
 }
@@ -135,25 +141,18 @@ fn an_operator_declares_what_the_counts_mean() {
 
 #[test]
 fn a_final_total_counts_only_if_its_flow_began_after_the_last_older_listener_had_gone() {
-    fn follow(session: &mut Session, active: format::Version) {
-        session.0.follow_version(Gate { active, floor: V3 }, session.1.elapsed);
-    }
-    let ended =
-        |session: &mut Session, age: u32| rows(session, &[(TOTAL, 7), (REASON, 3), (START, EXPORTED - age)]);
-    let (counted, left_out) = ("7 of final 7", "none of final 7 BeforeUpgrade");
     let session = &mut Session::unsampled();
-    session.0.follow_version(Gate::at(V4), Duration::ZERO);
-    assert_eq!(ended(session.restart(1), 9000), counted, "a cluster that began at version 4");
-    follow(session, V4);
-    assert_eq!(ended(session, 60), left_out, "a listener that is set up before version 4 is final");
-    follow(session, V3);
-    assert_eq!(ended(session.after(10), 0), left_out);
-    assert_eq!(rows(session, &[(DELTA, 7), (START, EXPORTED - 9000)]), "7 of delta 7");
-    assert_eq!(ended(session.restart(1), 0), left_out);
-    follow(session, V4);
-    follow(session.after(1), V4);
-    assert_eq!([58, 60].map(|age| ended(session, age)), [counted, left_out]);
-    follow(session.restart(1), V4);
-    assert_eq!([118, 120].map(|age| ended(session, age)), [counted, left_out]);
-    assert_eq!(rows(session, &[(TOTAL, 7), (REASON, 3)]), left_out, "its age is not known");
+    session.1.elapsed = Duration::from_secs(10);
+    let started = UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+    let mut follows = |age: Option<u32>, changeover| {
+        let start = Vec::from_iter(age.map(|age| (START, EXPORTED - age)));
+        let datagram = ipfix(&[described(256, None, &[&[(TOTAL, 7), (REASON, 3)], &start[..]].concat())]);
+        let record = session.0.parse(&datagram, session.1).remove(0).unwrap();
+        record.flow().unwrap().began.surely_follows(changeover, started)
+    };
+    let ages = [Some(0), Some(58), Some(59), Some(9000), None];
+    let a_minute_ago = Changeover::At(started - Duration::from_secs(50));
+    assert_eq!(ages.map(|age| follows(age, Changeover::Needless)), [true; 5]);
+    assert_eq!(ages.map(|age| follows(age, Changeover::Awaited)), [false; 5]);
+    assert_eq!(ages.map(|age| follows(age, a_minute_ago)), [true, true, false, false, false]);
 }

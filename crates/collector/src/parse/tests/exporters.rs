@@ -298,7 +298,7 @@ fn past_the_limit_only_newcomers_are_lost_until_others_have_fallen_silent() {
 fn the_saved_exporters_keep_their_shape() {
     format::shape::check(saved::EXPORTERS);
     format::shape::check(saved::CLAIMS);
-    format::shape::check(saved::CHANGEOVER);
+    format::shape::check(saved::RESTARTS);
 }
 
 #[test]
@@ -328,7 +328,6 @@ fn a_file_without_claims_keeps_its_rates() {
     let ((_, mut exporters), rest) = saved::parse(saved::EXPORTERS, &bytes).unwrap().unwrap();
     saved::restore_the_rest(&mut exporters, rest).unwrap();
     exporters.resume_after(0);
-    assert_eq!(exporters.changeover, Changeover::Awaited);
     assert_eq!(Session(exporters, arrival(1)).send(flow(&[])), [Ok(700)]);
 }
 

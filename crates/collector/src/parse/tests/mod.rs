@@ -108,7 +108,7 @@ fn a_template_serves_only_the_exporter_that_sent_it() {
     assert_eq!(parser.parse(&v9(&[template(0)]), arrival(1)), []);
     let record = only(parser.parse(&v9(&[data()]), arrival(1))).unwrap();
     let (src_ip, bytes) = (Some([10, 0, 0, 1].into()), Some(150_000));
-    let (reported_bytes, reported_as) = (Some(1500), Some(crate::count::Meaning::Delta));
+    let (reported_bytes, meanings) = (Some(1500), [Some(crate::count::Meaning::Delta), None]);
     let started = Time::from_micros(i128::from(EXPORTED - 4) * 1_000_000);
     let flow = Flow {
         src_ip,
@@ -117,7 +117,7 @@ fn a_template_serves_only_the_exporter_that_sent_it() {
         duration_ms: Some(2000),
         started,
         reported_bytes,
-        reported_as,
+        meanings,
         ..Default::default()
     };
     assert_eq!(record.content, Content::Flow(flow));

@@ -244,3 +244,21 @@ fn a_fence_takes_room_unless_it_only_reads() {
     );
     assert_eq!(script.admitted("e", 9), 4);
 }
+
+#[test]
+fn version_4_marks_a_table_that_has_had_a_listener_and_never_forgets_the_mark() {
+    use crate::changeover::{PRODUCER, UNDATED};
+    for (producer, dated, expected) in
+        [("listener-p3-0", 0, UNDATED), ("listener-p3-0", 77, 77), ("loader", 0, 0)]
+    {
+        let mut script = tight();
+        script.state.common.gate = format::Gate { active: format::V4, floor: format::V3 };
+        script.produce(producer, 1);
+        script.fence(PRODUCER, dated).unwrap();
+        script.run(Command::Upgrade(crate::UpgradeStep::Finalize(format::V4)));
+        let forget = Command::ForgetProducers { table: script.table, prefix: String::new() };
+        assert_eq!(script.run(forget), Outcome::Forgot(1));
+        let mark = script.state.producers.get(script.table, PRODUCER);
+        assert_eq!(mark.map_or(0, |it| it.fenced().generation.number), expected);
+    }
+}
