@@ -8,7 +8,7 @@ import pytest
 from cluster import Cluster, eventually
 from known_issues import open_bug
 from listeners.datagrams import FLOW, INTERVAL, SRC_PORT, flows
-from listeners.test_totals_across_an_upgrade import OLD_BINARY, REASON, START, TOTAL
+from listeners.test_totals_across_an_upgrade import EVENT, OLD_BINARY, REASON, SENT, START, TOTAL
 from listening import PEER, PORT, UNSAMPLED, Listener
 
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
@@ -53,7 +53,7 @@ def test_no_total_is_lost(upgraded):
 
 
 def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster, binary):
-    """Bug 1706."""
+    """Bug 1706. Version 3 counts a firewall's update, and the teardown comes to a listener that was away meanwhile."""
     cluster = start_cluster(binary=OLD_BINARY)
     listener, others = Listener(cluster, "netflow"), range(PEER)
     second = {"protocol": "netflow", "listen": f"{listener.host}:{PORT + 1}", "allow": ["127.0.0.1"], "default_sampling": UNSAMPLED, "table": listener.table}
@@ -66,12 +66,12 @@ def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster,
     switch(cluster, OLD_BINARY, 0)
     flow = {SRC_PORT: 1, START: int(time.time() * 1000)}
     with socket.socket(type=socket.SOCK_DGRAM) as exporter:
-        exporter.sendto(flows(10, *(flow | {TOTAL: total, REASON: 2} for total in (0, 1000)), sent=int(time.time())), (listener.host, PORT + 1))
+        exporter.sendto(flows(10, flow | {SENT: 1000, EVENT: 5}, sent=int(time.time())), (listener.host, PORT + 1))
     eventually(lambda: listener.rows("SELECT sum(bytes) FROM t") == [[1000]], "version 3 to count the flow so far")
     switch(cluster, binary, 0)
     step(cluster, "activate", 4)
     time.sleep(3)
     later = {SRC_PORT: 2, START: int(time.time() * 1000)}
     cluster.restart(PEER)
-    listener.send(flows(10, *(it | {TOTAL: 3000, REASON: 3} for it in (flow, later)), sent=int(time.time())))
+    listener.send(flows(10, *(it | {SENT: 3000, EVENT: 2} for it in (flow, later)), sent=int(time.time())))
     assert listener.answer("SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1") == [[1, 1000], [2, 3000]]
