@@ -38,10 +38,16 @@ These were weighed by reasoning, and only the chosen ones were built.
 | question | options | chosen, and why |
 | --- | --- | --- |
 | A listener's entry has no `default_sampling` | Refuse to start; start, and store reported counts | Start. The peer also holds fragments and may vote, and a released peer's file must go on working. `no_rate` is already among version 3's alerts |
-| The table lacks the new columns | Add them; hold the records; store the rows and count the loss | Count it, as `no_column`. A peer is no administrator, and a full queue would lose whole rows, also of exporters that have their rates. Version 3 takes the new columns, so they can be added first |
+| The table lacks the new columns | Add them; hold the records; store the rows and count the loss | The cluster adds them ([1705](bugs/1705-counts-without-a-column.md)). Counting the loss was built first, and lost every unsampled exporter's counts by default. A full queue would lose whole rows |
 | Which final totals were partly counted by version 3 | Those in the old file of totals; those older than that file; those older than this peer's upgrade; **those older than the activation** | The first two miss an ASA, which had no such file. The third misses an exporter that fails over while its listener restarts. Activation shows that no older binary runs |
 
-So between a listener's upgrade and the activation, final totals are only reported. Deltas count throughout. The moment is a third record in the exporters' file. Version 3 passes over it and drops it, so going back is noticed.
-A listener without that file goes by its own start until version 4 is final. After that it does not know that there was an upgrade ([1704](bugs/1704-a-new-listener-after-an-upgrade.md)).
+So between a listener's upgrade and the activation, final totals are only reported. Deltas count throughout.
+
+| where that moment is kept | |
+| --- | --- |
+| In each listener's file | Built first. It failed for a listener without its file ([1704](bugs/1704-a-new-listener-after-an-upgrade.md)), and for one that had missed a revert ([1706](bugs/1706-a-listener-misses-a-revert.md)) |
+| In a new part of the catalog's state | Nothing new may be stored before version 4 is final, and the moment comes earlier |
+| In the rows | Each listener would scan its table at each start |
+| **As the generation of a producer of the table** | Chosen. Version 3 stores it, it only rises, and it needs no new command or message |
 
 `peer::escrow` has no user now. It stays for the peers of version 3, which ask for masks, and for the spool.

@@ -22,7 +22,7 @@ def test_it_is_not_counted_again_and_a_later_flow_is(binary, tmp_path, steps, li
             file.write_text(json.dumps(json.loads(settings) | {"listeners": []}))
         golden.serve()
         golden.take(*steps)
-        time.sleep(5)
+        time.sleep(8)
         later = int(time.time())
         golden.kill(peer)
         shutil.rmtree(golden.peers[peer]["dir"] / "listeners")
@@ -34,7 +34,7 @@ def test_it_is_not_counted_again_and_a_later_flow_is(binary, tmp_path, steps, li
         golden.await_serving()
         if not listens_meanwhile:
             # No listener has seen the upgrade, so the first one that starts gives it its date.
-            time.sleep(5)
+            time.sleep(8)
             later = int(time.time())
         old, new = (running_total(*flow) | {(136, 1): 3, INTERVAL: 10} for flow in [(start, 3000), (later, 7)])
         golden.export(peer, template(10, 301, old), data(301, old, new), sequence=2, sent=int(time.time()))

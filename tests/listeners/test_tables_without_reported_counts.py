@@ -1,8 +1,13 @@
 """A table from before the `reported_` columns loses no row and no count. It gets the columns when a record needs them."""
+import contextlib
+import socket
+import time
+
 import pytest
 
+from cluster import eventually
 from listeners.datagrams import BYTES, FLOW, INTERVAL, NOW, PACKETS, flows
-from listening import Listener, documented
+from listening import PEER, PORT, Listener, documented
 
 TOTAL, REASON, OUT_BYTES, START = (85, 8), (136, 1), (23, 4), (150, 4)
 RATE = {INTERVAL: 1}
@@ -61,3 +66,20 @@ def test_columns_of_those_names_that_mean_something_else_take_nothing(cluster):
 @pytest.mark.parametrize("columns", ["dst_ip VARCHAR", "bytes BIGINT, reported_bytes BIGINT, reported_out_bytes BIGINT"])
 def test_a_table_may_leave_out_counts_that_it_does_not_want(cluster, columns):
     assert listener_of(cluster, columns).settled() == COUNTED
+
+
+def test_two_listeners_ask_at_once_while_the_leader_is_frozen(start_cluster):
+    cluster = start_cluster(peers=15)
+    listener = Listener(cluster, "netflow", create=False, default_sampling={})
+    cluster.ask(f"CREATE TABLE {listener.table} (ts TIMESTAMP, src_ip VARCHAR, dst_ip VARCHAR, bytes BIGINT, packets BIGINT)")
+    cluster.reconfigure(PEER - 1, listeners=[{"protocol": "netflow", "listen": f"{listener.host}:{PORT + 1}", "allow": ["127.0.0.1"], "table": listener.table}])
+    leader = int(eventually(lambda: cluster.status()["catalog"]["leader"], "a leader")[1:])
+    with socket.socket(type=socket.SOCK_DGRAM) as exporter, contextlib.ExitStack() as frozen:
+        for number in range(400):
+            exporter.sendto(flows(10, FLOW, sequence=number // 2), (listener.host, PORT + number % 2))
+            if number == 100:
+                cluster.freeze(leader)
+                frozen.callback(cluster.thaw, leader)
+            time.sleep(0.01)
+    eventually(lambda: listener.rows("SELECT count(*) FROM t") == [[400]], "all rows")
+    assert listener.rows("SELECT count(bytes), sum(reported_bytes), sum(reported_packets), count(reported_as) FROM t") == [[0, 400_000, 800, 400]]

@@ -54,11 +54,11 @@ def test_no_total_is_lost(upgraded):
 
 def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster, binary):
     """Bug 1706. Version 3 counts a firewall's update, and the teardown comes to a listener that was away meanwhile."""
-    cluster = start_cluster(binary=OLD_BINARY)
-    listener, others = Listener(cluster, "netflow"), range(PEER)
+    cluster = start_cluster(peers=15, binary=OLD_BINARY)
+    listener = Listener(cluster, "netflow")
     second = {"protocol": "netflow", "listen": f"{listener.host}:{PORT + 1}", "allow": ["127.0.0.1"], "default_sampling": UNSAMPLED, "table": listener.table}
     cluster.reconfigure(0, listeners=[second])
-    switch(cluster, binary, *others, PEER)
+    switch(cluster, binary, *range(15))
     step(cluster, "activate", 4)
     time.sleep(5)
     cluster.kill(PEER)
@@ -70,7 +70,7 @@ def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster,
     eventually(lambda: listener.rows("SELECT sum(bytes) FROM t") == [[1000]], "version 3 to count the flow so far")
     switch(cluster, binary, 0)
     step(cluster, "activate", 4)
-    time.sleep(3)
+    time.sleep(4)
     later = {SRC_PORT: 2, START: int(time.time() * 1000)}
     cluster.restart(PEER)
     listener.send(flows(10, *(it | {SENT: 3000, EVENT: 2} for it in (flow, later)), sent=int(time.time())))

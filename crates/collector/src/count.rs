@@ -18,6 +18,8 @@ pub enum Meaning {
     Final,
     /// A firewall's delta, which the connection's last record will include.
     Update,
+    /// A total beside a delta of 0. The flow is idle and has been counted, unless its exporter fills no deltas.
+    Idle,
 }
 
 impl Meaning {
@@ -27,6 +29,7 @@ impl Meaning {
             Self::Total => "total",
             Self::Final => "final",
             Self::Update => "update",
+            Self::Idle => "idle",
         }
     }
 }
@@ -62,6 +65,7 @@ impl Flow {
             match (rate, count.meaning) {
                 (None, _) => self.loss = Some(Loss::NoRate),
                 (Some(_), Meaning::Total | Meaning::Update) => {}
+                (Some(_), Meaning::Idle) => *counted = Some(0),
                 (Some(rate), Meaning::Delta | Meaning::Final) => *counted = Some(rate.scale(count.value)?),
             }
         }
@@ -89,7 +93,7 @@ impl Flow {
         let would_count = self.meanings.map(|meaning| match meaning {
             Some(Meaning::Delta) => true,
             Some(Meaning::Final) => !self.is_counted_in_part,
-            Some(Meaning::Total | Meaning::Update) | None => false,
+            Some(Meaning::Total | Meaning::Update | Meaning::Idle) | None => false,
         });
         let reported = [self.reported_bytes, self.reported_packets];
         [0, 1].map(|unit| reported[unit].filter(|_| self.sampling == 0 && would_count[unit]))

@@ -98,8 +98,8 @@ impl Flow {
     /// Which of [`REPORTED`] it needs to lose nothing. A table without `bytes` or `packets` does not want them.
     fn needs(&self, [has_bytes, has_packets]: [bool; 2]) -> [bool; 3] {
         [
-            has_bytes && self.bytes.is_none() && self.reported_bytes > Some(0),
-            has_packets && self.packets.is_none() && self.reported_packets > Some(0),
+            has_bytes && self.bytes.unwrap_or(0) == 0 && self.reported_bytes > Some(0),
+            has_packets && self.packets.unwrap_or(0) == 0 && self.reported_packets > Some(0),
             has_bytes && self.reported_out_bytes > Some(0) && self.is_undeclared,
         ]
     }
@@ -273,7 +273,9 @@ pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows 
         let Some(flow) = record.flow() else { return false };
         let lacks = |column: Option<&ArrayRef>| column.is_none_or(|column| column.is_null(row));
         let [bytes, packets, out] = flow.needs(counts.map(|column| column.is_some()));
-        let needs = [bytes && lacks(counts[0]), packets && lacks(counts[1]), out];
+        let unscaled = [0, 1]
+            .map(|unit| flow.unscaled()[unit].filter(|_| reported[unit].is_none() && !lacks(counts[unit])));
+        let needs = [bytes && unscaled[0].is_none(), packets && unscaled[1].is_none(), out];
         fits[row] && needs.into_iter().zip(reported).any(|(needs, column)| needs && lacks(column))
     };
     let unkept = records.iter().enumerate().filter(is_unkept).count();

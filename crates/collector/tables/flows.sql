@@ -25,7 +25,7 @@ CREATE TABLE IF NOT EXISTS flows (
     started       TIMESTAMP,
     reported_bytes       BIGINT,      -- as the record has it, whether or not it counts in bytes
     reported_packets     BIGINT,
-    reported_as          VARCHAR,     -- 'delta', a running 'total', an ended flow's 'final' total, or a firewall's 'update'
+    reported_as          VARCHAR,     -- 'delta', a running 'total', an ended flow's 'final' total, an 'idle' one's, or a firewall's 'update'
     reported_out_bytes   BIGINT,      -- what the record says went out, unless that is declared to be the replies
     reported_out_packets BIGINT,
     FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos,

@@ -1,7 +1,7 @@
 //! Finds a record's counts among the fields that can hold them.
 //!
 //! Each field means what its standard says, unless the operator has declared something else for the exporter. No value
-//! decides what a field means. A zero only gives way to another field that means the same.
+//! decides what a field means. A delta of 0 gives way only to another delta, and a total of 0, which has never counted, to any field.
 
 use super::fields::{Field, Fields};
 use crate::config::{CountsAre, Declared, OutgoingAre};
@@ -13,6 +13,8 @@ const LAST_REASONS: [u8; 4] = [1, 3, 4, 5];
 const LAST_EVENTS: [u8; 2] = [2, 3];
 /// Of `biflowDirection` (RFC 5103, 6.3).
 const DESTINATION_BEGAN: u8 = 2;
+
+const NO_NEWS: Count = Count { value: 0, meaning: Meaning::Delta };
 
 /// A delta and its total.
 type Counter = [Field; 2];
@@ -83,10 +85,24 @@ impl Tally {
             ends.reverse();
         }
         // A record with plain counts is of one direction, and the other direction has a record of its own.
-        if forward.counts[0].is_none_or(|bytes| bytes == Count { value: 0, meaning }) {
-            reverse.counts = either(reverse.counts, ends[1]);
+        if forward.counts[0].is_none_or(|bytes| bytes.value == 0) {
+            let is_idle = forward.counts[0] == Some(NO_NEWS) && meaning != Meaning::Delta;
+            reverse.counts =
+                either(reverse.counts, if is_idle { or_idle([Some(NO_NEWS); 2], ends[1]) } else { ends[1] });
         }
         forward.counts = either(forward.counts, ends[0]);
+
+        let totals = |fields: &Fields, counters: [Counter; 2]| {
+            counters.map(|[_, name]| fields.number(&[name]).map(|value| Count { value, meaning: total }))
+        };
+        let (own, replies) =
+            if are_replies { (none, totals(fields, OUTGOING)) } else { (totals(fields, OUTGOING), none) };
+        forward.counts = [totals(fields, INCOMING), own, totals(fields, FRAMES), ends[0]]
+            .into_iter()
+            .fold(forward.counts, or_idle);
+        reverse.counts = [totals(back, INCOMING), totals(back, OUTGOING), totals(back, FRAMES), replies]
+            .into_iter()
+            .fold(reverse.counts, or_idle);
         Self { forward, reverse, tells_of_its_end: has_ended.is_some(), needs_a_declaration }
     }
 }
@@ -103,7 +119,21 @@ fn count(fields: &Fields, [delta, total]: Counter, are: CountsAre, of_a_total: M
 
 fn either(first: Counts, second: Counts) -> Counts {
     [0, 1].map(|unit| match (first[unit], second[unit]) {
-        (Some(Count { value: 0, meaning }), Some(other)) if other.meaning == meaning => Some(other),
+        (Some(Count { value: 0, meaning }), Some(other))
+            if other.meaning == meaning || other.value > 0 && meaning != Meaning::Delta =>
+        {
+            Some(other)
+        }
         (first, second) => first.or(second),
+    })
+}
+
+/// Keeps what a record says beside a delta of 0.
+fn or_idle(counts: Counts, others: Counts) -> Counts {
+    [0, 1].map(|unit| match (counts[unit], others[unit]) {
+        (Some(NO_NEWS), Some(Count { value: value @ 1.., .. })) => {
+            Some(Count { value, meaning: Meaning::Idle })
+        }
+        (count, _) => count,
     })
 }

@@ -44,7 +44,11 @@ impl Reading<'_> {
         let back = self.fields.of_the_way_back();
         let (mut flow, mut tally) = (self.flow(), Tally::of(self.fields, &back, self.arrival.declared));
         match (self.read_packet(&mut flow), tally.forward.counts[0]) {
-            (Some(Some(length)), None | Some(Count { value: 0, meaning: Meaning::Delta })) => {
+            (
+                Some(Some(length)),
+                None
+                | Some(Count { value: 0, meaning: Meaning::Delta } | Count { meaning: Meaning::Idle, .. }),
+            ) => {
                 tally.forward.counts = [length, 1].map(|count| Some(Count::delta(count)));
             }
             (Some(None), None) => return rows.push(Err(Loss::Malformed)),

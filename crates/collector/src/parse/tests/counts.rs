@@ -62,7 +62,7 @@ fn a_total_counts_only_in_the_record_that_ends_its_flow() {
             (&[(TOTAL, 7), (EVENT, 2)], "7 of final 7"),
             (&[(TOTAL, 7), (EVENT, 5), (REASON, 3)], "none of total 7"),
             (&[(TOTAL, 7), (DELTA, 2), (REASON, 3)], "2 of delta 2"),
-            (&[(TOTAL, 7), (DELTA, 0), (OUT_TOTAL, 7), (REASON, 3)], "0 of delta 0"),
+            (&[(TOTAL, 7), (DELTA, 0), (OUT_TOTAL, 7), (REASON, 3)], "0 of idle 7"),
         ],
     );
 }
@@ -94,6 +94,9 @@ fn a_zero_gives_way_to_a_field_that_means_the_same() {
             (&[(TOTAL, 0), (OUT_TOTAL, 7), (REASON, 3)], "7 of final 7"),
             (&[(DELTA, 0), (INITIATOR, 7), (RESPONDER, 9)], "7 of delta 7, <9 of delta 9"),
             (&[(DELTA, 0), (OUT, 0)], "0 of delta 0"),
+            (&[(TOTAL, 0), (OUT, 7), (REASON, 2)], "7 of delta 7"),
+            (&[(TOTAL, 0), (INITIATOR, 7), (RESPONDER, 9)], "7 of delta 7, <9 of delta 9"),
+            (&[(DELTA, 0), (EVENT, 2), (INITIATOR, 7), (RESPONDER, 9)], "0 of idle 7, <0 of idle 9"),
         ],
     );
 }
