@@ -467,7 +467,13 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1701](1701-replies-lost.md) | Replies were lost, or given to the wrong end | Fixed |
 | [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
 | [1703](1703-microseconds-of-pmacct.md) | With pmacct's microseconds, flows got the time of their export | Fixed |
-| [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Open |
+| [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Fixed |
+| [1705](1705-counts-without-a-column.md) | After an upgrade, the counts of unsampled exporters were lost | Fixed |
+| [1706](1706-a-listener-misses-a-revert.md) | A listener that had missed a revert counted flows again | Fixed |
+| [1707](1707-totals-under-an-old-leader.md) | During an upgrade from version 3, totals are lost until a new binary leads | Open |
+| [1708](1708-a-rate-outlasts-two-restarts.md) | A rate from before an exporter's restart was used after the listener's | Fixed |
+| [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
+| [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
@@ -475,6 +481,13 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
 | [1824](1824-quotes-between-tabs.md) | In tab-separated text, a quote swallowed rows | Fixed |
 | [1825](1825-partitioned-files.md) | Partitioned files lost a column | Fixed |
+| [1826](1826-joined-header-of-unknown-names.md) | A joined header of unknown names was set aside | Fixed |
+| [1827](1827-resumed-with-another-quoting.md) | A load that was resumed with another quoting read its file in two ways | Fixed |
+| [1828](1828-empty-strings-of-copy.md) | COPY's empty strings became NULL, and its files of one column kept their escapes | Fixed |
+| [1829](1829-partitions-behind-links.md) | A partition behind a symbolic link lost its column | Fixed |
+| [1830](1830-buckets-that-are-never-neighbours.md) | A chart joined buckets that were never neighbours | Fixed |
+| [1831](1831-the-console-in-daily-use.md) | The console shut its user out in an outage, drew a key, and hid mistakes and digits | Fixed |
+| [1832](1832-the-middle-of-a-quoted-value.md) | Lines within a quoted value were stored as rows | Fixed |
 | [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
 | [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
 | [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
