@@ -113,6 +113,20 @@ fn constant(expr: &Expr) -> Option<String> {
     }
 }
 
+/// Whether it is a parameter of a statement that is being described, which will be a [`constant`] once it has its value.
+fn awaits_text(expr: &Expr) -> bool {
+    match expr {
+        Expr::Value(value) => matches!(value.value, Value::Placeholder(_)),
+        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(None), .. } | Expr::Nested(expr) => {
+            awaits_text(expr)
+        }
+        _ => false,
+    }
+}
+
+/// Only for its types: it takes text, and gives what a table's number is.
+const NUMBER_OF_A_NAME: &str = "length($1::text)::bigint";
+
 fn is_false(expr: &Expr) -> bool {
     match expr {
         Expr::Nested(expr) | Expr::Cast { expr, .. } => is_false(expr),
@@ -319,6 +333,12 @@ impl Rewriter<'_> {
                 }
                 None => return Err(SqlError::BadSql(format!("there is no setting {setting:.60}"))),
             },
+            ("current_setting", None) if arguments.first().is_some_and(|name| awaits_text(name)) => {
+                "$1::text".into()
+            }
+            ("to_regclass", None) if arguments.first().is_some_and(|name| awaits_text(name)) => {
+                NUMBER_OF_A_NAME.into()
+            }
             // asyncpg turns off what is off already.
             ("set_config", setting) => {
                 // The snapshot that is shown may only be the last answer's, and then setting it would pin it.
@@ -401,10 +421,7 @@ impl Rewriter<'_> {
             ("regtype", Some(name)) => type_oid(&name),
             ("regtype", None) => type_name(),
             ("regclass", Some(name)) => self.table_oid(&name).ok_or(SqlError::UnknownTable(name))?,
-            // It is being described, and will be a name once it has its value.
-            ("regclass", None) if matches!(value, Expr::Value(it) if matches!(it.value, Value::Placeholder(_))) => {
-                "length($1::text)::bigint".into()
-            }
+            ("regclass", None) if awaits_text(value) => NUMBER_OF_A_NAME.into(),
             ("regclass", None) => {
                 let cases = self.relations().map(|(oid, name, _)| format!("WHEN {oid} THEN {name}"));
                 format!("CASE $1 WHEN 0 THEN '-' {} END", cases.format(" "))
