@@ -44,12 +44,12 @@ def disk_mib(cluster, peer):
 def test_when_all_disks_are_at_their_cap_appends_are_refused_and_nothing_is_lost(start_cluster):
     cluster = start_cluster(flags=["--disk-mib", RESERVE_MIB + 20])
     create(cluster)
-    acknowledged = 0
+    acknowledged, table_id = 0, cluster.id_of("t")
 
     def is_refused():
         nonlocal acknowledged
         try:
-            cluster.append("t", BODY, ARROW, producer="filler", sequence=acknowledged)
+            cluster.append("t", BODY, ARROW, producer="filler", sequence=acknowledged, table_id=table_id)
         except Refused as error:
             if error.code != "too_few_peers":
                 raise
@@ -61,7 +61,7 @@ def test_when_all_disks_are_at_their_cap_appends_are_refused_and_nothing_is_lost
     cluster.ask("DROP TABLE t PURGE")
     create(cluster)
     eventually(lambda: not cluster.status()["peers"]["full"], "the table's room to be freed")
-    acknowledged = 0
+    acknowledged, table_id = 0, cluster.id_of("t")
     eventually(is_refused, "the disks to fill again")
     assert acknowledged > 5 and cluster.rows(TOTALS) == [[acknowledged * ROWS, acknowledged * SUM]]
 

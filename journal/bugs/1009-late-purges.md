@@ -24,6 +24,10 @@ Not built: a trash that keeps what an undated request put there until the disks 
 **What no design ends.** A late `DROP TABLE`, or a late first retention, has the bytes of a live one, and the interface says to obey the live one. The safest default is to obey, and to destroy nothing.
 The first retention under a name that never had a table does delete rows, as it must for a live sender. It undoes no decision: any other retention or `RESET` before it has it refused.
 
+A tester tried to refute that. A peer could obey only after it has sent the client a byte and seen it acknowledged, but a proxy acknowledges for a client that has gone, and the reply must not begin before its status is known.
+A mark on each table that says "has had no drop sent" fails too: the first copy that any peer sees may be the late one. `recover` adds no case, since nothing is purged until a dated `RESUME EXPIRY`, before which the operator sets the given-up retentions again.
+The tester did find that a late [draft](1805-a-late-draft-deleted-rows.md) deleted rows, and that a [view's text](1806-texts-that-a-late-request-ends.md) can be lost.
+
 **Cost.** Somebody must purge what psql or curl drops. A purge or a shorter retention by those takes two requests.
 
 **Tests.** `late/test_what_waits_for_a_purge.py`, `late/test_late_purges.py`, `late/test_late_requests_that_pass.py`, `late/test_late_drop_of_a_replaced_table.py`, `trash/test_late_confirmation.py`, and the simulation's `outlasts-late-copies`.

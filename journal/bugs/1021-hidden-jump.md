@@ -31,6 +31,8 @@ A second author tried to refute that:
 | Ask a time server | The cluster may reach none, and its machines' own may be the cause |
 | Compare with clients' clocks | Neither HTTP requests nor PostgreSQL's carry one. `shardcount sql` does compare |
 
+A tester tried one more: purge nothing until the table has been running for as long as its retention, as counted by ticks, which no clock can hasten. That keeps the rows whatever the clocks say. But a first retention on a table that was loaded with an archive would then free no room for months, and the interface has it free that room.
+
 The safest default is the present one: hold at jumps, keep the rows in the trash for its period, count them as `expired` in each reply, and bring them back when the clocks are put right.
 
 **Tests.** `recovery/test_clock_jump_hidden_by_a_recovery.py` and `clocks/test_slow_drift.py`. `clocks/test_first_reading.py` has the first reading, the command, and that default.

@@ -18,6 +18,9 @@ Refusing both for good would stop the job, and giving both the first reply would
 
 **What no design ends.** An append without `table_id` that has no producer, or a sequence that no dropped table of the name had reached, has the bytes of a live one for the new table. The interface says to store the live one. The safest default is to store it, which destroys nothing.
 
+A tester tried to refute that with the digests of a dropped table's appends. They miss an append that never reached the old table, and would refuse a job that sends one file every night. The rows' times tell nothing either, since an archive may be loaded again.
+One guess was left, that a sender gives up after 3 s. It only refused slow live appends to a table that had been made again, and is gone. A sender that has hung up still has its append kept out.
+
 **Cost.** A job that remakes its table and counts from 1 must change. A purge no longer frees the room of a table's producers; `forget-producers` does.
 
 **Tests.** `late/test_late_requests_that_pass.py`, `late/test_the_same_rows_in_the_next_table.py`, `lookups/test_changes_beside_a_replacement.py`, `producers/test_producers_across_a_replacement.py`, and the simulation's `outlasts-late-copies`.

@@ -1,11 +1,11 @@
 //! Puts rows into a cluster.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use client::{Attempts, Batch, Client, Failure};
+use client::{Ack, Attempts, Batch, Client, Failure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::Error;
 use crate::ledger::{Doubt, Entry, Receipts};
-use crate::logs::{Append, World};
+use crate::logs::{Append, Table, World};
 use crate::progress::Progress;
 
 /// Making more rows than this would hold up a runtime thread for over a millisecond.
@@ -47,12 +47,14 @@ pub struct Loader {
     pub stop: CancellationToken,
     /// Nor are those under way waited for.
     pub abandon: CancellationToken,
+    /// Of the tables for which the cluster has asked for one.
+    pub table_ids: Arc<[OnceLock<u64>; Table::ALL.len()]>,
 }
 
 impl Loader {
     pub fn new(world: Arc<World>, client: Client) -> Loader {
-        let (progress, stop, abandon) = Default::default();
-        Loader { world, client, progress, stop, abandon }
+        let (progress, stop, abandon, table_ids) = Default::default();
+        Loader { world, client, progress, stop, abandon, table_ids }
     }
 
     /// Sends each peer its appends in order, with at most `window` rows in flight to all of them. Sequences start at
@@ -138,7 +140,7 @@ impl Loader {
                 producer,
                 sequence,
             };
-            (self.client.at(append.switches.first.into()).append(batch).await, csv_bytes)
+            (self.deliver(&append, batch).await, csv_bytes)
         });
         let why = match sending.await {
             Some(((Ok(ack), attempts), csv_bytes)) if ack.rows == u64::from(append.rows) => {
@@ -157,6 +159,21 @@ impl Loader {
         self.progress.note(|activity| activity.appends.end(began.elapsed(), false));
         receipts.doubts.push(Doubt { append, producer: producer.into(), sequence, not_in, why });
         None
+    }
+
+    /// The producers may have had the same sequences in a dropped table of the name, and must then name the new one's id.
+    async fn deliver(&self, append: &Append, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
+        let (client, id) =
+            (self.client.at(append.switches.first.into()), &self.table_ids[append.table as usize]);
+        let table_id = id.get().copied();
+        let (reply, attempts) = client.append(Batch { table_id, body: batch.body.clone(), ..batch }).await;
+        if table_id.is_some() || reply.as_ref().err().and_then(Failure::code) != Some("stale_sequence") {
+            return (reply, attempts);
+        }
+        match client.table(batch.table).await {
+            Ok(table) => client.append(Batch { table_id: Some(*id.get_or_init(|| table.id)), ..batch }).await,
+            Err(failure) => (Err(failure), attempts),
+        }
     }
 
     async fn csv(&self, append: &Append) -> Vec<u8> {

@@ -243,9 +243,10 @@ impl Client {
         field(self.send(&Request::post(&path, &json!({"draft": draft, "rows": rows}))).await.0?, "snapshot")
     }
 
-    /// Returns how many were forgotten.
-    pub async fn forget_producers(&self, table: &str, prefix: &str) -> Result<u64, Failure> {
-        let path = format!("/v1/tables/{}/producers/forget", escape(table));
+    /// Returns how many were forgotten. With no table, they are those of all dropped tables.
+    pub async fn forget_producers(&self, table: Option<&str>, prefix: &str) -> Result<u64, Failure> {
+        let whose = table.map_or_else(|| "dropped".into(), |table| format!("tables/{}", escape(table)));
+        let path = format!("/v1/{whose}/producers/forget");
         // Peers of version 2 do not know `as_of`, so it is sent only when asked for.
         let reply = match self.post_once(&path, &json!({ "prefix": prefix })).await {
             Err(Failure::Refused { latest: Some(as_of), .. }) => {

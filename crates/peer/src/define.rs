@@ -12,7 +12,8 @@ use crate::{Error, Peer};
 
 pub(crate) fn too_many_columns() -> Error {
     Error::TooLarge(
-        "the tables would have too many columns together; drop some tables, and purge the trash".into(),
+        "the tables would have too many columns together, and those in the trash count too; run PURGE TRASH, or DROP TABLE name PURGE"
+            .into(),
     )
 }
 

@@ -60,7 +60,7 @@ pub enum Error {
     )]
     StaleGeneration,
     #[error(
-        "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers"
+        "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers, for this table or with --dropped"
     )]
     TooManyProducers,
     #[error("{0}")]

@@ -65,19 +65,28 @@ impl Peer {
     /// Forgets the table's producers whose names begin with `prefix`, and says how many there were. A retry by one of
     /// them would be stored a second time, so only an administrator may ask for this, and must name a snapshot. Producers
     /// that have appended since `as_of` are spared. Those of the name's dropped tables are forgotten too.
+    /// With no name it forgets those of all dropped tables, whose names nobody may remember.
     pub async fn forget_producers(
         &self,
         permit: Permit,
-        table: &str,
+        table: Option<&str>,
         prefix: String,
         as_of: Option<u64>,
     ) -> Result<u64, Error> {
         let latest = self.begin_change(permit).await?.at;
         let view = self.0.catalog.view();
+        let (is_for_all, table) = (table.is_none(), table.unwrap_or_default());
         let command = match view.table(table) {
             Some(table) => Command::ForgetProducers { table: table.id, prefix },
-            None if view.gate().floor >= format::V4 && view.may_have_had_table(table) => {
+            None if view.gate().floor >= format::V4
+                && (is_for_all || !table.is_empty() && view.may_have_had_table(table)) =>
+            {
                 Command::ForgetFormerProducers { table: table.into(), prefix }
+            }
+            None if is_for_all => {
+                return Err(Error::BadRequest(
+                    "until the upgrade is finalized, a purge frees the producers of dropped tables; run PURGE TRASH".into(),
+                ));
             }
             None => return Err(Error::UnknownTable(table.into())),
         };

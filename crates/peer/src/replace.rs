@@ -45,7 +45,7 @@ impl Peer {
         })
     }
 
-    /// Makes an empty table with the same columns, and gives its name and its id. The table's earlier draft is dropped.
+    /// Makes an empty table with the same columns, and gives its name and its id. The rows of an earlier draft go to the trash.
     pub async fn begin_draft(&self, permit: Permit, name: &str) -> Result<(String, u64), Error> {
         let asked = self.begin_change(permit).await?;
         let table = self.lookup_table(name).await?;

@@ -3,7 +3,7 @@
 //! Such a copy has the bytes of a live statement, so nothing here asks how old a statement is. One without a date is obeyed
 //! if all that it takes away can be brought back at any later time, and is refused otherwise:
 //!
-//! - A dropped table stays in the trash until it is purged.
+//! - A dropped table stays in the trash until it is purged. So does a draft with rows that the next one ends.
 //! - A purge needs a date, and so does a retention that would take the place of a longer one.
 //! - A table's first retention may have been meant for an earlier table of its name. It is then [`catalog::unconfirmed`].
 //!

@@ -324,7 +324,7 @@ pub enum Command {
         table: TableId,
         cascade: bool,
     },
-    /// [`Command::ForgetProducers`] for a name that only dropped tables have had. It needs version 4.
+    /// [`Command::ForgetProducers`] for the dropped tables of a name, or of all names if it is empty. It needs version 4.
     ForgetFormerProducers {
         table: String,
         prefix: String,

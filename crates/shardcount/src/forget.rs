@@ -4,7 +4,15 @@ use crate::connect::{Connect, block_on};
 
 #[derive(clap::Args)]
 pub struct Args {
-    table: String,
+    /// Its producers are forgotten, and those of the dropped tables that had its name
+    #[arg(required_unless_present = "dropped")]
+    table: Option<String>,
+    /// Forget those of all dropped tables, in place of one table's
+    // Off by default, since a late copy of their appends can then enter the next table of a name. Turn it on when
+    // dropped tables of many names have taken the producers' room. There is nothing to measure.
+    // See journal/bugs/1807-producers-of-forgotten-names.md.
+    #[arg(long, conflicts_with = "table")]
+    dropped: bool,
     /// How their names begin: `load-` for those of all loads, or '' for all. An append that one of them sends again
     /// will be stored twice
     #[arg(long)]
@@ -13,8 +21,9 @@ pub struct Args {
     connect: Connect,
 }
 
-pub fn run(Args { table, prefix, connect }: Args) -> anyhow::Result<()> {
-    let count = block_on(async { Ok(connect.client()?.forget_producers(&table, &prefix).await?) })?;
-    println!("{count} producers of {table} are forgotten");
+pub fn run(Args { table, dropped, prefix, connect }: Args) -> anyhow::Result<()> {
+    let table = table.as_deref().filter(|_| !dropped);
+    let count = block_on(async { Ok(connect.client()?.forget_producers(table, &prefix).await?) })?;
+    println!("{count} producers of {} are forgotten", table.unwrap_or("dropped tables"));
     Ok(())
 }

@@ -226,7 +226,14 @@ impl Run {
 
     fn loader(&mut self, stop: CancellationToken) -> Loader {
         let (world, client, progress) = (self.world.clone(), self.client.clone(), self.progress.clone());
-        Loader { world, client, progress, abandon: self.abandon_after(&stop), stop }
+        Loader {
+            world,
+            client,
+            progress,
+            abandon: self.abandon_after(&stop),
+            stop,
+            table_ids: Arc::default(),
+        }
     }
 
     /// Waits for all machines, and names those that may append from now on. [`Run::book`] must follow.

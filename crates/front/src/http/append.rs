@@ -3,7 +3,6 @@
 use std::panic::resume_unwind;
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -17,7 +16,6 @@ use layout::{Table, TableId};
 use peer::{Ack, Admission, Envelope, Error, Generation, Note, Permit, Role, id_from_client, least_width};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::Refusal;
@@ -41,8 +39,6 @@ const USUAL_ROOM: usize = 4;
 const ROOM_STEP: usize = 4;
 /// A retry is read again without at most so many columns that its values do not fit.
 const MOST_MISFITS: usize = 8;
-/// After this long, a client may have given up and sent its rows elsewhere, though no hang-up has arrived.
-const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A misspelt key would make retries unsafe without a word, so it is refused.
 #[derive(Deserialize)]
@@ -107,7 +103,7 @@ pub async fn append(
         front.peer.check_kept(permit, (&table.name, table_id), name.clone(), earlier).await?;
     }
     let waiting = Arc::new(());
-    let sender = Sender { table_id, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
+    let sender = Sender { table_id, waiting: Arc::downgrade(&waiting) };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;
@@ -176,14 +172,13 @@ struct Sender {
     table_id: Option<TableId>,
     /// It is gone once the client has hung up.
     waiting: Weak<()>,
-    sent_at: Instant,
 }
 
 impl Sender {
     /// Whether its rows may go to the table that has the name `now`, where this peer had `known` another. If the client
     /// no longer waits, its retry may have stored them in the old one, and they must not turn up in the new.
     fn check(&self, known: &Table, now: &Table) -> Result<(), Error> {
-        let has_left = self.waiting.strong_count() == 0 || self.sent_at.elapsed() > CLIENTS_PATIENCE;
+        let has_left = self.waiting.strong_count() == 0;
         match self.table_id {
             Some(id) if id != now.id => Err(Error::UnknownTable(now.name.clone())),
             None if now.id != known.id && has_left => Err(Error::Timeout),

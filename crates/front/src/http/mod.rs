@@ -68,6 +68,7 @@ pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
     let private = access::routes()
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/producers/forget", post(producers::forget))
+        .route("/v1/dropped/producers/forget", post(producers::forget_dropped))
         .route("/v1/tables/{table}/producers/fence", post(producers::fence))
         .route("/v1/tables/{table}/draft", post(replace::draft))
         .route("/v1/tables/{table}/replace", post(replace::replace))

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
 use layout::MAX_PRODUCER_BYTES;
-use peer::{Fenced, Role, id_from_client};
+use peer::{Fenced, Permit, Role, id_from_client};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -52,15 +52,22 @@ pub async fn forget(
     name: Name,
     body: Body,
 ) -> Reply {
+    permit.require(Role::Admin)?;
+    forget_of(&front, permit, Some(&name.map_err(Refusal::bad_request)?), body).await
+}
+
+pub async fn forget_dropped(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
+    forget_of(&front, permit, None, body).await
+}
+
+async fn forget_of(front: &Front, permit: Permit, table: Option<&str>, body: Body) -> Reply {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Which {
         prefix: String,
         as_of: Option<u64>,
     }
-    permit.require(Role::Admin)?;
-    let (table, Which { prefix, as_of }) =
-        (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
-    let forgotten = front.peer.forget_producers(permit, &table, prefix, as_of).await?;
+    let Which { prefix, as_of } = read(front, permit, body).await?;
+    let forgotten = front.peer.forget_producers(permit, table, prefix, as_of).await?;
     Ok(Json(json!({"forgotten": forgotten})))
 }

@@ -6,6 +6,7 @@
 //! A copy may come at any later time, so these notes are never trimmed. Once their table is purged they take its producers'
 //! place in the producers' room, and only an administrator's order frees them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -124,6 +125,11 @@ impl State {
     }
 
     pub(super) fn forget_former_producers(&mut self, table: &str, prefix: &str, asked: Snapshot) -> Decision {
-        Ok(Outcome::Forgot(self.former_producers.forget(table, prefix, asked).len() as u64))
+        let former = &mut self.former_producers;
+        let names = match table {
+            "" => BTreeSet::from_iter(former.notes.keys().map(|(name, _)| name.clone())),
+            _ => BTreeSet::from([table.into()]),
+        };
+        Ok(Outcome::Forgot(names.iter().map(|name| former.forget(name, prefix, asked).len() as u64).sum()))
     }
 }

@@ -32,7 +32,9 @@ impl State {
             self.common.tables.get(&id).filter(|it| it.schema.is_lookup()).ok_or(Refusal::UnknownTable)?;
         let schema = Schema::lookup(columns_of(table)).expect("they are a look-up table's columns");
         if let Some(earlier) = self.draft_of(id) {
-            self.drop_table(earlier, false, false)?;
+            // This order has no date, and may be a late copy. So the rows wait in the trash, as after a plain drop.
+            let keeps_rows = self.common.gate.floor >= format::V4 && self.rows_of_lookup(earlier) > 0;
+            self.drop_table(earlier, false, keeps_rows)?;
         }
         self.create_table(draft_name(id), schema)
     }

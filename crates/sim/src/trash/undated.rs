@@ -64,7 +64,7 @@ impl World {
         }
         self.change(&format!("DROP TABLE IF EXISTS {name} {}", self.dice.pick(&["", "PURGE"]))).await?;
         self.change(&create).await?;
-        if self.dice.one_in(3) {
+        if self.dice.one_in(2) {
             self.change(&format!("ALTER TABLE {name} {}", self.dice.pick(&[LONG, "RESET (retention)"])))
                 .await?;
         }
@@ -76,21 +76,19 @@ impl World {
         let id = self.insist("a table's id", describe).await?.map_err(failed)?.id.0;
 
         let (mut late, mut took_late_rows) = (Vec::new(), false);
-        let changes =
-            [format!("DROP TABLE {name}"), format!("ALTER TABLE {name} SET (retention = '1 minute')")];
-        for _ in 0..self.dice.roll(2..7) {
-            let place = self.dice.roll(0..4) as usize;
-            if let Some(sql) = changes.get(place) {
-                late.push((sql.clone(), self.execute(self.any_peer(), sql).await));
-            } else {
-                let place = place - changes.len();
+        // The retention comes first, since no row of a dropped table expires.
+        for sql in [format!("ALTER TABLE {name} SET (retention = '1 minute')"), format!("DROP TABLE {name}")]
+        {
+            for _ in 0..self.dice.roll(1..3) {
+                late.push((sql.clone(), self.execute(self.any_peer(), &sql).await));
+                let place = self.dice.roll(0..first.len() as u64) as usize;
                 let is_stored =
                     matches!(self.request(self.any_peer(), PATIENCE, append(place)).await, Some(Ok(_)));
                 late.push((format!("append {place}"), is_stored));
                 took_late_rows |= is_stored;
             }
+            self.sleep(2 * period + self.dice.roll(0..3000)).await;
         }
-        self.sleep(2 * period + self.dice.roll(0..3000)).await;
 
         let (wanted, mut found) = (TOTALS.answer(rows.iter()), Ok(Grid::new()));
         for _ in 0..MOST_RESTORATIONS {
