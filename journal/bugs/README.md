@@ -475,6 +475,10 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
+| [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
+| [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
+| [1807](1807-producers-of-forgotten-names.md) | The producers of dropped tables could fill their room for good | Fixed |
+| [1808](1808-bench-after-a-drop.md) | `bench` could not load a cluster whose tables of an earlier run had been dropped | Fixed |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
 | [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
