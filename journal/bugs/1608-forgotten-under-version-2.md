@@ -15,4 +15,6 @@ No mark can be made sooner: the effects of version 2 are frozen, and its views s
 **The limit.** If a binary that acted as version 2 wrote the lost end, an append that repeats the producer, sequence and rows of a kept one has the same pieces as that one's retry. Only the lost entries said whether it was committed anew.
 To drop it would lose an acknowledged append in one history, and to call it given up would double an append in the other. So the search keeps it apart as `uncertain` ([receipts](../receipts.md)).
 
+**An attempt to refute it.** A second reader tried to tell the two by the snapshot at which the pieces were born, and by the appends that follow them. A retry may be born at any later snapshot, and the forgetting was only in the lost entries. A later append under a lower sequence would show a forgetting, but not whether this one came before it or after. The limit stands.
+
 **Tests.** `a_table_whose_producers_version_2_forgot_begins_a_new_era_with_version_3` in `records`, and `test_an_append_that_repeats_one_whose_producer_was_forgotten_comes_back` in `golden/test_recover_soon_after_an_upgrade.py`, whose last test shows the limit. That one runs only if `SHARDCOUNT_VERSION_3` names the binary of 80fad5c5.

@@ -14,4 +14,6 @@ Asking first for every append would double the commits during an upgrade, and st
 **The limit.** If a binary that acted as version 2 wrote the lost end, an append that it refused is among the rows that `recover` keeps. Let one history refuse sequence 6 because 7 came first, and another commit 6 and then 7.
 The pieces are stored before the verdict, and only the lost entries had that. So the disks are the same, and to drop the pieces would lose an acknowledged append in the second history. They are kept.
 
+**An attempt to refute it.** A second reader tried to tell them by the members' disks. A sealed fragment lists its appends, and so shows a commit. But the lack of one shows no refusal, since a committed append is a loose piece too until its stripe is sealed, and version 2 stored no receipt. The limit stands.
+
 **Tests.** `test_an_append_that_was_refused_is_not_given_up`, and for the limit `test_an_append_that_version_2_stored_is_kept_since_no_disk_says_that_it_was_refused`, in `golden/test_recover_soon_after_an_upgrade.py`. The second runs only if `SHARDCOUNT_VERSION_3` names the binary of 80fad5c5.

@@ -8,7 +8,6 @@ from golden_cluster import FIRST_RELEASE, NEWEST, Golden, tended
 
 from cluster import eventually
 from installation import within
-from known_issues import open_bug
 from recovery.lost_end import ask, await_search, by_every_route, given_up
 
 EVENTS = "SELECT site, count(*), sum(user_id), sum(length(note)), min(note) FROM {} GROUP BY 1 ORDER BY 1"
@@ -72,8 +71,15 @@ def test_upgraded_peers_note_the_labels_and_the_tables_of_their_stripes(golden):
     assert events_of(golden, "events_logged", "lost") == before
 
 
-def test_the_kept_labels_decode_rows_that_have_no_others(golden):
-    lose_the_end(golden, AFTER_THE_COLUMNS)
+@pytest.mark.parametrize("gone", [0, 4])
+def test_the_kept_labels_decode_rows_that_have_no_others(golden, gone):
+    def lose_holders():
+        for cell in golden.facts["cells"]:
+            for peer in sorted(cell, key=lambda peer: -len(golden.fragments(peer)))[:gone]:
+                golden.empty(peer, part="fragments")
+                golden.empty(peer, part="log")
+
+    lose_the_end(golden, AFTER_THE_COLUMNS, lose_holders)
     eventually(lambda: "events_logged" in dict(given_up(golden)), "the rows to be decoded")
     ask(golden, "UNDROP TABLE events_logged AS lost")
     sent = [[row["site"], int(row["bytes"] or 0), 1] for seed in range(100) for row in csv.DictReader(events(seed, 40).splitlines())]
@@ -104,15 +110,3 @@ def test_rows_whose_table_only_the_lost_entries_had_are_kept_and_counted(golden)
     golden.serve()
     await_search(golden)
     assert not within(8, lambda: "in_flight" in dict(given_up(golden)) or golden.status()["salvage"]["undecodable_rows"] != counted)
-
-
-@open_bug(1016)
-def test_the_kept_labels_decode_rows_of_which_some_fragments_are_gone(golden):
-    def lose_four_slots():
-        for cell in golden.facts["cells"]:
-            for peer in sorted(cell, key=lambda peer: -len(golden.fragments(peer)))[:4]:
-                golden.empty(peer, part="fragments")
-                golden.empty(peer, part="log")
-
-    lose_the_end(golden, AFTER_THE_COLUMNS, lose_four_slots)
-    assert within(8, lambda: "events_logged" in dict(given_up(golden)))

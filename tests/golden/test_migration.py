@@ -103,3 +103,27 @@ def test_four_voters_that_keep_the_older_binary_meet_no_migration_and_come_back_
     golden.await_serving()
     golden.check_answers()
     assert golden.answer("SELECT count(*) FROM in_flight WHERE sequence < 0")["rows"] == [[1]]
+
+
+def test_names_are_widened_though_the_first_peer_of_each_cell_never_starts(golden):
+    first = [min(cell) for cell in golden.facts["cells"]]
+    golden.launch(*(peer for peer in golden.members if peer not in first))
+    golden.await_serving()
+    golden.check_answers(rollups=False)
+
+
+def test_voters_that_recover_gave_up_migrate_their_old_log_to_no_harm(golden):
+    given_up = golden.facts["voters"][4:]
+    others = [peer for peer in golden.members if peer not in given_up]
+    golden.launch(*others)
+    eventually(lambda: golden.request("/v1/catalog/recover", "", peer=golden.facts["voters"][0]), "a recovery")
+    golden.answer("CREATE TABLE IF NOT EXISTS later (a INT, b INT)")
+    golden.stop()
+    golden.launch(*given_up)
+    eventually(lambda: any("migrating the catalog" in golden.log(voter).read_text() for voter in given_up), "their migration")
+    golden.launch(*others)
+    golden.await_serving()
+    golden.deliver("later", "a,b\n1,2\n")
+    for peer in golden.members:
+        assert eventually(lambda peer=peer: golden.rows("SELECT count(*) FROM later", peer=peer), "an answer") == [[1]]
+    golden.check_answers()

@@ -54,11 +54,22 @@ def take_step(n: Nemesis, step: str, version: int) -> None:
     n.run.require(ONE_BY_ONE, f"every peer to note the step {step}", all_have_noted)
 
 
-def expect_only_released_messages(n: Nemesis) -> None:
+def new_messages_sent(n: Nemesis) -> list[str]:
+    """While a peer with the later binary starts and the cluster serves. Some messages are sent only after a start."""
+    n.kill(restarted := [min(peer for peer, binary in n.cluster.binaries.items() if binary != n.cluster.binary)])
     before = {name: metric(n, name) for name in NEW_MESSAGES}
+    n.mend(restarted)
     n.must_serve()
-    n.expect(ONE_BY_ONE, "the new messages that are sent", [name for name in NEW_MESSAGES if metric(n, name) - before[name]], [])
-    n.expect(ONE_BY_ONE, "the files of a new format", [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILES}")], [])
+    return [name for name in NEW_MESSAGES if metric(n, name) - before[name]]
+
+
+def new_files(n: Nemesis) -> list[str]:
+    return [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILES}")]
+
+
+def expect_only_released_messages(n: Nemesis) -> None:
+    n.expect(ONE_BY_ONE, "the new messages that are sent", new_messages_sent(n), [])
+    n.expect(ONE_BY_ONE, "the files of a new format", new_files(n), [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -111,9 +122,8 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "activate", NEW)
     take_step(n, "finalize", NEW)
     n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
-    n.must_serve()
-    shows = any(+metric(n, name) for name in NEW_MESSAGES) or any(n.cluster.home.glob(f"data/*/{NEW_FILES}"))
-    n.expect(ONE_BY_ONE, "a new message is sent, or a new file is written", shows, bool(NEW_MESSAGES))
+    n.expect(ONE_BY_ONE, "a new message is sent", bool(new_messages_sent(n)), True)
+    n.expect(ONE_BY_ONE, "a file of a new format is written", bool(new_files(n)), True)
     expect_refusal(n, "revert", OLD)
     expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):

@@ -13,6 +13,7 @@ mod decode;
 mod describe;
 mod encoded;
 mod gather;
+mod hidden_labels;
 mod hop;
 mod lanes;
 mod mend;
@@ -180,6 +181,8 @@ impl Reader {
         reader.serve(Reader::serve_relieve);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
+        reader.serve(Reader::serve_check_labels);
+        reader.serve(Reader::serve_add_tags);
         reader.serve(Reader::serve_residues);
         reader.serve(Reader::serve_summary);
         tokio::spawn(reader.clone().send_summaries());

@@ -44,7 +44,14 @@ impl Request for Mask {
 #[derive(Default)]
 pub(crate) struct Masks(Mutex<BTreeMap<(u64, PeerId), Bytes>>);
 
-struct Offer<'a>(&'a Masks, (u64, PeerId));
+pub(crate) struct Offer<'a>(&'a Masks, (u64, PeerId));
+
+impl Masks {
+    pub fn offer(&self, ticket: u64, to: PeerId, mask: Bytes) -> Offer<'_> {
+        self.0.lock().insert((ticket, to), mask);
+        Offer(self, (ticket, to))
+    }
+}
 
 impl Drop for Offer<'_> {
     fn drop(&mut self) {
@@ -165,9 +172,8 @@ impl Ring<'_> {
         let (recipe, width) = lap.recipe(context);
         let mut mask = vec![0; lap.symbols.len() * width.0];
         StdRng::from_seed(seed.as_flattened().try_into().expect("32 bytes")).fill_bytes(&mut mask);
-        let (mask, offer) =
-            (Bytes::from(mask), Offer(masks, (lap.ticket, lap.scan.member(lap.members[DATA - 1]))));
-        masks.0.lock().insert(offer.1, mask.clone());
+        let mask = Bytes::from(mask);
+        let _offer = masks.offer(lap.ticket, lap.scan.member(lap.members[DATA - 1]), mask.clone());
 
         let (asked, name) = (digest_of(&lap), &context.scan.stripes[0]);
         let stamp = |&slot| digest_of(&Stamp::new(context.scan.group, slot, asked, name, shape.lines())).0;

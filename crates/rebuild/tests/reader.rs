@@ -1,5 +1,6 @@
 //! Readers among dead, frozen and stale members.
 
+mod hidden_labels;
 mod relief;
 mod rig;
 mod searches;

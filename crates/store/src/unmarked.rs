@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use format::Kind;
-use layout::{AppendId, Digest, Snapshot, StripeId, StripeName, TableId, WIDTH};
+use layout::{AppendId, ColumnId, Digest, Lane, Part, Slot, Snapshot, StripeId, StripeName, TableId, WIDTH};
 use serde::{Deserialize, Serialize};
 
 use crate::notes::Notes;
@@ -82,6 +82,28 @@ impl Store {
                 Some((rows, Traces { table, written, digests, fits: offered.iter().map(fits).collect() }))
             };
             wanted.into_iter().filter_map(traces).collect()
+        };
+        self.0.host.blocking(read).await
+    }
+
+    /// This peer's slot of the rows, and its symbols of a column's tags. There are none if all are zero.
+    pub async fn tags(&self, rows: Unmarked, column: ColumnId) -> Option<(Slot, Vec<i64>)> {
+        let store = self.clone();
+        let read = move || {
+            let (slot, lanes) = match rows {
+                Unmarked::Piece(append) => {
+                    let loose = store.0.index.lock().loose(append).cloned();
+                    let listed = || store.0.index.lock().records().into_iter().find(|it| it.append == append);
+                    let Staged { piece, .. } = loose.or_else(listed)?.read().ok()?;
+                    (piece.slot, piece.lanes.unpack().ok()?)
+                }
+                Unmarked::Fragment(name) => {
+                    let Whole { slot, lanes, .. } = store.fragment(&name).ok()?.whole().ok()?;
+                    (slot, lanes)
+                }
+            };
+            let low = lanes.iter().find(|it| it.0 == Lane { column, part: Part::Low } && !it.1.is_zero());
+            Some((slot, low.map_or(Vec::new(), |(_, symbols)| symbols.to_vec())))
         };
         self.0.host.blocking(read).await
     }

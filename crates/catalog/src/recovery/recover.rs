@@ -285,7 +285,7 @@ impl Recovery {
         Err(RecoverError::CopyFailed(holder))
     }
 
-    /// Returns once the new catalog answers.
+    /// Returns once the new catalog answers, or has changed its voters. The arbiters have confirmed it in either case.
     async fn start_from(
         &self,
         term: u64,
@@ -295,11 +295,18 @@ impl Recovery {
     ) -> Result<(), RecoverError> {
         let started = async {
             self.seat.begin_log(term, first, voters, Replicated(state)).await?;
-            Some(self.reader.latest(Witnesses::Quorum, Way::Direct, drop).await)
+            // A read begins anew at each such change, so on slow machines it may not end until all seats are filled.
+            let mut rosters = self.link.rosters();
+            let changed = rosters.wait_for(|roster| roster.as_ref().is_some_and(|it| it.index > first));
+            tokio::select! {
+                biased;
+                mark = self.reader.latest(Witnesses::Quorum, Way::Direct, drop) => Some(mark.index),
+                roster = changed => Some(roster.ok()?.as_ref()?.index),
+            }
         };
-        let mark =
+        let reached =
             self.link.within(START_LIMIT, started).await.ok().flatten().ok_or(RecoverError::DidNotStart)?;
         // If this peer stalled for long, the answer may come from the catalog of a later recovery.
-        if mark.index < first + GAP { Ok(()) } else { Err(RecoverError::Overtaken) }
+        if reached < first + GAP { Ok(()) } else { Err(RecoverError::Overtaken) }
     }
 }

@@ -1,7 +1,7 @@
 //! Giving editions and batches to the [`Unmarked`] rows of a survey, so that `plan` can take them like any others.
 //!
 //! - **No value is wrong.** In one history columns and labels only grow. So a definition from after the rows decodes them. An earlier
-//!   one does if the holders of all ten slices see no column or label that it lacks.
+//!   one does if all ten slices have no column or label that it lacks. A stand-in looks at each slice whose holder is out.
 //! - **No append is taken twice.** Of the pieces with the same symbols one is taken, and none if a stripe has those symbols.
 //!
 //! An upgraded peer notes the definitions and its stripes' tables, and a recovery notes the definitions that it kept.
@@ -9,16 +9,21 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use catalog::{GAP, Recovered, View};
-use futures::StreamExt;
-use layout::{DATA, Digest, Edition, Slot, Snapshot, StripeId, TableId};
+use futures::{StreamExt, stream};
+use layout::{DATA, Digest, Slot, Snapshot, StripeId, Table, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{BatchId, Definition, Provenance, SealedAppend, Traces, Unmarked};
 
 use super::survey::{Holders, Survey};
 use crate::Peer;
+
+const CHECKS_AT_ONCE: usize = 8;
+/// Each of its laps has ten peers read a fragment in turn.
+const LONGEST_CHECK: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Examine {
@@ -44,34 +49,65 @@ impl Request for Examine {
 
 type Answers = BTreeMap<PeerId, Examined>;
 
-/// The first of the `offered` definitions that surely decodes the rows.
-fn edition_of(
+/// A definition that decodes some rows as far as their holders can tell.
+struct Fit<'a> {
+    table: &'a Table,
+    /// Those who have answered.
+    holders: BTreeMap<Slot, PeerId>,
+    /// Whether a slot without a holder may have a label that the definition lacks.
+    may_lack_labels: bool,
+}
+
+/// The first of the `offered` definitions that fits. The later ones of its history have no more labels.
+fn fit<'a>(
     view: &View,
-    offered: &[Definition],
+    offered: &'a [Definition],
     answers: &Answers,
     rows: Unmarked,
     holders: &Holders,
-) -> Option<Edition> {
-    let told = |(peer, &slot): (&PeerId, &Slot)| Some((slot, answers.get(peer)?.traces.get(&rows)?));
+) -> Option<Fit<'a>> {
+    let told =
+        |(&peer, &slot): (&PeerId, &Slot)| Some((slot, (peer, answers.get(&peer)?.traces.get(&rows)?)));
     let traces = BTreeMap::from_iter(holders.iter().filter_map(told));
-    let written = traces.values().next()?.written;
-    let decodes = |&(place, Definition { snapshot, table }): &(usize, &Definition)| {
+    let written = traces.values().next()?.1.written;
+    let fits = |&(place, Definition { snapshot, .. }): &(usize, &Definition)| {
         // Each recovery leaps to another multiple of `GAP`.
         let is_one_history = snapshot.0 / GAP == written.0 / GAP
             || *snapshot == view.snapshot() && *snapshot >= written && !view.has_lost(written);
-        let shows_labels = |slot| table.schema.columns().iter().any(|it| table.shows_labels(slot, it));
-        let is_all_seen =
-            traces.len() >= DATA && Slot::all().all(|slot| traces.contains_key(&slot) || !shows_labels(slot));
         is_one_history
-            && (*snapshot >= written || is_all_seen)
-            && traces.values().all(|it| it.fits.get(place) == Some(&true))
+            && (*snapshot >= written || traces.len() >= DATA)
+            && traces.values().all(|(_, it)| it.fits.get(place) == Some(&true))
     };
-    offered.iter().enumerate().find(decodes).map(|(_, definition)| definition.table.edition())
+    let (_, Definition { snapshot, table }) = offered.iter().enumerate().find(fits)?;
+    let shows_labels = |slot| table.schema.columns().iter().any(|it| table.shows_labels(slot, it));
+    let is_hidden = |slot| !traces.contains_key(&slot) && shows_labels(slot);
+    let may_lack_labels = *snapshot < written && Slot::all().any(is_hidden);
+    let holders = traces.into_iter().map(|(slot, (peer, _))| (slot, peer)).collect();
+    Some(Fit { table, holders, may_lack_labels })
 }
 
-fn mark(view: &View, survey: &mut Survey, Examine { offered, tables, .. }: &Examine, answers: &Answers) {
+/// The rows that lack an edition, with their holders.
+fn unmarked(survey: &Survey) -> impl Iterator<Item = (Unmarked, &Holders)> {
+    let pieces = survey.pieces.iter().filter(|(_, (piece, _))| piece.provenance.is_none());
+    let fragments = survey.fragments.iter().filter(|(_, (fragment, _))| fragment.edition.is_none());
+    let pieces = pieces.map(|(&append, (_, holders))| (Unmarked::Piece(append), holders));
+    pieces.chain(fragments.map(|(&name, (_, holders))| (Unmarked::Fragment(name), holders)))
+}
+
+/// Stand-ins have found no unknown label in the `checked` rows.
+fn mark(
+    view: &View,
+    survey: &mut Survey,
+    Examine { offered, tables, .. }: &Examine,
+    answers: &Answers,
+    checked: &BTreeSet<Unmarked>,
+) {
+    let edition_of = |rows, holders: &Holders| {
+        let fit = fit(view, offered, answers, rows, holders)?;
+        (!fit.may_lack_labels || checked.contains(&rows)).then(|| fit.table.edition())
+    };
     for (&name, (fragment, holders)) in &mut survey.fragments {
-        let found = || edition_of(view, offered, answers, Unmarked::Fragment(name), holders);
+        let found = || edition_of(Unmarked::Fragment(name), holders);
         fragment.edition = fragment.edition.take().or_else(found);
     }
     let awaited = view.peers_of(view.cell()).filter(|peer| peer.up || !peer.draining);
@@ -117,7 +153,7 @@ fn mark(view: &View, survey: &mut Survey, Examine { offered, tables, .. }: &Exam
             survey.pieces.get_mut(&append).filter(|_| sealers.is_empty() && silent < DATA)
         {
             let batch = BatchId(digests.iter().fold(Digest(table.0), |all, it| all.mix(it.0)).0);
-            let edition = edition_of(view, offered, answers, rows, holders);
+            let edition = edition_of(rows, holders);
             piece.provenance = edition.map(|edition| Provenance { batch, edition: Arc::new(edition) });
         }
     }
@@ -146,14 +182,9 @@ impl Peer {
     }
 
     pub(super) async fn mark_unmarked(&self, view: &View, survey: &mut Survey) {
-        let pieces = survey.pieces.iter().filter(|(_, (piece, _))| piece.provenance.is_none());
         let names =
             Vec::from_iter(survey.fragments.values().filter(|it| it.0.edition.is_none()).map(|it| it.0.name));
-        let wanted = pieces.map(|(&append, _)| Unmarked::Piece(append));
-        let mut request = Examine {
-            wanted: wanted.chain(names.iter().copied().map(Unmarked::Fragment)).collect(),
-            ..Examine::default()
-        };
+        let mut request = Examine { wanted: unmarked(survey).map(|it| it.0).collect(), ..Examine::default() };
         // The snapshots of forgotten commits have been used again, and so tell no history.
         if request.wanted.is_empty() || view.phase().seeks_forgotten() {
             return;
@@ -174,8 +205,37 @@ impl Peer {
         // Of equal ones in one history, the latest tells the most.
         request.offered.sort_by_key(|it| (it.table.id, Reverse(it.snapshot)));
         request.offered.dedup_by_key(|it| (it.snapshot.0 / GAP, it.table.clone()));
-        mark(view, survey, &request, &ask(request.clone()).await);
+        let answers = ask(request.clone()).await;
+        let checked = self.check_hidden_labels(view, survey, &request.offered, &answers).await;
+        mark(view, survey, &request, &answers, &checked);
         request.offered.into_iter().for_each(|definition| survey.add_definition(definition));
+    }
+
+    /// The rows whose hidden slices have no label that their definition lacks. A later search tries those that fail.
+    async fn check_hidden_labels(
+        &self,
+        view: &View,
+        survey: &Survey,
+        offered: &[Definition],
+        answers: &Answers,
+    ) -> BTreeSet<Unmarked> {
+        let mut checks = Vec::new();
+        for (rows, holders) in unmarked(survey).filter(|_| view.gate().active >= format::V4) {
+            let Some(fit) = fit(view, offered, answers, rows, holders).filter(|it| it.may_lack_labels) else {
+                continue;
+            };
+            checks.push(async move {
+                let check = self.0.reader.has_hidden_labels_of(fit.table, rows, &fit.holders);
+                (rows, tokio::time::timeout(LONGEST_CHECK, check).await)
+            });
+        }
+        let (mut checks, mut checked) =
+            (stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE), BTreeSet::new());
+        // A frozen holder would hold up all the others too.
+        while let Some((rows, Ok(verdict))) = checks.next().await {
+            checked.extend((verdict == Some(true)).then_some(rows));
+        }
+        checked
     }
 
     /// For a recovery that goes back to before the upgrade. What fails is tried again at the next start.
@@ -215,7 +275,7 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
-    use layout::{AppendId, GroupId, Schema, Table, Type};
+    use layout::{AppendId, GroupId, Schema, Type};
     use store::FoundPiece;
 
     use super::*;
@@ -248,7 +308,7 @@ mod tests {
         let tables = sealed_in.map(|table| (StripeId(1), TableId(table))).into_iter().collect();
         let request =
             Examine { tables, offered: vec![Definition { snapshot: born, table }], ..Examine::default() };
-        mark(&View::default(), &mut survey, &request, &answers);
+        mark(&View::default(), &mut survey, &request, &answers, &BTreeSet::new());
         survey.pieces.into_values().map(|(piece, _)| Some(piece.provenance?.batch)).collect()
     }
 

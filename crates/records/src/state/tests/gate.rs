@@ -112,3 +112,27 @@ fn a_recovery_migrates_only_what_its_program_does_not_serve() {
         assert_eq!(script.state.common.gate, Gate::at(floor));
     }
 }
+
+#[test]
+fn a_migration_keeps_rows_and_replies_and_has_the_effects_of_each_finalizing() {
+    let mut script = Script::small(15);
+    let (group, table) = (script.home().id, script.table);
+    let first = script.append(group, 7, Some(1));
+    script.run(script.commit_as("a", 1));
+    script.run(Command::ForgetProducers { table, prefix: "a".into() });
+    let (old_end, rows, stripe) = (script.state.snapshot, script.rows(), script.stripe().id);
+    // Each new leader begins with an empty entry.
+    (0..2).for_each(|_| _ = script.write(Vec::new()));
+    let since_1970 = Duration::from_secs(1_800_000_000);
+    script.run(Command::Migrate { to: format::V4, old_end, since_1970, chance: 0 });
+
+    assert!(script.followed.era_of_producers(table).is_some());
+    assert_eq!((script.append(group, 7, Some(1)), script.rows()), (first, rows));
+    let numbers = script.followed.common().lost.clone();
+    assert!((0..=old_end.0).all(|old| numbers.numbered(old) == Some(Snapshot(old))));
+    assert!((1..=3).all(|later| numbers.numbered(old_end.0 + later).is_none()));
+    let schema = Box::new(script.state.common.tables[&table].schema.clone());
+    let later = script.run(Command::CreateTable { name: "later".into(), schema });
+    assert!(matches!(later, Outcome::Table(id) if id.0 > numbers.offset()));
+    assert!(script.followed.gaps().any(|gap| gap.start > stripe));
+}
