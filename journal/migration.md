@@ -48,3 +48,4 @@ It is where the leader's log ended when it took its seat. At first `Migrate` wai
 | `Migrate` is the leader's first entry, and waits for no arbiter | Chosen. It changes no row, so voters that `recover` gave up do no harm by it |
 
 Raft's own empty entry still comes first. If all voters stop between the two, that one place keeps its old number, and shows the rows of the backup. An older binary that had started from the same backup began with an empty entry too.
+A backup is of stopped peers, so that place showed the same rows in the abandoned history. A second reader so found no wrong answer there, by reading: no test stops the voters between the two entries.
