@@ -275,7 +275,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1013](1013-purge-destroys-a-restored-table.md) | A purge of the trash destroyed a table that was already restored | Fixed |
 | [1014](1014-cell-founded-in-the-lost-end.md) | The given-up rows of a cell that was founded in the lost end never reached the trash | Fixed |
 | [1015](1015-forgotten-producer-taken-for-a-retry.md) | A forgotten producer's given-up append was taken for a retry | Fixed |
-| [1016](1016-given-up-rows-without-a-definition.md) | Given-up rows could not be restored without a note of their definition | Partly fixed |
+| [1016](1016-given-up-rows-without-a-definition.md) | Given-up rows could not be restored without a note of their definition | Limit |
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
@@ -474,6 +474,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1708](1708-a-rate-outlasts-two-restarts.md) | A rate from before an exporter's restart was used after the listener's | Fixed |
 | [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
+| [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
 | [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
 | [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
