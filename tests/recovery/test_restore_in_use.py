@@ -38,7 +38,7 @@ def test_two_cells_keep_each_append_from_after_it_once_and_none_from_before(star
         for sequence in itertools.takewhile(lambda _: not done.is_set(), itertools.count(1)):
             while (producer, sequence) not in acknowledged and not done.wait(0.1):
                 with contextlib.suppress(Refused, OSError):
-                    reply = cluster.request(f"/v1/tables/t/rows?producer=n{producer}&sequence={sequence}", f"a,b\n{producer},{sequence}\n", "text/csv", peer=producer)
+                    reply = cluster.append("t", f"a,b\n{producer},{sequence}\n", producer=f"n{producer}", sequence=sequence, peer=producer)
                     acknowledged[producer, sequence] = reply["snapshot"]
 
     # The first two send to a peer that is paused throughout, and to one that keeps its directory.
