@@ -69,16 +69,25 @@ def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp
     assert outcome(cluster, TOTALS) == [[130, 2]]
 
 
-def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path):
+@pytest.mark.parametrize("left", ["of_the_open_stripe", "all"])
+def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path, left):
+    """Those of new stripes raise the alarm if the ids happen to leap over them. The stripe that was open then keeps its name."""
     cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
     copy_out(cluster, tmp_path / "later", ALL)
     put_back(cluster, tmp_path / "backup", ALL)
     for peer in ALL:
-        shutil.copytree(tmp_path / f"later/p{peer}/fragments", Path(cluster.peers[peer]["dir"], "fragments"), dirs_exist_ok=True)
+        later = tmp_path / f"later/p{peer}/fragments"
+        for file in sorted(later.iterdir(), key=lambda it: int(it.name))[1:] if left != "all" else ():
+            file.unlink()
+        shutil.copytree(later, Path(cluster.peers[peer]["dir"], "fragments"), dirs_exist_ok=True)
     cluster.restart(*ALL)
+
+    def are_folded():
+        is_betrayed = left == "all" and [(it["cause"], it["rows"]) for it in cluster.status()["trash"]] == [("given_up", 270)]
+        return re.search(f"^shardcount_folded_stripes {1 if is_betrayed else 2}", cluster.request("/metrics"), re.MULTILINE)
 
     append(cluster, 100, 2)
     await_sealed(cluster)
-    eventually(lambda: re.search("^shardcount_folded_stripes 2", cluster.request("/metrics"), re.MULTILINE), "both folds")
+    eventually(are_folded, "the folds")
 
     assert outcome(cluster, TOTALS) == [[130, 2]]
