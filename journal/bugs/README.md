@@ -138,7 +138,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
-| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | Open |
+| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | Fixed |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
@@ -475,7 +475,8 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
 | [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
-| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
+| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Fixed |
+| [1785](1785-numbers-given-twice-after-a-restore.md) | After `restore`, some abandoned snapshots had a second answer | Fixed |
 | [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
 | [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
 | [1807](1807-producers-of-forgotten-names.md) | The producers of dropped tables could fill their room for good | Fixed |
