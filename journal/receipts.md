@@ -35,7 +35,8 @@ That entry is reached only by its id, so that `UNDROP TABLE t AS lost` never giv
 
 With B, a client that kills all peers just after its acknowledgement would find its append among the uncertain ones as a rule, since members look at the feed every 30 ms. The writer knows sooner, and a write without a sync outlasts a process. So C was built.
 At first nobody waited for that write. On a crowded machine a test then killed the writer between its answer and the write, and the append came back as uncertain. The answer now waits for it, which is one hop to another thread.
-It does not wait for a disk whose last write took 100 ms, or failed. The cost was not measured.
+If the write fails or takes 100 ms, five members are asked to write the receipt, and the first that has is enough ([bug 1746](bugs/1746-answer-without-a-receipt.md)). The cost was not measured.
+That receipt may be the only one, so a search keeps no piece apart until every peer of the cluster has told its own ([bug 1745](bugs/1745-kept-apart-while-the-writer-was-off.md)).
 
 ## What a receipt says
 
@@ -44,7 +45,7 @@ It has the append, the snapshot, and an entry of the same history with its leade
 - **Two copies in one entry.** All commands of a log entry share its snapshot. So a retry that met its first copy there was told just what the first was told, and its writer would have noted a receipt for pieces that never committed.
   From version 4 it gets `CommittedAlongside`. That writer now disowns its pieces too, which it never did.
 - **Salvaged stripes** get receipts of the entry that salvaged them. So rows that were salvaged and purged are left alone at the next alarm.
-- **Uncertain stripes** get receipts that say so. Otherwise a second loss, which gives up the first search's report, would find a sealed stripe and call it committed.
+- **Uncertain stripes** get receipts that say so. Otherwise a second loss, which gives up the first search's report, would find a sealed stripe and call it committed. One more receipt stands for the whole stripe, and stays as long as that does ([bug 1747](bugs/1747-sealed-uncertain-rows-given-up.md)).
 - **No receipt says that a piece is doomed.** That would keep old failures out of the uncertain rows. But a member may learn it in a history that has forgotten the commit, and one such receipt would then delete an acknowledged append.
 
 ## Where they are kept
@@ -67,6 +68,7 @@ A store that never syncs its receipts passed the four seeds that were tried, pro
 
 ## What is left
 
-- If all members stop before they hear of a commit, its only receipt is the writer's. The append is then uncertain if that peer is off during the search, has lost its disk, or is put back into another cell by the recovery.
+- If all members stop before they hear of a commit, its only receipt is the writer's. The append is uncertain if that peer then loses its disk or is removed, since no disk can tell.
+  So it is if the writer joined in the lost end and starts after the search, which cannot wait for a peer that it does not know. Only a round trip for each append, as in A, would end these.
 - An append that was committed in a forgotten history, and again after the blackout, is in its table and among the given-up rows, if the retry went to another cell or came after the alarm. After `recover` that holds for every retry.
-- If a recovery goes back to before an earlier search's report, after that search has ended, its sealed uncertain rows count as given up. Their receipts are gone by then. That was only reasoned.
+  An independent tester judged that this is no wrong answer. There were two commits, each table has its own once, and the manual says so.

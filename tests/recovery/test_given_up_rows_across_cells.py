@@ -2,7 +2,7 @@
 import pytest
 
 from cluster import eventually
-from recovery.lost_end import PATIENT, LostEnd, ask, by_every_route, cells_now, given_up, uncertain
+from recovery.lost_end import PATIENT, LostEnd, ask, by_every_route, cells_now, given_up
 
 
 @pytest.mark.parametrize("crosses, stripe_rows", [(True, 1000), (True, 30), (False, 1000)], ids=["pieces", "stripes", "control"])
@@ -24,14 +24,7 @@ def test_they_reach_the_trash(start_cluster, crosses, stripe_rows):
         cluster.deliver("flows", "ts,batch\n" + f"2026-01-01 00:00:00,{batch}\n" * 10)
 
     end.recover(blackout=True)
-    # Only its writer may have heard of the last append's commit, and that peer may be back in the other cell.
-    ways = [([("flows", 380)], []), *[([("flows", 370)], [10])] * crosses]
-    eventually(lambda: (given_up(cluster), [entry["rows"] for entry in uncertain(cluster)]) in ways, "the rows to be found")
+    eventually(lambda: given_up(cluster) == [("flows", 380)], "the rows to be found")
     cluster.await_whole()
     ask(cluster, "UNDROP TABLE flows AS lost")
-    tables = ["lost"]
-    for entry in uncertain(cluster):
-        ask(cluster, f"UNDROP TABLE flows ID {entry['id']} AS apart")
-        tables.append("apart")
-    census = [row for table in tables for row in by_every_route(cluster, f"SELECT batch, count(*) FROM {table} GROUP BY 1 ORDER BY 1")]
-    assert census == [[batch, 10] for batch in range(38)]
+    assert by_every_route(cluster, "SELECT batch, count(*) FROM lost GROUP BY 1 ORDER BY 1") == [[batch, 10] for batch in range(38)]

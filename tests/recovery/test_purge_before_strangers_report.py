@@ -6,7 +6,7 @@ import pytest
 
 from cluster import eventually
 from installation import within
-from recovery.lost_end import PATIENT, LostEnd, ask, cells_now, given_up, status, uncertain
+from recovery.lost_end import PATIENT, LostEnd, ask, cells_now, given_up, status
 
 
 @pytest.mark.parametrize("purges", [True, pytest.param(False, id="control")])
@@ -35,6 +35,4 @@ def test_rows_in_another_cell_are_found_after_a_purge(start_cluster, purges):
     eventually(lambda: not (it := status(cluster)["salvage"])["silent_peers"] and not it["cells_searching"], "the search")
     if purges and not given_up(cluster):
         ask(cluster, "PURGE TRASH")
-    # Only its writer may have heard of the last append's commit, and that peer may be back in the other cell.
-    found = lambda: (given_up(cluster), [entry["rows"] for entry in uncertain(cluster)])
-    assert within(25, lambda: found() in [([("flows", 380)], []), ([("flows", 370)], [10])])
+    assert within(25, lambda: given_up(cluster) == [("flows", 380)])

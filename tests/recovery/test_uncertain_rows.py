@@ -6,7 +6,20 @@ from pathlib import Path
 import pytest
 
 from cluster import CSV, eventually, refused
-from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, by_every_route, files, given_up, status, uncertain
+from recovery.lost_end import (
+    PATIENT,
+    LostEnd,
+    ask,
+    await_sealed,
+    await_search,
+    by_every_route,
+    cells_now,
+    files,
+    given_up,
+    recover_without_logs,
+    status,
+    uncertain,
+)
 from recovery.test_retry_across_a_new_column import leave_unanswered
 
 
@@ -77,6 +90,61 @@ def test_one_receipt_is_enough(start_cluster, keeper):
     assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
 
 
+@pytest.mark.parametrize("writer_is", ["late", "emptied", "gone"])
+def test_an_append_waits_for_the_peer_that_may_have_its_only_receipt(start_cluster, writer_is):
+    cluster, end = begin(start_cluster)
+    (writer,) = end.others
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    end.stop(blackout=True)
+    lose_receipts(cluster, end.voters)
+    end.stopped.remove(writer)
+    end.resume()
+    ask(cluster, "PURGE TRASH")
+    assert (status(cluster)["trash"], status(cluster)["salvage"]["unreadable_rows"]) == ([], 1)
+
+    if writer_is == "gone":
+        eventually(lambda: cluster.request(f"/v1/peers/p{writer}/drain", ""), "the order")
+    else:
+        cluster.restart(writer, empty=writer_is == "emptied")
+    await_search(cluster)
+    found = given_up(cluster), [entry["rows"] for entry in uncertain(cluster)]
+    assert found == (([("t", 1)], []) if writer_is == "late" else ([], [1]))
+
+
+def test_the_only_receipt_may_be_in_another_cell(start_cluster):
+    """The disks are as if the writer had changed its cell in the lost end, and were late too."""
+    cluster = start_cluster(peers=28, flags=[*PATIENT, "--cell-size", 14])
+    ask(cluster, "CREATE TABLE t (a INT, b INT)")
+    end = LostEnd(cluster)
+    writer, keeper = (next(peer for peer in cell if peer in end.others) for cell in cells_now(cluster))
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    end.stop(blackout=True)
+    lose_receipts(cluster, set(range(28)) - {writer})
+    Path(cluster.peers[writer]["dir"], "receipts").rename(Path(cluster.peers[keeper]["dir"], "receipts"))
+    for file, content in end.logs.items():
+        file.write_bytes(content)
+    recover_without_logs(cluster, end.stopped[4:], [peer for peer in end.stopped if peer != keeper])
+    eventually(lambda: (now := cluster.status())["trash"] or now["salvage"] and now["salvage"]["unreadable_rows"], "the search")
+    assert status(cluster)["trash"] == []
+    cluster.restart(keeper)
+    await_search(cluster)
+    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
+
+
+def test_a_member_writes_the_receipt_of_a_writer_that_cannot(start_cluster):
+    cluster, end = begin(start_cluster)
+    (writer,) = end.others
+    cluster.kill(writer)
+    lose_receipts(cluster, [writer])
+    (obstacle := Path(cluster.peers[writer]["dir"], "receipts")).touch()
+    cluster.restart(writer)
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    end.stop(blackout=True)
+    obstacle.unlink()
+    end.resume()
+    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
+
+
 def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster):
     """The disks are as a release without receipts leaves them."""
     cluster, end = begin(start_cluster)
@@ -99,8 +167,11 @@ def test_one_of_those_that_looks_like_a_retry_is_kept_apart(start_cluster):
     assert [a for a, _ in restore_uncertain(cluster)] == [1]
 
 
-def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search(start_cluster):
+@pytest.mark.parametrize("is_tidied", [False, True], ids=["pieces_left", "only_fragments_left"])
+def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search(start_cluster, is_tidied):
     cluster, end = begin(start_cluster)
+    ask(cluster, "ALTER TABLE t ADD COLUMN IF NOT EXISTS c INT")
+    eventually(lambda: cluster.ask("SELECT count(c) FROM t", peer=end.others[0]), "the writer to catch up")
     leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)
     cluster.deliver("t", "a,b\n2,2\n")
     end.stop(blackout=True)
@@ -112,10 +183,13 @@ def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_sea
     cluster.await_whole()
     eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
     second = LostEnd(cluster)
+    assert status(cluster)["trash"] == []
     for note, content in notes.items():
         note.write_bytes(content)
     eventually(lambda: uncertain(cluster), "the first search")
     await_sealed(cluster)
-    second.recover(blackout=True)
+    second.stop(blackout=True)
+    lose_receipts(cluster, range(14), ["log", "spent"] * is_tidied)
+    second.resume()
     assert given_up(cluster) == [("t", 1)]
     assert restore_uncertain(cluster) == [[1, 1]]

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use format::{Kind, record};
 use host::{Disk, File};
@@ -14,7 +13,6 @@ use layout::{AppendId, Entry, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
 
 use crate::envelope::{self, Unreadable};
 use crate::notes::Notes;
@@ -27,8 +25,6 @@ const SINCE: Notes<Snapshot> = Notes { dir: "receipted", kind: Kind::first("rece
 const SINCE_NAME: &str = "since";
 /// A disk that is further behind gets no more.
 const MOST_WAITING: usize = 1 << 18;
-/// A write without a sync takes microseconds. Nobody waits for a disk on which it takes this long.
-const LONGEST_WRITE: Duration = Duration::from_millis(100);
 
 /// An entry of the catalog's log has put the append into a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,11 +106,9 @@ struct Head {
 #[derive(Default)]
 struct Waiting {
     receipts: Vec<Receipt>,
-    /// To be dropped once those have been written.
+    /// To be told once those have been written.
     waiters: Vec<oneshot::Sender<()>>,
     has_writer: bool,
-    /// Whether the last write was slow.
-    is_late: bool,
     has_failed: bool,
 }
 
@@ -161,7 +155,7 @@ impl Shared {
     /// After a failure the receipts go on waiting, and are still told to a search.
     fn write_receipts(&self) -> Result<(), StoreError> {
         let mut head = self.book.head.lock();
-        let (receipts, _waiters) = {
+        let (receipts, waiters) = {
             let mut waiting = self.book.waiting.lock();
             (std::mem::take(&mut waiting.receipts), std::mem::take(&mut waiting.waiters))
         };
@@ -171,7 +165,9 @@ impl Shared {
         let written = head.write(&**self.host.disk(), &receipts);
         let mut waiting = self.book.waiting.lock();
         waiting.has_failed = written.is_err();
-        written.inspect_err(|_| waiting.receipts.extend(receipts))
+        written.inspect_err(|_| waiting.receipts.extend(receipts))?;
+        waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+        Ok(())
     }
 
     /// With `closes`, later receipts go to another file. No writing waits for the sync.
@@ -239,7 +235,25 @@ pub struct Spared<F> {
 impl Store {
     /// Returns at once.
     pub fn note_receipts(&self, receipts: impl IntoIterator<Item = Receipt>) {
-        let mut waiting = self.0.book.waiting.lock();
+        self.queue_receipts(&mut self.0.book.waiting.lock(), receipts);
+    }
+
+    /// Says whether the receipt would now outlast the process. It takes as long as the disk does.
+    pub async fn write_receipt(&self, receipt: Receipt) -> bool {
+        let (waiter, written) = oneshot::channel();
+        {
+            let mut waiting = self.0.book.waiting.lock();
+            let is_due = waiting.receipts.len() < MOST_WAITING && !waiting.has_failed;
+            self.queue_receipts(&mut waiting, [receipt]);
+            if !is_due {
+                return false;
+            }
+            waiting.waiters.push(waiter);
+        }
+        written.await.is_ok()
+    }
+
+    fn queue_receipts(&self, waiting: &mut Waiting, receipts: impl IntoIterator<Item = Receipt>) {
         let room = MOST_WAITING.saturating_sub(waiting.receipts.len());
         waiting.receipts.extend(receipts.into_iter().take(room));
         if !waiting.receipts.is_empty()
@@ -250,29 +264,12 @@ impl Store {
         }
     }
 
-    /// Returns once the receipt would outlast the process, unless the disk is slow or fails.
-    pub async fn write_receipt(&self, receipt: Receipt) {
-        self.note_receipts([receipt]);
-        let (waiter, written) = oneshot::channel();
-        {
-            let mut waiting = self.0.book.waiting.lock();
-            if waiting.is_late || !waiting.has_writer {
-                return;
-            }
-            waiting.waiters.push(waiter);
-        }
-        if timeout(LONGEST_WRITE, written).await.is_err() {
-            self.0.book.waiting.lock().is_late = true;
-        }
-    }
-
     /// After a failure, only [`Store::sync_receipts`] tries again until one has succeeded.
     async fn write_receipts(self) {
         loop {
-            let (shared, began) = (self.0.clone(), Instant::now());
+            let shared = self.0.clone();
             let written = self.0.host.blocking(move || shared.write_receipts()).await;
             let mut waiting = self.0.book.waiting.lock();
-            waiting.is_late = began.elapsed() >= LONGEST_WRITE;
             let written = written.inspect_err(|error| tracing::debug!(%error, "cannot write receipts"));
             if written.is_err() || waiting.receipts.is_empty() {
                 waiting.waiters.clear();

@@ -63,7 +63,7 @@ impl Peer {
                 if born < snapshot && snapshot < decided && group != NOWHERE {
                     self.disown_unless_committed(table.id, group, append, snapshot).await;
                 } else if snapshot == decided && group != NOWHERE {
-                    self.note_reply(append, snapshot).await;
+                    self.note_reply(group, append, snapshot).await;
                 }
                 ack(snapshot, rows, behind)
             }

@@ -16,6 +16,7 @@ pub(crate) mod tests;
 mod times;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -84,6 +85,8 @@ pub(crate) struct Writer {
     pub slots: deliver::Slots,
     /// Each append that began with no alarm for lost commits has a receiver, until it has disowned its attempts.
     pub before_the_alarm: tokio::sync::watch::Sender<()>,
+    /// Whether the members wrote the last receipt before this peer had.
+    pub has_slow_receipts: AtomicBool,
 }
 
 impl Writer {
@@ -104,6 +107,7 @@ impl Writer {
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
             before_the_alarm: Default::default(),
+            has_slow_receipts: AtomicBool::new(false),
         }
     }
 }

@@ -2,18 +2,22 @@
 //!
 //! A member notes a [`Receipt`] when the feed puts an append into a stripe of its group, and a writer when its commit is answered.
 //! The client waits for no sync of either. A search asks all peers for them, and so learns each append's [`Fate`].
+//! A piece without one waits for the peers that have not told theirs, since one of them may be its writer.
 //! After a power cut the last second's commits may have none, so an append without one is *uncertain*, and is never just dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::{Cause, Stripe, View};
 use format::V4;
 use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use layout::log::EntryId;
-use layout::{AppendId, Entry, Snapshot, StripeId};
-use net::Request;
+use layout::{AppendId, DATA, Entry, GroupId, PARITY, Snapshot, StripeId};
+use net::{PeerId, Request, timing};
 use recovery::Standing;
 use serde::{Deserialize, Serialize};
 use store::{Receipt, Source, Spared};
@@ -23,6 +27,8 @@ use super::survey::{Survey, up_in_cell};
 use crate::Peer;
 
 const RETRY: Duration = Duration::from_secs(10);
+/// A write without a sync takes microseconds. After this long, members are asked to write the writer's receipt too.
+const USUAL_WRITE: Duration = Duration::from_millis(100);
 
 /// What all the receipts of one append say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,11 +64,30 @@ pub(super) struct Fates {
     of: BTreeMap<AppendId, Fate>,
     /// No receipts were kept before this. `None` if none are yet.
     since: Option<Snapshot>,
+    /// The peers, of any cell, that have not told and are not gone for good.
+    untold: BTreeSet<PeerId>,
+}
+
+/// The answers of the peers that were asked for receipts.
+#[derive(Default)]
+pub(super) struct Gathered {
+    told: Vec<Told>,
+    untold: BTreeSet<PeerId>,
+}
+
+/// What stands for a whole stripe of uncertain rows in a receipt. It outlasts all that names the stripe's appends.
+fn mark_of(stripe: StripeId) -> AppendId {
+    AppendId(stripe.0)
+}
+
+/// The removal of a dead peer may be waiting for the salvage to end.
+pub(super) fn may_yet_tell(view: &View) -> impl Iterator<Item = &catalog::PeerInfo> {
+    view.peers().filter(|peer| peer.up || !peer.draining)
 }
 
 impl Fates {
     /// `view` must be newer than the receipts.
-    pub fn judge(view: &View, survey: &Survey, told: Vec<Told>) -> Fates {
+    pub fn judge(view: &View, survey: &Survey, Gathered { told, untold }: Gathered) -> Fates {
         let since = told.iter().filter_map(|it| it.since).min().filter(|_| view.gate().floor >= V4);
         let mut of = BTreeMap::<_, Fate>::new();
         for receipt in told.iter().flat_map(|it| &it.receipts).filter(|_| view.gate().floor >= V4) {
@@ -77,7 +102,21 @@ impl Fates {
         for (entry, _) in sealed.filter(|it| survey.pieces.contains_key(&it.0.append)) {
             of.entry(entry.append).or_default().was_sealed = true;
         }
-        Fates { of, since }
+        Fates { of, since, untold }
+    }
+
+    /// Whether a search has made the stripe of uncertain rows, and some still are. `entries` are empty if nobody knows them.
+    pub fn is_stripe_apart(&self, stripe: StripeId, entries: &[Entry]) -> bool {
+        let mut fates = entries.iter().map(|entry| self.of(entry.append));
+        match self.of(mark_of(stripe)).was_set_apart {
+            true => entries.is_empty() || fates.any(|fate| !fate.is_committed),
+            false => fates.any(Fate::is_apart),
+        }
+    }
+
+    /// Whether a peer that has not told may have the append's only receipt.
+    pub fn is_open(&self, append: AppendId, born: Snapshot) -> bool {
+        !self.untold.is_empty() && self.is_uncertain(append, born) && !self.of(append).was_set_apart
     }
 
     pub fn of(&self, append: AppendId) -> Fate {
@@ -114,6 +153,15 @@ impl Request for TellReceipts {
     const NAME: &'static str = "peer.tell_receipts";
 }
 
+/// A writer's receipt, for a member to write in its place.
+#[derive(Serialize, Deserialize)]
+struct WriteReceipt(Receipt);
+
+impl Request for WriteReceipt {
+    type Reply = bool;
+    const NAME: &'static str = "peer.write_receipt";
+}
+
 fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) -> Option<Receipt> {
     let heard = view.ends_since(snapshot).first().copied().or(view.last())?;
     Some(Receipt { append, snapshot, heard, source })
@@ -123,7 +171,8 @@ fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) ->
 fn receipts_in<'a>(view: &'a View, stripe: &'a Stripe, from: usize) -> impl Iterator<Item = Receipt> + 'a {
     let is_apart = view.trashed(stripe.table).is_some_and(|it| it.cause == Cause::Uncertain);
     let source = if is_apart { Source::SetApart } else { Source::Feed };
-    stripe.entries(from).into_iter().flatten().filter_map(move |Entry { append, snapshot }| {
+    let mark = is_apart.then(|| Entry { append: mark_of(stripe.id), snapshot: stripe.first });
+    stripe.entries(from).into_iter().flatten().chain(mark).filter_map(move |Entry { append, snapshot }| {
         // A salvaged stripe's appends keep the snapshots of a lost history.
         receipt(view, append, snapshot.max(stripe.first).min(stripe.last), source)
     })
@@ -142,14 +191,34 @@ impl Peer {
         self.0.store.note_receipts(receipts);
     }
 
-    /// For this peer's own commit, which the members may not hear of before all of them stop.
-    pub(crate) async fn note_reply(&self, append: AppendId, snapshot: Snapshot) {
+    /// For this peer's own commit, which the members may not hear of before all of them stop. Returns once the receipt would
+    /// outlast that, here or at a member. If neither can write it, the append is committed all the same.
+    pub(crate) async fn note_reply(&self, group: GroupId, append: AppendId, snapshot: Snapshot) {
         let view = self.0.catalog.view();
         let receipt = receipt(&view, append, snapshot, Source::Reply).filter(|_| view.gate().floor >= V4);
         drop(view);
-        if let Some(receipt) = receipt {
-            self.0.store.write_receipt(receipt).await;
+        let Some(receipt) = receipt else { return };
+        let is_slow = &self.0.writer.has_slow_receipts;
+        let patience = if is_slow.load(Relaxed) { Duration::ZERO } else { USUAL_WRITE };
+        let is_written = tokio::select! {
+            biased;
+            is_written = self.0.store.write_receipt(receipt) => is_written,
+            () = async { sleep(patience).await; self.have_written(group, receipt).await } => {
+                return is_slow.store(true, Relaxed);
+            }
+        };
+        is_slow.store(false, Relaxed);
+        if !is_written {
+            self.have_written(group, receipt).await;
         }
+    }
+
+    /// Returns once one of five members has written it, or none will.
+    async fn have_written(&self, group: GroupId, receipt: Receipt) {
+        let (net, members) = (&self.0.net, self.0.catalog.view().group(group).map(|it| it.members));
+        let others = members.into_iter().flatten().filter(|&member| member != self.id()).take(PARITY + 1);
+        let tell = |member| net.within(timing::ANSWER, net.call(member, WriteReceipt(receipt)));
+        FuturesUnordered::from_iter(others.map(tell)).any(|it| ready(matches!(it, Some(Ok(true))))).await;
     }
 
     pub(super) async fn keep_receipts(self) {
@@ -175,13 +244,19 @@ impl Peer {
 
     /// While a search may come, it spares what that may need of appends whose pieces are elsewhere or sealed.
     pub(super) async fn forget_old_receipts(&self) {
+        // While the catalog is down, a recovery may be about to come, and no member may have heard of this peer's last commits.
+        let has_replies = !self.0.store.receipts(|it| it.source == Source::Reply).await.is_empty();
+        if has_replies && self.fresh_view().await.is_err() {
+            return;
+        }
         let view = self.0.catalog.view();
         let may_be_searched = view.phase().is_searching() || self.standing(&view) != Standing::Member;
         let others = move |it: &Receipt| {
             let is_sought = it.source == Source::SetApart || view.has_lost(it.snapshot);
             // The feed may have stopped before any member heard of it.
             let is_unheard = it.source == Source::Reply && it.snapshot > view.snapshot();
-            is_unheard || may_be_searched && is_sought
+            let is_mark = it.source == Source::SetApart && view.stripe(StripeId(it.append.0)).is_some();
+            is_unheard || is_mark || may_be_searched && is_sought
         };
         let spared = Spared { of_earlier_processes: may_be_searched, others };
         if let Err(error) = self.0.store.forget_receipts(spared).await {
@@ -190,6 +265,11 @@ impl Peer {
     }
 
     pub(super) fn serve_receipts(&self) {
+        let store = self.0.store.clone();
+        self.0.net.serve(move |_, WriteReceipt(receipt)| {
+            let store = store.clone();
+            async move { store.write_receipt(receipt).await }
+        });
         let store = self.0.store.clone();
         self.0.net.serve(move |_, TellReceipts(appends)| {
             let store = store.clone();
@@ -201,20 +281,46 @@ impl Peer {
     }
 
     /// Asks of all that a search may take. `None` if a peer that was surveyed does not answer, since rows would seem uncertain for that.
-    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Vec<Told>> {
+    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Gathered> {
         let sealed = survey.fragments.keys().filter_map(|name| survey.spent.get(name)).flatten();
-        let appends = BTreeSet::from_iter(survey.pieces.keys().copied().chain(sealed.map(|it| it.0.append)));
+        let marks = survey.fragments.keys().map(|name| mark_of(name.id));
+        let appends = BTreeSet::from_iter(
+            survey.pieces.keys().copied().chain(sealed.map(|it| it.0.append)).chain(marks),
+        );
         if view.gate().floor < V4 || appends.is_empty() {
-            return Some(Vec::new());
+            return Some(Gathered::default());
         }
-        let peers = up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()).collect();
-        let (mut answers, mut told) = (self.ask_peers(peers, TellReceipts(Arc::new(appends))), Vec::new());
+        let mut gathered =
+            Gathered { told: Vec::new(), untold: may_yet_tell(view).map(|it| it.id).collect() };
+        let near = BTreeSet::from_iter(up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()));
+        if !self.ask_for_receipts(near.clone(), appends, &mut gathered).await.is_disjoint(&survey.answered) {
+            return None;
+        }
+        // A recovery puts a writer that had changed its cell back into the other.
+        let known = BTreeSet::from_iter(gathered.told.iter().flat_map(|it| &it.receipts).map(|it| it.append));
+        let unknown = survey.pieces.iter().filter(|(append, (piece, holders))| {
+            holders.len() >= DATA && !known.contains(append) && view.salvages_piece(piece.group, piece.born)
+        });
+        let unknown = BTreeSet::from_iter(unknown.map(|(&append, _)| append));
+        let far = view.peers().filter(|peer| peer.up && !unknown.is_empty() && !near.contains(&peer.id));
+        self.ask_for_receipts(far.map(|peer| peer.id).collect(), unknown, &mut gathered).await;
+        Some(gathered)
+    }
+
+    /// Returns the peers that have not answered.
+    async fn ask_for_receipts(
+        &self,
+        mut peers: BTreeSet<PeerId>,
+        appends: BTreeSet<AppendId>,
+        gathered: &mut Gathered,
+    ) -> BTreeSet<PeerId> {
+        let mut answers = self.ask_peers(peers.clone(), TellReceipts(Arc::new(appends)));
         while let Some((peer, answer)) = answers.next().await {
-            if answer.is_none() && survey.answered.contains(&peer) {
-                return None;
-            }
-            told.extend(answer);
+            let Some(told) = answer else { continue };
+            peers.remove(&peer);
+            gathered.untold.remove(&peer);
+            gathered.told.push(told);
         }
-        Some(told)
+        peers
     }
 }

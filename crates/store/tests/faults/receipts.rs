@@ -44,7 +44,7 @@ async fn receipts_that_could_not_be_written_are_still_told_and_are_written_later
     let (disk, noted) = (MemoryDisk::new(), [receipt(AppendId(1), 1, 5)]);
     let store = open(&disk).await;
     disk.fail_after(0);
-    store.note_receipts(noted);
+    assert!(!store.write_receipt(noted[0]).await);
     assert!(store.sync_receipts().await.is_err());
     disk.fail_after(i64::MAX);
     assert_eq!(all(&store).await, noted);
@@ -94,7 +94,7 @@ async fn those_of_an_earlier_process_can_be_spared_and_no_file_is_left_in_the_en
 #[tokio::test]
 async fn a_receipt_that_was_waited_for_outlasts_the_process() {
     let (disk, noted) = (MemoryDisk::new(), receipt(AppendId(1), 1, 5));
-    open(&disk).await.write_receipt(noted).await;
+    assert!(open(&disk).await.write_receipt(noted).await);
     assert!(disk.bytes_under("receipts") > 0);
     assert_eq!(all(&open(&disk).await).await, [noted]);
 }

@@ -1,0 +1,35 @@
+"""A lost end that begins under version 3, whose binary `SHARDCOUNT_VERSION_3` names, and in which version 4 is finalized."""
+import json
+import os
+
+import pytest
+
+from cluster import CSV, Cluster, eventually
+from recovery.lost_end import PATIENT, LostEnd, ask
+from recovery.test_retry_across_a_new_column import leave_unanswered
+from recovery.test_uncertain_rows import census, restore_uncertain
+from versions.test_undated_requests_during_an_upgrade import upgrade
+
+pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
+
+
+def test_the_appends_of_both_versions_are_given_up_and_an_unanswered_one_is_kept_apart(binary, tmp_path):
+    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster", flags=PATIENT) as cluster:
+        ask(cluster, "CREATE TABLE t (a INT, b INT)")
+        cluster.deliver("t", "a,b\n0,0\n")
+        upgrade(cluster, binary, range(14))
+        cluster.binary = binary
+        eventually(lambda: cluster.status()["catalog"]["robust"], "all the voters")
+        end = LostEnd(cluster)
+        for a, step in (1, "activate"), (2, "finalize"):
+            cluster.deliver("t", f"a,b\n{a},0\n")
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+        for peer in range(14):
+            eventually(lambda peer=peer: cluster.ask("SELECT count(*) FROM t", peer=peer), "each peer to catch up")
+        leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n9,0\n", CSV)
+        cluster.deliver("t", "a,b\n3,0\n")
+        end.recover(blackout=True)
+        ask(cluster, "UNDROP TABLE t AS lost")
+        assert census(cluster, "lost") == [[1, 1], [2, 1], [3, 1]]
+        assert [a for a, _ in restore_uncertain(cluster)] == [9]
+        assert census(cluster, "t") == [[0, 1]]
