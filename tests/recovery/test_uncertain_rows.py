@@ -23,8 +23,8 @@ from recovery.lost_end import (
 from recovery.test_retry_across_a_new_column import leave_unanswered
 
 
-def begin(start_cluster, *flags):
-    cluster = start_cluster(flags=[*PATIENT, *flags])
+def begin(start_cluster, *flags, peers=14):
+    cluster = start_cluster(peers=peers, flags=[*PATIENT, *flags])
     ask(cluster, "CREATE TABLE t (a INT, b INT)")
     cluster.deliver("t", "a,b\n0,0\n")
     return cluster, LostEnd(cluster)
@@ -38,6 +38,14 @@ def restore_uncertain(cluster):
     (entry,) = uncertain(cluster)
     ask(cluster, f"UNDROP TABLE t ID {entry['id']} AS apart")
     return census(cluster, "apart")
+
+
+def deliver_with_own_receipt(cluster, writer):
+    """On a crowded machine the answer may rest on a member's copy, which these tests take away."""
+    noted = lambda: sum(file.stat().st_size for file in files(cluster, writer, "receipts/*"))
+    before = noted()
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    eventually(lambda: noted() > before, "the writer's receipt")
 
 
 def lose_receipts(cluster, peers, directories=("receipts",)):
@@ -82,7 +90,7 @@ def test_an_acknowledged_append_whose_receipts_the_power_took_is_kept_apart_unti
 def test_one_receipt_is_enough(start_cluster, keeper):
     cluster, end = begin(start_cluster)
     writer, member = end.others[0], end.voters[-1]
-    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    deliver_with_own_receipt(cluster, writer)
     time.sleep(2 * (keeper == "one_member"))
     end.stop(blackout=True)
     lose_receipts(cluster, set(range(14)) - {writer if keeper == "the_writer" else member})
@@ -92,11 +100,11 @@ def test_one_receipt_is_enough(start_cluster, keeper):
 
 @pytest.mark.parametrize("writer_is", ["late", "emptied", "gone"])
 def test_an_append_waits_for_the_peer_that_may_have_its_only_receipt(start_cluster, writer_is):
-    cluster, end = begin(start_cluster)
-    (writer,) = end.others
-    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    cluster, end = begin(start_cluster, peers=15)
+    writer = end.others[0]
+    deliver_with_own_receipt(cluster, writer)
     end.stop(blackout=True)
-    lose_receipts(cluster, end.voters)
+    lose_receipts(cluster, set(range(15)) - {writer})
     end.stopped.remove(writer)
     end.resume()
     ask(cluster, "PURGE TRASH")
@@ -112,21 +120,26 @@ def test_an_append_waits_for_the_peer_that_may_have_its_only_receipt(start_clust
 
 
 def test_the_only_receipt_may_be_in_another_cell(start_cluster):
-    """The disks are as if the writer had changed its cell in the lost end, and were late too."""
-    cluster = start_cluster(peers=28, flags=[*PATIENT, "--cell-size", 14])
+    """The writer changes its cell in the lost end, is put back by the recovery, and starts late."""
+    cluster = start_cluster(peers=30, flags=[*PATIENT, "--cell-size", 15])
     ask(cluster, "CREATE TABLE t (a INT, b INT)")
     end = LostEnd(cluster)
-    writer, keeper = (next(peer for peer in cell if peer in end.others) for cell in cells_now(cluster))
-    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    other, writer = (next(peer for peer in cell if peer in end.others) for cell in cells_now(cluster))
+    for peer in writer, other:
+        cluster.command("remove", f"p{peer}")
+        cluster.kill(peer)
+    for peer in writer, other:
+        cluster.restart(peer, empty=True)
+    assert writer in cells_now(cluster)[0]
+    deliver_with_own_receipt(cluster, writer)
     end.stop(blackout=True)
-    lose_receipts(cluster, set(range(28)) - {writer})
-    Path(cluster.peers[writer]["dir"], "receipts").rename(Path(cluster.peers[keeper]["dir"], "receipts"))
+    lose_receipts(cluster, set(range(30)) - {writer})
     for file, content in end.logs.items():
         file.write_bytes(content)
-    recover_without_logs(cluster, end.stopped[4:], [peer for peer in end.stopped if peer != keeper])
+    recover_without_logs(cluster, end.stopped[4:], [peer for peer in end.stopped if peer != writer])
     eventually(lambda: (now := cluster.status())["trash"] or now["salvage"] and now["salvage"]["unreadable_rows"], "the search")
     assert status(cluster)["trash"] == []
-    cluster.restart(keeper)
+    cluster.restart(writer)
     await_search(cluster)
     assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
 
