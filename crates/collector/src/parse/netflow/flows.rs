@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use super::counts::{Tally, Way};
 use super::fields::{Field, Fields};
 use super::times::Times;
+use crate::changeover::Began;
 use crate::count::{Count, Meaning};
 use crate::counters::Loss;
 use crate::dating::Supplied;
@@ -36,8 +37,6 @@ pub struct Reading<'a> {
     pub arrival: Arrival,
     pub times: Times,
     pub rate: Option<Rate>,
-    /// See [`Flow::set_counts`].
-    pub is_new: bool,
 }
 
 impl Reading<'_> {
@@ -45,7 +44,11 @@ impl Reading<'_> {
         let back = self.fields.of_the_way_back();
         let (mut flow, mut tally) = (self.flow(), Tally::of(self.fields, &back, self.arrival.declared));
         match (self.read_packet(&mut flow), tally.forward.counts[0]) {
-            (Some(Some(length)), None | Some(Count { value: 0, meaning: Meaning::Delta })) => {
+            (
+                Some(Some(length)),
+                None
+                | Some(Count { value: 0, meaning: Meaning::Delta } | Count { meaning: Meaning::Idle, .. }),
+            ) => {
                 tally.forward.counts = [length, 1].map(|count| Some(Count::delta(count)));
             }
             (Some(None), None) => return rows.push(Err(Loss::Malformed)),
@@ -59,6 +62,7 @@ impl Reading<'_> {
             ..flow.reversed()
         });
         if way_back.is_none() || tally.forward.counts.iter().any(Option::is_some) {
+            flow.is_undeclared = tally.needs_a_declaration;
             flow.loss = tally.needs_a_declaration.then_some(Loss::Undeclared);
             rows.push(self.row(flow, tally.forward, tally.tells_of_its_end));
         }
@@ -110,7 +114,10 @@ impl Reading<'_> {
         if !tells_of_its_end && way.counts.iter().flatten().any(|count| count.meaning == Meaning::Total) {
             flow.loss = Some(Loss::NoEnd);
         }
-        flow.set_counts(way.counts, self.rate, self.is_new)?;
+        flow.set_counts(way.counts, self.rate)?;
+        if flow.has_a_final_total() {
+            flow.began = Began::of(self.times.age(), self.arrival.elapsed);
+        }
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record {
             time,
