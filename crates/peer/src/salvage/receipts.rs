@@ -213,14 +213,6 @@ impl Peer {
         }
     }
 
-    /// Returns once one of five members has written it, or none will.
-    async fn have_written(&self, group: GroupId, receipt: Receipt) {
-        let (net, members) = (&self.0.net, self.0.catalog.view().group(group).map(|it| it.members));
-        let others = members.into_iter().flatten().filter(|&member| member != self.id()).take(PARITY + 1);
-        let tell = |member| net.within(timing::ANSWER, net.call(member, WriteReceipt(receipt)));
-        FuturesUnordered::from_iter(others.map(tell)).any(|it| ready(matches!(it, Some(Ok(true))))).await;
-    }
-
     pub(super) async fn keep_receipts(self) {
         let (store, mut views) = (&self.0.store, self.0.catalog.watch());
         let first = views.wait_for(|view| view.gate().floor >= V4 && view.snapshot().0 > 0).await;
@@ -262,6 +254,14 @@ impl Peer {
         if let Err(error) = self.0.store.forget_receipts(spared).await {
             tracing::debug!(%error, "cannot forget old receipts");
         }
+    }
+
+    /// Returns once one of five members has written it, or none will.
+    async fn have_written(&self, group: GroupId, receipt: Receipt) {
+        let (net, members) = (&self.0.net, self.0.catalog.view().group(group).map(|it| it.members));
+        let others = members.into_iter().flatten().filter(|&member| member != self.id()).take(PARITY + 1);
+        let tell = |member| net.within(timing::ANSWER, net.call(member, WriteReceipt(receipt)));
+        FuturesUnordered::from_iter(others.map(tell)).any(|it| ready(matches!(it, Some(Ok(true))))).await;
     }
 
     pub(super) fn serve_receipts(&self) {
