@@ -38,7 +38,8 @@ fn main() {
     println!("as CSV: {each:.0} ns a row, digest {:x}", digest.finish());
 
     let dealt = deal(&QUERIES.iter().collect::<Vec<_>>(), QUESTIONS, random).into_iter();
-    let draw = |query| Question::draw(query, Span::draw(random), world.week().end, &world, random);
+    let draw =
+        |query| Question::draw(query, Span::draw(Span::Week, random), world.week().end, &world, random);
     let questions: Vec<Question> = dealt.map(draw).collect();
     let questions: Vec<_> = questions.iter().map(|question| (question, 1)).collect();
     let (began, mut packed) = (Instant::now(), 0);

@@ -125,12 +125,17 @@ impl Cluster {
         Frozen(pid)
     }
 
-    /// Slows a peer's disk or link until the guard is dropped.
-    pub fn drag(&self, peer: usize, slowness: &Value) -> Result<Dragged, Error> {
+    /// What all of a peer's threads have taken since it started.
+    pub fn processor_time(&self, peer: usize) -> Result<Duration, Error> {
+        let pid = self.pids.lock()[peer];
+        processor_time(pid).map_err(|cause| Error::NoClock { pid: pid.as_raw(), cause })
+    }
+
+    /// Slows a peer's disk or link until the guard is dropped. It is then as slow as `afterwards` says, or not at all.
+    pub fn drag(&self, peer: usize, slowness: &Value, afterwards: Option<Value>) -> Result<Dragged, Error> {
         let file = self.peers()[peer].drag.clone().ok_or(Error::NoDrag)?;
-        let draft = file.with_extension("draft");
-        fs::write(&draft, slowness.to_string()).and_then(|()| fs::rename(&draft, &file)).at(&file)?;
-        Ok(Dragged(file))
+        write_drag(&file, slowness).at(&file)?;
+        Ok(Dragged { file, afterwards })
     }
 
     /// Returns once the process has let go of its ports and files.
@@ -197,12 +202,33 @@ impl Drop for Frozen {
     }
 }
 
-pub struct Dragged(PathBuf);
+pub struct Dragged {
+    file: PathBuf,
+    afterwards: Option<Value>,
+}
 
 impl Drop for Dragged {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
+        let _ = match &self.afterwards {
+            Some(slowness) => write_drag(&self.file, slowness),
+            None => fs::remove_file(&self.file),
+        };
     }
+}
+
+fn write_drag(file: &Path, slowness: &Value) -> std::io::Result<()> {
+    let draft = file.with_extension("draft");
+    fs::write(&draft, slowness.to_string()).and_then(|()| fs::rename(&draft, file))
+}
+
+#[cfg(target_os = "linux")]
+fn processor_time(pid: Pid) -> std::io::Result<Duration> {
+    Ok(nix::time::clock_getcpuclockid(pid)?.now()?.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn processor_time(_: Pid) -> std::io::Result<Duration> {
+    Err(std::io::Error::other("--starved needs Linux"))
 }
 
 /// Whether the binary's `dev` knows `--drag`, as older ones do not.

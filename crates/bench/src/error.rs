@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use client::{Failure, Unreadable};
 
+use crate::past::Past;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{path}: {cause}")]
@@ -27,6 +29,14 @@ pub enum Error {
     UnknownQuery(String),
     #[error("slow disks and links need a cluster from `dev --drag`; with any other, use `--slow frozen`")]
     NoDrag,
+    #[error("--distant needs a cluster from `dev --drag` or `host --drag`")]
+    NoDistance,
+    #[error("--feed-switches needs `--load feed`, and --small-rows and --more-rows need a load in bulk")]
+    WrongLoad,
+    #[error("this cluster has rows {0}; another --load, --feed-switches or longer --span needs a new one")]
+    OtherPast(Past),
+    #[error("cannot read the processor time of the process {pid}: {cause}")]
+    NoClock { pid: i32, cause: io::Error },
     #[error("interrupted")]
     Interrupted,
 }

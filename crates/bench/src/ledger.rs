@@ -16,9 +16,12 @@ use crate::crew::{Machine, pack, unpack};
 use crate::error::{At, Error};
 use crate::logs::{Append, HOUR, Millis};
 use crate::oracle::runs;
+use crate::past::Past;
 
 /// Raise it when this file's format or the generator's rows change.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Its files do not end in a [`Past`]. All of them are of a week in bulk.
+const VERSION_WITHOUT_PAST: u8 = 2;
 /// Small enough that pages can be dealt out evenly.
 const ROWS_ON_A_PAGE: u32 = 50_000;
 const LONGEST_RUN: Millis = 2 * HOUR;
@@ -95,7 +98,7 @@ pub struct Ledger {
     file: Option<PathBuf>,
     /// Of the [`World`](crate::logs::World).
     pub seed: u64,
-    /// How many weeks' worth of rows have been laid over each other.
+    /// How many loads have been laid over each other.
     pub layers: u32,
     pub pages: Vec<Page>,
     pub doubts: Vec<Doubt>,
@@ -103,6 +106,7 @@ pub struct Ledger {
     blind_after: Option<u64>,
     /// Nor did those arrive later than this.
     blind_until: Millis,
+    pub past: Past,
 }
 
 impl Ledger {
@@ -111,7 +115,11 @@ impl Ledger {
         let ledger = match fs::read(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ledger { seed, ..Ledger::default() },
             bytes => {
-                let ledger = bytes.at(file)?.strip_prefix(&[VERSION]).and_then(unpack);
+                let ledger = match bytes.at(file)?.split_first() {
+                    Some((&VERSION, rest)) => unpack(rest),
+                    Some((&VERSION_WITHOUT_PAST, rest)) => unpack(&[rest, &pack(&Past::default())].concat()),
+                    _ => None,
+                };
                 ledger.ok_or_else(|| Error::ForeignLedger(file.into()))?
             }
         };

@@ -13,6 +13,7 @@ pub mod load;
 pub mod logs;
 pub mod mix;
 pub mod oracle;
+pub mod past;
 pub mod progress;
 mod report;
 mod run;

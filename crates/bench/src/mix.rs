@@ -1,5 +1,6 @@
 //! The analysts' queries, and the parameters that make each one a question.
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -7,7 +8,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::logs::{APPS, CODES, DAY, Flow, HOUR, Millis, REGIONS, Random, WEEK, World, timestamp};
+use crate::logs::{
+    APPS, CODES, DAY, Flow, HOUR, MONTH, Millis, REGIONS, Random, WEEK, World, YEAR, timestamp,
+};
 
 pub const SCHEMA: &str = include_str!("../../../examples/larchmont/schema.sql");
 
@@ -73,25 +76,42 @@ fn parse(file: &'static str) -> Vec<Query> {
     file.split("\n\n").filter_map(query).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Span {
+    #[value(skip)]
     Hour,
+    #[value(skip)]
     Day,
+    #[default]
     Week,
+    Month,
+    Year,
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&format!("{self:?}").to_lowercase())
+    }
 }
 
 impl Span {
-    pub fn draw(random: &mut Random) -> Span {
+    pub fn draw(longest: Span, random: &mut Random) -> Span {
         match random.random_range(0..100) {
             0..15 => Span::Hour,
             15..40 => Span::Day,
-            _ => Span::Week,
+            _ => longest,
         }
     }
 
-    fn length(self) -> Millis {
-        [HOUR, DAY, WEEK][self as usize]
+    pub fn length(self) -> Millis {
+        [HOUR, DAY, WEEK, MONTH, YEAR][self as usize]
+    }
+
+    pub fn is_long(self) -> bool {
+        self >= Span::Week
     }
 }
 
@@ -120,12 +140,13 @@ impl Question {
         world: &World,
         random: &mut Random,
     ) -> Question {
-        let (length, week) = (span.length(), world.week());
+        let (length, past) = (span.length(), world.past());
         let to = if random.random_bool(0.5) {
             now + random.random_range(length / 100..length / 20)
         } else {
-            // There is only one week, so a week-long range in the past hangs a little over its start.
-            random.random_range((week.start + length).min(week.end - length / 20)..week.end)
+            // A range that is as long as the past, or longer, leaves out a twentieth of its rows at most.
+            let left_out = length.min(past.end - past.start) / 20;
+            random.random_range((past.start + length).min(past.end - left_out)..past.end)
         };
         let code = world.sample_code(random);
         let text = CODES[usize::from(world.sample_code(random))].text;

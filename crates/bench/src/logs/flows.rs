@@ -96,7 +96,7 @@ impl Flow {
 impl World {
     /// A flow drawn like any other, for those who need values that occur, the common ones most often.
     pub fn sample_flow(&self, random: &mut Random) -> Flow {
-        self.flow(self.week.end, &self.network.picker(Switches::ALL), random)
+        self.flow(self.past.end, &self.network.picker(Switches::ALL), random)
     }
 
     pub(super) fn flow(&self, arrival: Millis, switches: &Picker, random: &mut Random) -> Flow {

@@ -1,4 +1,4 @@
-//! Cuts the week into the appends that load it.
+//! Cuts the history into the appends that load it in bulk.
 
 use std::ops::Range;
 
@@ -8,11 +8,11 @@ const BULK_ROWS: f64 = 100_000.0;
 const BULK_SPAN: Millis = 6 * HOUR;
 const SMALL_ROWS: f64 = 65.0;
 
-/// A week of appends, each list in order of arrival.
+/// Each list is in order of arrival.
 pub struct History {
     /// Each holds the switches of one peer: the one numbered `switches.first`.
     pub bulk: Vec<Append>,
-    /// The week's last rows: about 65 to an append, from one switch.
+    /// The last rows: about 65 to an append, from one switch.
     pub small: Vec<Append>,
 }
 
@@ -22,7 +22,7 @@ impl World {
         self.layer(0, rows, small_rows, peers)
     }
 
-    /// Plans more rows for the same week. Each layer's bulk appends are cut a millisecond later than the last one's,
+    /// Plans more rows for the same time. Each layer's bulk appends are cut a millisecond later than the last one's,
     /// which gives them other rows.
     pub fn layer(&self, layer: u32, rows: u64, small_rows: u64, peers: usize) -> History {
         let step = peers.clamp(1, SWITCHES.into()) as u16;
@@ -31,7 +31,7 @@ impl World {
         for table in Table::ALL {
             let rows = rows as f64 * table.share();
             let bulk_time =
-                self.week.start + Millis::from(layer)..self.rhythms[table as usize].time(bulk_volume);
+                self.past.start + Millis::from(layer)..self.rhythms[table as usize].time(bulk_volume);
             for first in 0..step {
                 self.plan_bulk(table, Switches { first, step }, rows, bulk_time.clone(), &mut history.bulk);
             }

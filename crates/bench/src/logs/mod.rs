@@ -16,6 +16,7 @@
 //! ```
 
 mod faults;
+mod feed;
 mod flows;
 mod history;
 mod network;
@@ -28,6 +29,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 pub use faults::{CODES, FIRMWARES, Fault, SEVERITIES};
+pub use feed::{Feed, Sender, TURN, spaced_switches};
 pub use flows::{APPS, Flow, Protocol};
 pub use history::History;
 pub use network::{REGIONS, SWITCHES};
@@ -46,11 +48,13 @@ pub const MINUTE: Millis = 60_000;
 pub const HOUR: Millis = 60 * MINUTE;
 pub const DAY: Millis = 24 * HOUR;
 pub const WEEK: Millis = 7 * DAY;
+pub const MONTH: Millis = 30 * DAY;
+pub const YEAR: Millis = 365 * DAY;
 
-/// 2027-01-04, the day on which the week of history ends.
+/// 2027-01-04, the day on which the history ends.
 const LAST_DAY: Millis = 20_822 * DAY;
 /// No row is older.
-pub const DAWN: Millis = LAST_DAY - WEEK - DAY;
+pub const DAWN: Millis = LAST_DAY - YEAR - DAY;
 const LATE_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,29 +117,43 @@ pub enum Rows {
     Errors(Vec<Fault>),
 }
 
-/// One seed's Larchmont: its switches and subscribers, and the shape of its week.
+/// One seed's Larchmont: its switches and subscribers, and the shape of its history.
 pub struct World {
     seed: u64,
-    week: Range<Millis>,
+    past: Range<Millis>,
+    /// A feed may fill only the end of the past.
+    first_arrival: Millis,
     network: Network,
     incidents: Vec<Incident>,
     rhythms: [Rhythm; 2],
 }
 
 impl World {
+    /// With a week of history.
     pub fn new(seed: u64) -> World {
-        let mut random = Random::seed_from_u64(seed);
-        let end = LAST_DAY + random.random_range(0..DAY);
-        let week = end - WEEK..end;
-        let network = Network::new(&mut random);
-        let incidents = Incident::plan(&week, &mut random);
-        let rhythms = Table::ALL.map(|table| Rhythm::new(table, &week, &incidents));
-        World { seed, week, network, incidents, rhythms }
+        World::spanning(seed, WEEK, None)
     }
 
-    /// The week of history. Live appends carry on from its end.
+    /// With a history of this `length`, which is filled in bulk unless there is a `feed`.
+    pub fn spanning(seed: u64, length: Millis, feed: Option<Feed>) -> World {
+        assert!((WEEK..=YEAR).contains(&length));
+        let mut random = Random::seed_from_u64(seed);
+        let end = LAST_DAY + random.random_range(0..DAY);
+        let (past, first_arrival) = (end - length..end, end - feed.map_or(length, Feed::length));
+        let network = Network::new(&mut random);
+        let incidents = Incident::plan(&past, &mut random);
+        let rhythms = Table::ALL.map(|table| Rhythm::new(table, &past, &incidents));
+        World { seed, past, first_arrival, network, incidents, rhythms }
+    }
+
+    /// When the rows of the history arrived. Live appends carry on from its end.
+    pub fn past(&self) -> Range<Millis> {
+        self.first_arrival..self.past.end
+    }
+
+    /// The history's last week.
     pub fn week(&self) -> Range<Millis> {
-        self.week.clone()
+        self.past.end - WEEK..self.past.end
     }
 
     /// These switches' share of all rows.

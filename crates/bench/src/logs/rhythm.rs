@@ -1,4 +1,4 @@
-//! How busy each minute of the week is.
+//! How busy each minute of the history is.
 
 use std::f64::consts::TAU;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::{CODES, DAY, HOUR, MINUTE, Millis, REGIONS, Random, Table, WEEK};
 
-const INCIDENTS: usize = 4;
+const INCIDENTS_A_WEEK: Millis = 4;
 const BUSIEST_HOUR: Millis = 21 * HOUR;
 /// How many times the usual number of errors an incident brings.
 pub(super) const INCIDENT_ERRORS: u32 = 4;
@@ -20,22 +20,22 @@ pub(super) struct Incident {
 }
 
 impl Incident {
-    pub fn plan(week: &Range<Millis>, random: &mut Random) -> Vec<Incident> {
+    pub fn plan(past: &Range<Millis>, random: &mut Random) -> Vec<Incident> {
         let incident = |_| {
             let length = random.random_range(20 * MINUTE..2 * HOUR);
-            let start = random.random_range(week.start..week.end - length);
+            let start = random.random_range(past.start..past.end - length);
             Incident {
                 time: start..start + length,
                 region: random.random_range(0..REGIONS.len() as u8),
                 code: random.random_range(0..CODES.len() as u8),
             }
         };
-        (0..INCIDENTS).map(incident).collect()
+        (0..INCIDENTS_A_WEEK * (past.end - past.start) / WEEK).map(incident).collect()
     }
 }
 
-/// Maps between time and *volume*: the share of the week's rows that has arrived by then.
-/// After the week, rows keep coming at the pace of its last minute.
+/// Maps between time and *volume*: the share of the history's rows that has arrived by then.
+/// After the history, rows keep coming at the pace of its last minute.
 pub(super) struct Rhythm {
     start: Millis,
     /// The volume at the start of each minute, and at the end of the last.
@@ -43,11 +43,11 @@ pub(super) struct Rhythm {
 }
 
 impl Rhythm {
-    pub fn new(table: Table, week: &Range<Millis>, incidents: &[Incident]) -> Rhythm {
+    pub fn new(table: Table, past: &Range<Millis>, incidents: &[Incident]) -> Rhythm {
         let mut volumes = vec![0.0];
         let mut total = 0.0;
-        for minute in 0..WEEK / MINUTE {
-            let at = week.start + minute * MINUTE;
+        for minute in 0..(past.end - past.start) / MINUTE {
+            let at = past.start + minute * MINUTE;
             let wave = (TAU * (at - BUSIEST_HOUR).rem_euclid(DAY) as f64 / DAY as f64).cos();
             let troubled = incidents.iter().any(|incident| incident.time.contains(&at));
             total += match table {
@@ -58,7 +58,7 @@ impl Rhythm {
             volumes.push(total);
         }
         volumes.iter_mut().for_each(|volume| *volume /= total);
-        Rhythm { start: week.start, volumes }
+        Rhythm { start: past.start, volumes }
     }
 
     pub fn volume(&self, at: Millis) -> f64 {

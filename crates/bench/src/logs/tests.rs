@@ -46,6 +46,21 @@ fn the_history_keeps_to_the_limits_of_loading() {
 }
 
 #[test]
+fn a_feed_has_every_row_once_in_turns_of_five_seconds() {
+    let feed = Feed::new(140, 3_000_000, WEEK);
+    let world = World::spanning(3, WEEK, Some(feed));
+    let senders = world.senders(feed);
+    let turns = (0..feed.rounds).flat_map(|round| senders.iter().map(move |sender| (sender, round)));
+    let appends: Vec<Append> = turns.flat_map(|(sender, round)| world.turn(sender, round)).collect();
+    let rows: i64 = appends.iter().map(|append| i64::from(append.rows)).sum();
+    assert_eq!((senders.len(), feed.rounds), (140, 321));
+    assert!((rows - 3_000_000).abs() < 280, "{rows}");
+    assert!(appends.is_sorted_by_key(|append| append.arrival.end));
+    assert!(appends.iter().all(|a| a.arrival.end - a.arrival.start == TURN && a.switches.ids().count() == 1));
+    assert_eq!(appends.last().map(|append| append.arrival.end), Some(world.past().end));
+}
+
+#[test]
 fn traffic_is_skewed_and_sometimes_late() {
     let world = World::new(4);
     let day = world.week().end - DAY..world.week().end;

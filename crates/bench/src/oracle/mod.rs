@@ -4,7 +4,7 @@
 //! [`queries`] or [`unforeseen`]. Rows are made a few appends at a time and shown to every question, so memory goes to the
 //! questions' groups and not to the rows.
 //!
-//! Week-long questions that differ only in their time and snapshot have nine rows in ten in common. Those are folded
+//! Long questions that differ only in their time and snapshot have nine rows in ten in common. Those are folded
 //! once, and added to each.
 
 mod compare;
@@ -22,7 +22,7 @@ pub use fold::Fold;
 
 use crate::ledger::Entry;
 use crate::logs::{Millis, Rows, World};
-use crate::mix::{Question, Span};
+use crate::mix::Question;
 
 /// Their groups take about 300 MB over 6 million rows. For more questions the rows are made once more.
 pub const QUESTIONS_A_CORE_AT_ONCE: usize = 350;
@@ -73,11 +73,11 @@ pub fn fold(
     Some(parts.into_iter().map(|part| part.fold).collect())
 }
 
-/// The places of week-long questions that are alike but for their time, where there are two or more.
+/// The places of long questions that are alike but for their time, where there are two or more.
 fn families(questions: &[(&Question, u64)]) -> Vec<Vec<usize>> {
     let mut families: BTreeMap<String, Vec<usize>> = BTreeMap::new();
     for (place, &(question, _)) in
-        questions.iter().enumerate().filter(|(_, (question, _))| question.span == Span::Week)
+        questions.iter().enumerate().filter(|(_, (question, _))| question.span.is_long())
     {
         families.entry(Question { time: 0..0, ..question.clone() }.sql()).or_default().push(place);
     }

@@ -14,6 +14,7 @@ pub use usage::{Most, Usage};
 
 use crate::mix::Span;
 use crate::oracle::Verdict;
+use crate::past::Past;
 use crate::run::Settings;
 
 #[derive(Debug, Serialize)]
@@ -77,6 +78,7 @@ pub struct Facts {
     pub settings: Settings,
     /// Differs from the settings' seed if an earlier run loaded the cluster.
     pub data_seed: u64,
+    pub past: Past,
     /// Those that came.
     pub machines: usize,
     pub peers: usize,
@@ -186,6 +188,7 @@ pub enum FaultKind {
     KilledAndWiped,
     /// By `--lose`.
     Lost,
+    Starved,
 }
 
 #[derive(Debug, Serialize)]
@@ -222,16 +225,16 @@ impl Waits {
 struct Summary {
     #[serde(flatten)]
     waits: Waits,
-    /// For each row in the range of its week-long queries.
+    /// For each row in the range of its queries of a week or more.
     network_bytes_a_row: f64,
-    /// Of the rows that its week-long queries read. Empty if the cluster does not say.
+    /// Of the rows that its queries of a week or more read. Empty if the cluster does not say.
     route_shares: BTreeMap<String, f64>,
 }
 
 impl Summary {
     fn of(outcomes: &[&Outcome]) -> Summary {
         let (mut bytes, mut rows, mut route_shares) = (0, 0, BTreeMap::new());
-        for outcome in outcomes.iter().filter(|outcome| outcome.span == Span::Week) {
+        for outcome in outcomes.iter().filter(|outcome| outcome.span.is_long()) {
             // Only the check counts the rows in range.
             bytes += if outcome.verdict == Verdict::Unchecked { 0 } else { outcome.stats.network_bytes };
             rows += outcome.rows_in_range;

@@ -6,6 +6,7 @@ use std::fmt::{Display, Formatter, Result};
 use indicatif::HumanCount;
 
 use super::{Appends, FaultKind, Loading, Report, Spell, Storage, Summary, Throughput, Waits};
+use crate::mix::Span;
 use crate::oracle::Verdict;
 
 const PROBLEMS_SHOWN: usize = 10;
@@ -50,7 +51,7 @@ impl Display for Report {
         writeln!(out, "the check took {:.0} s", facts.check_seconds)?;
         write!(
             out,
-            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{refused}{unchecked}; {}, {} peers{machines}, {} rows, seed {}",
+            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{refused}{unchecked}; {}, {} peers{machines}, {} rows {}, seed {}",
             self.all.waits.p99,
             self.all.waits.p50,
             self.queries.len(),
@@ -59,6 +60,7 @@ impl Display for Report {
             self.conditions(),
             facts.peers,
             HumanCount(facts.loaded_rows),
+            facts.past,
             facts.settings.seed,
         )
     }
@@ -68,7 +70,15 @@ impl Report {
     fn conditions(&self) -> String {
         let settings = &self.facts.settings;
         let kinds: Vec<_> = settings.slow.iter().map(|kind| format!("{kind:?}").to_lowercase()).collect();
-        if settings.rough { format!("rough ({})", kinds.join("+")) } else { "calm".into() }
+        let mut words =
+            vec![if settings.rough { format!("rough ({})", kinds.join("+")) } else { "calm".into() }];
+        let more = [("cold", settings.cold), ("starved", settings.starved), ("distant", settings.distant)];
+        words.extend(more.into_iter().filter(|(_, holds)| *holds).map(|(name, _)| name.into()));
+        let span = settings.longest_span();
+        if span != Span::Week || self.facts.past.span != Span::Week {
+            words.push(format!("spans up to a {span}"));
+        }
+        words.join(", ")
     }
 
     fn faults(&self, out: &mut Formatter) -> Result {
@@ -82,6 +92,9 @@ impl Report {
         let (disks, links) = (count(FaultKind::SlowDisk), count(FaultKind::SlowLink));
         write!(out, "faults: {frozen} freezes, {disks} slow disks, {links} slow links, ")?;
         write!(out, "{deaths} deaths ({wiped} with the disk emptied); ")?;
+        if self.facts.settings.starved {
+            write!(out, "{} starved; ", count(FaultKind::Starved))?;
+        }
         if let Some(first) = faults.iter().find(|fault| fault.kind == FaultKind::Lost) {
             write!(out, "{} lost with their disks at {:.0} s; ", count(FaultKind::Lost), first.at_seconds)?;
         }

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Settings;
 use super::timed::Stage;
-use crate::logs::{DAY, HOUR, Millis, Random, World};
+use crate::logs::{DAY, HOUR, Millis, Random, TURN, World};
 use crate::mix::{Query, Question, Span, deal};
 use crate::progress::Progress;
 use crate::report::Waits;
@@ -103,7 +103,7 @@ impl Analysts {
         let mut failed = 0;
         for query in deal(queries, self.settings.query_count(), random) {
             due += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) * mean_gap);
-            let question = self.draw(query, Span::draw(random), due, random);
+            let question = self.draw(query, Span::draw(self.settings.longest_span(), random), due, random);
             if !self.stage.wait_until(due).await {
                 break;
             }
@@ -124,7 +124,7 @@ impl Analysts {
         asked
     }
 
-    /// Goes through the queries `times` times, each over a week, and asks the next when the last is answered.
+    /// Goes through the queries `times` times, each over the longest span, and asks the next when the last is answered.
     async fn one_at_a_time(
         &self,
         queries: &[&'static Query],
@@ -137,7 +137,7 @@ impl Analysts {
             if !self.stage.wait_until(self.stage.start).await || self.settings.give_up == Some(failed) {
                 break;
             }
-            let question = self.draw(query, Span::Week, Instant::now(), random);
+            let question = self.draw(query, self.settings.longest_span(), Instant::now(), random);
             let peer = random.random_range(0..self.client.peers());
             asked.push(self.ask(peer, question, Instant::now(), Overload::GiveUp).await);
         }
@@ -148,7 +148,7 @@ impl Analysts {
     pub async fn count_everything(self: Arc<Self>, now: Millis) -> [Asked; 2] {
         self.all_asked.cancel();
         let count = |name| {
-            let question = Question::whole(name, self.world.week().start - DAY..now + 1, &self.world);
+            let question = Question::whole(name, self.world.past().start - TURN - DAY..now + 1, &self.world);
             self.ask(self.client.peers() / 2, question, Instant::now(), Overload::Retry)
         };
         tokio::join!(count("totals"), count("errors_by_day")).into()

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use super::conditions::{Ration, distance_ms};
 use super::schedule::Blow;
 use super::timed::Stage;
 use crate::cluster::Cluster;
@@ -16,9 +17,13 @@ use crate::error::Error;
 use crate::logs::Random;
 use crate::report::{Fault, FaultKind};
 
+/// How often a starved peer's processor time is looked at.
+const LOOK: Duration = Duration::from_millis(2);
+
 struct Trouble<'a> {
     stage: &'a Stage,
     cluster: &'a Cluster,
+    distant: bool,
     log: Mutex<Vec<Fault>>,
 }
 
@@ -28,9 +33,10 @@ pub async fn trouble(
     stage: &Stage,
     cluster: &Cluster,
     own: Range<usize>,
+    distant: bool,
     blows: impl Iterator<Item = Blow>,
 ) -> (Vec<Fault>, Vec<String>) {
-    let trouble = Trouble { stage, cluster, log: Mutex::default() };
+    let trouble = Trouble { stage, cluster, distant, log: Mutex::default() };
     let (mut blows, mut dealt, mut outcomes) = (blows.peekable(), FuturesUnordered::new(), Vec::new());
     while let Some(next) = blows.peek() {
         tokio::select! {
@@ -48,8 +54,9 @@ pub async fn trouble(
 }
 
 impl Trouble<'_> {
-    async fn deal(&self, peer: usize, Blow { time, kind, seed, .. }: Blow) -> Result<(), Error> {
+    async fn deal(&self, peer: usize, Blow { time, peer: number, kind, seed }: Blow) -> Result<(), Error> {
         let end = self.stage.start + time.end;
+        let distance = self.distant.then(|| distance_ms(number));
         match kind {
             FaultKind::Frozen => {
                 self.keep_freezing(peer, end, &mut Random::seed_from_u64(seed)).await;
@@ -57,13 +64,20 @@ impl Trouble<'_> {
             }
             // A failing hard disk, or a cheap memory card.
             FaultKind::SlowDisk => {
-                self.drag(peer, kind, json!({"seek_ms": 10, "sync_ms": 200, "disk_kib_s": 10 << 10}), end)
-                    .await
+                self.drag(
+                    peer,
+                    kind,
+                    json!({"seek_ms": 10, "sync_ms": 200, "disk_kib_s": 10 << 10}),
+                    distance,
+                    end,
+                )
+                .await
             }
             // A congested line of 10 Mbit/s.
             FaultKind::SlowLink => {
-                self.drag(peer, kind, json!({"round_trip_ms": 200, "link_kib_s": 1220}), end).await
+                self.drag(peer, kind, json!({"round_trip_ms": 200, "link_kib_s": 1220}), distance, end).await
             }
+            FaultKind::Starved => self.starve(peer).await,
             FaultKind::Killed | FaultKind::KilledAndWiped | FaultKind::Lost => {
                 self.die(peer, kind, end).await
             }
@@ -83,9 +97,39 @@ impl Trouble<'_> {
         }
     }
 
-    async fn drag(&self, peer: usize, kind: FaultKind, slowness: Value, end: Instant) -> Result<(), Error> {
+    /// Stops the peer whenever it has had its ration, until the stage stops.
+    async fn starve(&self, peer: usize) -> Result<(), Error> {
+        self.note(peer, FaultKind::Starved);
+        let (mut ration, mut frozen) = (Ration::default(), None);
+        let (mut then, mut used_then) = (Instant::now(), self.cluster.processor_time(peer)?);
+        while self.stage.wait_until(then + LOOK).await {
+            let (now, used) = (Instant::now(), self.cluster.processor_time(peer)?);
+            if ration.allows(now - then, used.saturating_sub(used_then)) {
+                frozen = None;
+            } else {
+                frozen.get_or_insert_with(|| self.cluster.freeze(peer));
+            }
+            (then, used_then) = (now, used);
+        }
+        Ok(())
+    }
+
+    /// A distant peer keeps its `distance` meanwhile, and afterwards.
+    async fn drag(
+        &self,
+        peer: usize,
+        kind: FaultKind,
+        mut slowness: Value,
+        distance: Option<u32>,
+        end: Instant,
+    ) -> Result<(), Error> {
         self.note(peer, kind);
-        let _dragged = self.cluster.drag(peer, &slowness)?;
+        if let Some(distance) = distance {
+            slowness["round_trip_ms"] =
+                (slowness["round_trip_ms"].as_u64().unwrap_or(0) + u64::from(distance)).into();
+        }
+        let afterwards = distance.map(|distance| json!({"round_trip_ms": distance}));
+        let _dragged = self.cluster.drag(peer, &slowness, afterwards)?;
         self.stage.wait_until(end).await;
         Ok(())
     }

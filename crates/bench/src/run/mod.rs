@@ -11,8 +11,10 @@
 
 mod analysts;
 mod check;
+mod conditions;
 mod export;
 mod faults;
+mod feed;
 mod monitor;
 mod prepare;
 mod producers;
@@ -108,6 +110,7 @@ pub async fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     let facts = Facts {
         settings,
         data_seed: ledger.seed,
+        past: ledger.past,
         machines: roster.machines(),
         peers: roster.peers(),
         loaded_rows,
@@ -145,16 +148,21 @@ impl Run {
             interrupted: &interrupted,
         };
         let mut crew = meeting.hold().await?;
-        let ledger = match crew.leads() {
+        let mut ledger = match crew.leads() {
             true => Ledger::open(&cluster.file().with_file_name("bench.ledger"), settings.seed)?,
             false => Ledger::default(),
         };
         let card = Card::new(&cluster, crew.door());
-        let (cards, seed, data_seed, newest_snapshot) =
-            crew.agree(card, |cards| (cards, settings.seed, ledger.seed, ledger.newest_snapshot())).await?;
+        let loaded = (ledger.layers > 0).then_some(ledger.past);
+        let (cards, seed, data_seed, loaded, newest_snapshot) = crew
+            .agree(card, |cards| (cards, settings.seed, ledger.seed, loaded, ledger.newest_snapshot()))
+            .await?;
         progress.saw(newest_snapshot);
         let roster = Roster::new(cards, settings.machines - settings.bystanders);
-        let settings = Settings { seed, slow: settings.slow_kinds(roster.can_drag())?, ..settings.clone() };
+        ledger.past = settings.past(loaded, roster.peers())?;
+        let span = settings.span.or(Some(ledger.past.span));
+        let settings =
+            Settings { seed, span, slow: settings.slow_kinds(roster.can_drag())?, ..settings.clone() };
         let client = cluster.client_of(roster.addresses());
         let (watch, mut chores) = (Arc::new(Watch::default()), JoinSet::new());
         if crew.leads() {
@@ -167,7 +175,7 @@ impl Run {
             let watch = watch.clone();
             chores.spawn(progress.clone().narrate(move || watch.describe()));
         }
-        let (world, monitor) = (Arc::new(World::new(data_seed)), Monitor::start(&cluster, &progress));
+        let (world, monitor) = (Arc::new(ledger.past.world(data_seed)), Monitor::start(&cluster, &progress));
         let mishaps = Vec::new();
         Ok(Run {
             settings,

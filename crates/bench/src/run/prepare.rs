@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::feed::Feeder;
 use super::watch::Pace;
 use super::{Run, Settings, Slow};
 use crate::cluster::{Cluster, can_drag};
+use crate::crew::Crew;
 use crate::error::{At, Error};
 use crate::ledger::Receipts;
 use crate::load::{self, Loader};
-use crate::logs::History;
+use crate::logs::{History, Switches};
 use crate::mix;
+use crate::past::Load;
 use crate::progress::Progress;
 use crate::report::{Health, Loading};
 
@@ -32,7 +35,8 @@ pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -
     let mut flags = settings.dev_flags.clone();
     flags.extend(settings.cell_size.map(|size| format!("--cell-size={size}")));
     let kinds = settings.slow_kinds(settings.rough && can_drag(&binary)?)?;
-    flags.extend(kinds.iter().any(|&kind| kind != Slow::Frozen).then(|| "--drag".into()));
+    let drags = settings.distant || kinds.iter().any(|&kind| kind != Slow::Frozen);
+    flags.extend(drags.then(|| "--drag".into()));
     progress.say(format_args!("Starting {} peers", settings.peers));
     Cluster::start(&binary, settings.dir.as_deref().unwrap_or(scratch), settings.peers, &flags).await
 }
@@ -61,6 +65,17 @@ impl Run {
         self.say(format_args!(
             "Loading {rows} rows with seed {seed} into {peers} peers on {machines} machines"
         ));
+        let each = (SMALL_APPENDS_AT_ONCE / machines).max(SMALL_APPENDS_OF_A_MACHINE);
+        if let Some(feed) = self.ledger.past.feed {
+            let mut senders = self.world.senders(feed);
+            senders.retain(|sender| self.roster.sender_of(Switches::only(sender.switch)) == self.crew.me());
+            let in_real_time = self.ledger.past.load == Load::RealTimeFeed;
+            let feeder = Feeder { feed, senders, most_open: each, in_real_time };
+            let feeding = async |loader, crew: &mut Crew| feeder.load(loader, crew).await;
+            let fed = self.measure("feed", rows, feeding).await?;
+            self.resolve_doubts().await?;
+            return Ok(Vec::from_iter(fed));
+        }
         let History { mut bulk, mut small } = self.world.layer(layer, rows, small_rows, peers);
         for appends in [&mut bulk, &mut small] {
             appends.retain(|append| self.roster.sender_of(append.switches) == self.crew.me());
@@ -68,12 +83,11 @@ impl Run {
         }
         let first = (u64::from(layer) << 32) + 1;
         let window = self.settings.load_window.map_or_else(load::usual_window, |rows| rows.max(1) as u32);
-        let each = (SMALL_APPENDS_AT_ONCE / machines).max(SMALL_APPENDS_OF_A_MACHINE);
         let producers = self.crew.me() * each..(self.crew.me() + 1) * each;
 
-        let bulk = async |loader: Loader| loader.bulk(bulk, window, first).await;
+        let bulk = async |loader: Loader, _: &mut Crew| loader.bulk(bulk, window, first).await;
         let bulk = self.measure("bulk load", rows - small_rows, bulk).await?;
-        let small = async |loader: Loader| loader.small(small, producers, first).await;
+        let small = async |loader: Loader, _: &mut Crew| loader.small(small, producers, first).await;
         let small = self.measure("small appends", small_rows, small).await?;
         self.resolve_doubts().await?;
         Ok(bulk.into_iter().chain(small).collect())
@@ -115,7 +129,7 @@ impl Run {
         &mut self,
         phase: &'static str,
         planned: u64,
-        load: impl AsyncFnOnce(Loader) -> Receipts,
+        load: impl AsyncFnOnce(Loader, &mut Crew) -> Receipts,
     ) -> Result<Option<Loading>, Error> {
         if planned == 0 {
             return Ok(None);
@@ -125,7 +139,7 @@ impl Run {
         self.progress.begin(phase, planned);
         self.watch.set(Pace::Usual);
         self.monitor.lap();
-        let receipts = load(self.loader(stop.clone())).await;
+        let receipts = load(self.loader(stop.clone()), &mut self.crew).await;
         let cut_short = stop.is_cancelled() || !receipts.doubts.is_empty();
         self.book(&senders, receipts).await?;
         // Peers work for other machines' appends too, so their time counts until the last is done.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::timed::Stage;
 use crate::ledger::Receipts;
 use crate::load::Loader;
-use crate::logs::{Append, SWITCHES, Switches, Table};
+use crate::logs::{Append, SWITCHES, Switches, Table, spaced_switches};
 use crate::report::{Appends, Waits};
 
 /// A switch that was held up catches up in appends of at most this size.
@@ -48,6 +48,12 @@ pub fn sum_up(Sent { rows, attempts, refused, waits_ms }: Sent, seconds: f64, pe
     Appends { rows, seconds, attempts, refused, waits: Waits::of(waits_ms.into_iter().map(f64::from)) }
 }
 
+/// The producer and the sequence of one switch's append. The sequence is made from the logs' time, so that it keeps rising
+/// after a feed, and in later runs on the same cluster.
+pub fn identity(append: &Append) -> (String, u64) {
+    (format!("switch-{}", append.switches.first), append.arrival.end as u64 * 2 + append.table as u64)
+}
+
 struct Producers {
     stage: Arc<Stage>,
     loader: Loader,
@@ -67,8 +73,9 @@ pub async fn produce(
     period: Duration,
 ) -> (Receipts, Sent) {
     let (stage, turns) = (stage.clone(), Semaphore::new(MOST_IN_FLIGHT));
-    let sends = |&id: &u16| (u32::from(id) * u32::from(producers)) % u32::from(SWITCHES) < producers.into();
-    let share: f64 = (0..SWITCHES).filter(sends).map(|id| loader.world.share(Switches::only(id))).sum();
+    let sending: Vec<u16> = spaced_switches(producers).collect();
+    let sends = |id: &u16| sending.binary_search(id).is_ok();
+    let share: f64 = sending.iter().map(|&id| loader.world.share(Switches::only(id))).sum();
     let producers = Arc::new(Producers { stage, loader, turns, rate: rate as f64 / share, period });
     let switches: JoinSet<_> =
         switches.filter(|id| rate > 0 && sends(id)).map(|id| producers.clone().switch(id)).collect();
@@ -79,7 +86,7 @@ pub async fn produce(
 impl Producers {
     async fn switch(self: Arc<Self>, id: u16) -> (Receipts, Sent) {
         let Producers { stage, loader, turns, rate, period } = &*self;
-        let (producer, switches) = (format!("switch-{id}"), Switches::only(id));
+        let switches = Switches::only(id);
         let rows_a_milli = rate / 1e3 * loader.world.share(switches);
         // A machine's switches have neighbouring ids, and must not all send at the same moment.
         let phase = (f64::from(id) * std::f64::consts::GOLDEN_RATIO).fract().max(1.0 / f64::from(SWITCHES));
@@ -97,8 +104,7 @@ impl Producers {
                     continue;
                 }
                 let append = Append { table, switches, arrival: since..now, rows: rows as u32 };
-                // Made from the logs' time, so that it keeps rising in later runs on the same cluster.
-                let sequence = now as u64 * 2 + table as u64;
+                let (producer, sequence) = identity(&append);
                 let began = Instant::now();
                 let _turn = turns.acquire().await;
                 let Some(attempts) = loader.send(append, &producer, sequence, &mut receipts).await else {

@@ -43,7 +43,7 @@ pub struct Schedule {
 
 impl Schedule {
     /// `spared` are never hit.
-    pub fn new(settings: &Settings, seed: u64, peers: usize, spared: Range<usize>) -> Schedule {
+    pub fn new(settings: &Settings, seed: u64, peers: usize, spared: &[usize]) -> Schedule {
         let mut random = Random::seed_from_u64(seed);
         let mut kinds = VecDeque::from(settings.slow.clone());
         kinds.rotate_left(settings.seed as usize % kinds.len());
@@ -57,7 +57,7 @@ impl Schedule {
             wipe: random.random(),
             random,
         };
-        schedule.taken_until[spared].fill(Duration::MAX);
+        spared.iter().for_each(|&peer| schedule.taken_until[peer] = Duration::MAX);
         if !schedule.outage.is_zero() {
             schedule.next_death = schedule.between_deaths().mul_f64(schedule.random.random_range(0.0..0.5));
         }
@@ -124,7 +124,12 @@ mod tests {
     fn a_fleet_gets_its_share_of_blows_and_no_peer_two_at_once() {
         let flags = ["bench", "--rough", "--slow=frozen"];
         let matches = Settings::augment_args(Command::new("bench")).get_matches_from(flags);
-        let schedule = Schedule::new(&Settings::from_arg_matches(&matches).unwrap(), 1, 9_000, 8_000..9_000);
+        let schedule = Schedule::new(
+            &Settings::from_arg_matches(&matches).unwrap(),
+            1,
+            9_000,
+            &Vec::from_iter(8_000..9_000),
+        );
         let blows: Vec<Blow> = schedule.take_while(|blow| blow.time.start.as_secs() < 360).collect();
         let count = |kind| blows.iter().filter(|blow| blow.kind == kind).count();
         let counts = [FaultKind::Frozen, FaultKind::Killed, FaultKind::KilledAndWiped].map(count);

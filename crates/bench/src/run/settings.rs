@@ -8,8 +8,12 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::error::Error;
-use crate::logs::SWITCHES;
-use crate::mix::{Mix, Query};
+use crate::logs::{Feed, SWITCHES};
+use crate::mix::{Mix, Query, Span};
+use crate::past::{Load, Past};
+
+/// One of Larchmont's cells.
+const LEAST_FEED_SWITCHES: usize = 140;
 
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Settings {
@@ -52,13 +56,22 @@ pub struct Settings {
     #[arg(long, value_name = "MACHINES", default_value_t = 0, help_heading = "Several machines")]
     pub bystanders: usize,
 
-    /// Rows in the week of history, as in 500k or 100M
+    /// Rows in the history, as in 500k or 100M
     #[arg(long, default_value = "100M", value_parser = count, help_heading = "Data")]
     pub rows: u64,
-    /// How many of them come in appends of about 65 [default: a tenth, at most 10M]
+    /// How they are loaded [default: bulk]
+    #[arg(long, help_heading = "Data")]
+    pub load: Option<Load>,
+    /// How many switches send a feed, each 13 rows a second on average [default: one for each peer, and at least 140]
+    #[arg(long, value_name = "SWITCHES", value_parser = clap::value_parser!(u16).range(1..=i64::from(SWITCHES)), help_heading = "Data")]
+    pub feed_switches: Option<u16>,
+    /// The length of the longest queries, and of a new cluster's history [default: the history's, or a week]
+    #[arg(long, help_heading = "Data")]
+    pub span: Option<Span>,
+    /// In bulk, how many of the rows come in appends of about 65 [default: a tenth, at most 10M]
     #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
     pub small_rows: Option<u64>,
-    /// Load so many more into the same week of a cluster that is loaded already
+    /// Load so many more into the history of a cluster that is loaded in bulk already
     #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
     pub more_rows: Option<u64>,
     /// Rows that a machine has in flight during the bulk load [default: 100k for each core, and 100k more]
@@ -82,7 +95,7 @@ pub struct Settings {
     pub rate: u32,
     // Off by default, since the main job is an open loop. Turn it on to time each query with no other beside it, as
     // against other engines. That is another workload, and no gain. See journal/scanning.md.
-    /// Instead of the open loop, ask each query this many times over a week, one at a time
+    /// Instead of the open loop, ask each query this many times over the whole --span, one at a time
     #[arg(long, value_name = "TIMES", conflicts_with_all = ["queries", "duration", "rate"], help_heading = "Load")]
     pub one_at_a_time: Option<usize>,
     /// Which queries to ask
@@ -145,6 +158,17 @@ pub struct Settings {
     /// How long a killed peer stays away, and the longest time between deaths. With 0 none dies
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "rough", help_heading = "Faults")]
     pub outage: u32,
+    // This and the next two are off by default, so that a rough run is the main job. Turn one on to see what it costs.
+    // They gain nothing. See journal/feed-and-conditions.md.
+    /// Drop the peers' files from the page cache before the timed part
+    #[arg(long, requires = "rough", help_heading = "Faults")]
+    pub cold: bool,
+    /// Keep 1% of peers, rounded up, to a tenth of a core each
+    #[arg(long, requires = "rough", help_heading = "Faults")]
+    pub starved: bool,
+    /// Put the peers into three zones, with round trips of 6 to 30 ms
+    #[arg(long, requires = "rough", help_heading = "Faults")]
+    pub distant: bool,
     // Off by default, since repair competes with the queries that are timed. Set it, with --await-repair, to time a
     // repair. It gains nothing. See journal/fleet.md.
     /// Kill the last peer, or all peers of the last machine, and empty their disks
@@ -163,7 +187,7 @@ pub struct Settings {
     /// Go on without the machines that have not come by then
     #[arg(long, value_name = "SECONDS", default_value_t = 60, help_heading = "Limits")]
     pub meet_limit: u64,
-    /// End the bulk load, or the small appends, after this long, and go on with the rows that are in
+    /// End the bulk load, the small appends or the feed after this long, and go on with the rows that are in
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
     pub load_limit: u64,
     /// How long to wait for seals and rollups after loading
@@ -219,6 +243,34 @@ impl Settings {
         unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
     }
 
+    /// What the cluster is to hold, given what an earlier run has `loaded`.
+    pub(super) fn past(&self, loaded: Option<Past>, peers: usize) -> Result<Past, Error> {
+        let past = loaded.unwrap_or_else(|| {
+            let (span, load) = (self.span.unwrap_or_default(), self.load.unwrap_or_default());
+            let switches =
+                self.feed_switches.unwrap_or(peers.clamp(LEAST_FEED_SWITCHES, SWITCHES.into()) as u16);
+            Past {
+                span,
+                load,
+                feed: (load != Load::Bulk).then(|| Feed::new(switches, self.rows, span.length())),
+            }
+        });
+        let other_switches =
+            self.feed_switches.zip(past.feed).is_some_and(|(asked, feed)| asked != feed.switches);
+        if other_switches || self.span > Some(past.span) || self.load.is_some_and(|load| load != past.load) {
+            return Err(Error::OtherPast(past));
+        }
+        let misplaced = match past.feed {
+            Some(_) => self.small_rows.or(self.more_rows).is_some(),
+            None => self.feed_switches.is_some(),
+        };
+        if misplaced { Err(Error::WrongLoad) } else { Ok(past) }
+    }
+
+    pub(crate) fn longest_span(&self) -> Span {
+        self.span.unwrap_or_default()
+    }
+
     pub(super) fn policy(&self) -> Policy {
         Policy { silence: Duration::from_millis(self.silence_ms), ..Policy::EAGER }
     }
@@ -233,6 +285,7 @@ impl Settings {
     pub(super) fn slow_kinds(&self, can_drag: bool) -> Result<Vec<Slow>, Error> {
         match (&self.slow[..], can_drag) {
             _ if !self.rough => Ok(Vec::new()),
+            (_, false) if self.distant => Err(Error::NoDistance),
             ([], true) => Ok(vec![Slow::Frozen, Slow::Disk, Slow::Link]),
             ([], false) => Ok(vec![Slow::Frozen]),
             (kinds, false) if kinds.iter().any(|&kind| kind != Slow::Frozen) => Err(Error::NoDrag),

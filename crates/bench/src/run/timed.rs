@@ -12,7 +12,7 @@ use super::analysts::{self, Analysts, Asked, Desk};
 use super::schedule::{Blow, Schedule};
 use super::settings::Loss;
 use super::watch::{Pace, Watch};
-use super::{Run, faults, producers};
+use super::{Run, conditions, faults, producers};
 use crate::error::{At, Error};
 use crate::load::Loader;
 use crate::logs::{Millis, Random, SWITCHES, Switches};
@@ -67,11 +67,19 @@ impl Run {
             rate = 0;
         }
         let mut random = Random::seed_from_u64(settings.seed ^ now as u64);
-        let lost = self.lost_peers();
-        let schedule = settings
-            .rough
-            .then(|| Schedule::new(&settings, random.random(), self.roster.peers(), lost.clone()));
-        let losses: Vec<Blow> = lost.map(|peer| self.loss(peer)).collect();
+        let (peers, lost) = (self.roster.peers(), Vec::from_iter(self.lost_peers()));
+        let starved =
+            if settings.starved { conditions::draw_starved(peers, &lost, &mut random) } else { Vec::new() };
+        // The end of a freeze would wake a starved peer, and the end of its hunger a frozen one.
+        let spared = [&starved[..], &lost].concat();
+        let schedule = settings.rough.then(|| Schedule::new(&settings, random.random(), peers, &spared));
+        let hunger = |peer| Blow { time: Duration::ZERO..FOR_GOOD, peer, kind: FaultKind::Starved, seed: 0 };
+        let lasting: Vec<Blow> =
+            starved.into_iter().map(hunger).chain(lost.into_iter().map(|peer| self.loss(peer))).collect();
+        if settings.cold {
+            self.chill().await?;
+        }
+        let distances = if settings.distant { self.move_apart()? } else { Vec::new() };
         let desk = Desk::open().at(&std::env::temp_dir())?;
         let senders =
             if rate > 0 { self.open_ledger().await? } else { self.workers().await.map(|_| Vec::new())? };
@@ -100,11 +108,17 @@ impl Run {
             (asked, self.monitor.lap(), self.watch.since(began), heard)
         };
         let appending = producers::produce(&stage, loader, own_switches, settings.producers, rate, period);
-        let troubling =
-            faults::trouble(&stage, &self.cluster, own_peers.clone(), schedule.into_iter().flatten());
-        let losing = faults::trouble(&stage, &self.cluster, own_peers, losses.into_iter());
+        let troubling = faults::trouble(
+            &stage,
+            &self.cluster,
+            own_peers.clone(),
+            settings.distant,
+            schedule.into_iter().flatten(),
+        );
+        let losing = faults::trouble(&stage, &self.cluster, own_peers, settings.distant, lasting.into_iter());
         let ((mut asked, usage, health, heard), (receipts, sent), troubled, lost) =
             tokio::join!(asking, appending, troubling, losing);
+        drop(distances);
         heard?;
 
         self.book(&senders, receipts).await?;
@@ -133,7 +147,7 @@ impl Run {
 
     /// The logs' time. No append has arrived later.
     pub(super) fn logs_now(&self) -> Millis {
-        self.ledger.last_arrival().max(self.world.week().end)
+        self.ledger.last_arrival().max(self.world.past().end)
     }
 
     fn analysts(&mut self, stage: &Arc<Stage>) -> Arc<Analysts> {
