@@ -335,6 +335,8 @@ pub enum Command {
         /// Those by which [`AppendRequest::expired`] is right.
         horizons: RangeInclusive<i64>,
     },
+    /// The whole appends that a blackout left without a commit. It needs version 4. See `state::apart`.
+    SetApart(Box<crate::Finds>),
 }
 
 impl Command {

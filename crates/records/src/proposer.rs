@@ -84,6 +84,7 @@ impl Command {
             | Command::Move { .. }
             | Command::Fold { .. }
             | Command::Salvage(_)
+            | Command::SetApart(_)
             | Command::Reserve { .. }
             | Command::NoteForgotten
             | Command::Rechain(_)

@@ -3,6 +3,7 @@
 //! It knows nothing of placement policy, Raft, the network or the time, and every map in it is ordered and persistent. So all
 //! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
 
+mod apart;
 mod appends;
 mod arrivals;
 mod cells;
@@ -98,6 +99,9 @@ pub struct State {
     /// They are stored only as [`Part`]s.
     #[serde(skip)]
     former_producers: former_producers::FormerProducers,
+    /// So is this.
+    #[serde(skip)]
+    apart: apart::Apart,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -239,6 +243,7 @@ impl State {
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
             Command::Salvage(finds) => self.salvage(*finds),
+            Command::SetApart(finds) => self.set_apart(*finds),
             Command::Reserve { cell, stripes } => self.reserve(cell, stripes),
             Command::NoteForgotten => self.note_forgotten(),
             Command::Tick(tick) => self.tick(tick),
