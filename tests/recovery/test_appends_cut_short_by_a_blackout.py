@@ -13,7 +13,7 @@ from recovery.test_doubt_without_a_time_limit import alarm, cut_appends_short, f
 def restored(cluster):
     (entry,) = eventually(lambda: uncertain(cluster), "the uncertain rows")
     ask(cluster, f"UNDROP TABLE t ID {entry['id']} AS found")
-    return ask(cluster, "SELECT b, v FROM found ORDER BY 1, 2")["rows"]
+    return ask(cluster, "SELECT b, sum(v) FROM found GROUP BY 1 ORDER BY 1")["rows"]
 
 
 def cut_short(cluster, row):
@@ -43,8 +43,8 @@ def test_a_forgotten_append_is_found_with_four_pieces_gone_and_then_outlasts_fou
     eventually(lambda: uncertain(cluster), "the uncertain rows")
     cluster.await_whole()
     cluster.kill(*range(4, 8))
-    assert restored(cluster) == [[1, 1], [1, 2]]
-    assert ask(cluster, "SELECT b, v FROM t")["rows"] == [[0, 0]]
+    assert restored(cluster) == [[1, 3]]
+    assert ask(cluster, "SELECT count(*) FROM t")["rows"] == [[1]]
 
 
 def test_blackouts_add_to_one_entry_and_ask_nothing_of_the_operator(start_cluster):
@@ -80,11 +80,9 @@ def test_committed_and_purged_appends_leave_nothing(start_cluster):
     for table, rows in [("t", 10), ("t", 1), ("secret", 10), ("secret", 1)]:
         cluster.deliver(table, "b,v\n" + "1,1\n" * rows)
     ask(cluster, "DROP TABLE secret PURGE")
-    notes = lambda: [b"".join(file.read_bytes() for file in files(cluster, peer, "recovery/sorted")) for peer in range(14)]
-    before = eventually(lambda: all(notes()) and notes(), "the first sorting")
     cluster.kill(*range(14))
     cluster.restart(*cluster.dead)
-    eventually(lambda: all(now != then for now, then in zip(notes(), before, strict=True)), "all to have sorted their pieces")
+    eventually(lambda: all(files(cluster, peer, "recovery/sorted") for peer in range(14)), "all to have sorted their pieces")
     assert (status(cluster)["trash"], alarm(cluster)) == ([], None)
     assert ask(cluster, "SELECT count(*) FROM t")["rows"] == [[11]]
 

@@ -95,7 +95,9 @@ def cut_appends_short(cluster, holders=8):
     cluster.freeze(*frozen)
     with ThreadPoolExecutor() as pool:
         pool.submit(write, voters_now(cluster)[0])
-        eventually(lambda: len(with_pieces(cluster)) >= holders, "the pieces")
+        # A log's file is there before its first piece.
+        written = lambda: [file for file in cluster.directory.glob("*/log/*") if file.stat().st_size > 100]
+        eventually(lambda: len(written()) >= holders, "the pieces")
         cluster.kill(*everyone)
 
 
