@@ -126,8 +126,7 @@ impl World {
         let no_stripes = async || {
             let status = self.status(self.any_running()).await?;
             for entry in status.trash.iter().filter(|it| ["given_up", "uncertain"].contains(&it.cause)) {
-                self.execute(self.any_running(), &format!("PURGE TABLE {} ID {}", entry.table, entry.id))
-                    .await;
+                self.change(&format!("PURGE TABLE {} ID {}", entry.table, entry.id)).await.ok()?;
             }
             Some(status).filter(|it| it.stripes.total == 0)
         };
