@@ -275,7 +275,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1013](1013-purge-destroys-a-restored-table.md) | A purge of the trash destroyed a table that was already restored | Fixed |
 | [1014](1014-cell-founded-in-the-lost-end.md) | The given-up rows of a cell that was founded in the lost end never reached the trash | Fixed |
 | [1015](1015-forgotten-producer-taken-for-a-retry.md) | A forgotten producer's given-up append was taken for a retry | Fixed |
-| [1016](1016-given-up-rows-without-a-definition.md) | Given-up rows could not be restored without a note of their definition | Partly fixed |
+| [1016](1016-given-up-rows-without-a-definition.md) | Given-up rows could not be restored without a note of their definition | Limit |
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
@@ -467,14 +467,32 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1701](1701-replies-lost.md) | Replies were lost, or given to the wrong end | Fixed |
 | [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
 | [1703](1703-microseconds-of-pmacct.md) | With pmacct's microseconds, flows got the time of their export | Fixed |
-| [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Open |
+| [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Fixed |
+| [1705](1705-counts-without-a-column.md) | After an upgrade, the counts of unsampled exporters were lost | Fixed |
+| [1706](1706-a-listener-misses-a-revert.md) | A listener that had missed a revert counted flows again | Fixed |
+| [1707](1707-totals-under-an-old-leader.md) | During an upgrade from version 3, totals are lost until a new binary leads | Open |
+| [1708](1708-a-rate-outlasts-two-restarts.md) | A rate from before an exporter's restart was used after the listener's | Fixed |
+| [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
+| [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
+| [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
+| [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
+| [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
+| [1807](1807-producers-of-forgotten-names.md) | The producers of dropped tables could fill their room for good | Fixed |
+| [1808](1808-bench-after-a-drop.md) | `bench` could not load a cluster whose tables of an earlier run had been dropped | Fixed |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
 | [1821](1821-bytes-after-sflow-samples.md) | Padding after the last sFlow sample dropped the whole datagram | Fixed |
 | [1822](1822-every-switch-is-loopback.md) | Switches that sent to their own peers were all stored as 127.0.0.1 | Fixed |
 | [1823](1823-a-zone-that-is-a-number.md) | Syslog's zone was stored as the host if it was only a number | Fixed |
 | [1824](1824-quotes-between-tabs.md) | In tab-separated text, a quote swallowed rows | Fixed |
 | [1825](1825-partitioned-files.md) | Partitioned files lost a column | Fixed |
+| [1826](1826-joined-header-of-unknown-names.md) | A joined header of unknown names was set aside | Fixed |
+| [1827](1827-resumed-with-another-quoting.md) | A load that was resumed with another quoting read its file in two ways | Fixed |
+| [1828](1828-empty-strings-of-copy.md) | COPY's empty strings became NULL, and its files of one column kept their escapes | Fixed |
+| [1829](1829-partitions-behind-links.md) | A partition behind a symbolic link lost its column | Fixed |
+| [1830](1830-buckets-that-are-never-neighbours.md) | A chart joined buckets that were never neighbours | Fixed |
+| [1831](1831-the-console-in-daily-use.md) | The console shut its user out in an outage, drew a key, and hid mistakes and digits | Fixed |
+| [1832](1832-the-middle-of-a-quoted-value.md) | Lines within a quoted value were stored as rows | Fixed |
 | [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
 | [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
 | [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
