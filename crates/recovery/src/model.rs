@@ -73,7 +73,7 @@ enum Step {
     Sweep,
 }
 
-/// Each bug leaves out one safeguard.
+/// Each bug leaves out the sorting, which would hide it. All but the last leave out another safeguard, in a loss that leaves a trace.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Protocol {
     Sound,
@@ -123,7 +123,7 @@ impl World {
             is_listed,
             is_sought: false,
             is_suspect: self.doubt.suspects(self.sight(protocol), APPEND),
-            is_unsorted: protocol != Protocol::TrustsTheVoters && self.sorting.awaits(view.sight, APPEND),
+            is_unsorted: protocol == Protocol::Sound && self.sorting.awaits(view.sight, APPEND),
             is_outlived: view.is_table_purged,
         };
         // The id of a forgotten stripe lies in the blackout's gap.
@@ -142,11 +142,12 @@ impl World {
         }
     }
 
-    fn black_out(&mut self, forgets: bool, is_voter_away: bool) -> Option<()> {
+    fn black_out(&mut self, protocol: Protocol, forgets: bool, is_voter_away: bool) -> Option<()> {
         let catalog = &mut self.catalog;
         if forgets {
             let is_recent = catalog.has_commit && !catalog.is_floor_raised && !catalog.is_table_purged;
-            is_recent.then_some(())?;
+            let needs_no_trace = matches!(protocol, Protocol::Sound | Protocol::TrustsTheVoters);
+            (is_recent && (needs_no_trace || is_voter_away || self.view.has_commit)).then_some(())?;
             (catalog.has_commit, self.voter_remembers) = (false, is_voter_away);
             // A view that has the commit gives way to one of the new history.
             self.has_evidence = self.view.has_commit && !is_voter_away;
@@ -205,7 +206,7 @@ impl Model for Protocol {
                 world.catalog.change(|it| it.is_table_purged = true)
             }
             Step::Blackout { forgets, is_voter_away } if world.blackouts < MOST_BLACKOUTS => {
-                world.black_out(forgets, is_voter_away)?;
+                world.black_out(*self, forgets, is_voter_away)?;
             }
             Step::VoterReturns => world.is_voter_away = false,
             Step::VoterReports if world.voter_remembers && !world.is_voter_away => {
@@ -219,7 +220,8 @@ impl Model for Protocol {
                 world.catalog.change(|it| (it.is_searching, it.has_found) = (false, true));
             }
             Step::Sort
-                if world.standing(*self) == Standing::Member
+                if *self == Protocol::Sound
+                    && world.standing(*self) == Standing::Member
                     && world.disk == Disk::Piece
                     && catalog.is_floor_raised
                     && !catalog.is_searching
