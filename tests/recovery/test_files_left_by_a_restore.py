@@ -7,7 +7,7 @@ import pytest
 
 from cluster import eventually
 from operator_tools import await_calm, copy_out, outcome, put_back, run
-from recovery.lost_end import voters_now
+from recovery.lost_end import await_search, given_up, status, voters_now
 
 ALL, TOTALS = range(14), "SELECT count(*), max(b) FROM t"
 STAMP_BYTES = 24
@@ -69,7 +69,7 @@ def test_peers_start_from_backups_among_later_pieces_and_logs(start_cluster, tmp
     assert outcome(cluster, TOTALS) == [[130, 2]]
 
 
-def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_path):
+def test_later_fragments_cost_no_row(start_cluster, tmp_path):
     cluster = go_on_after_a_backup(start_cluster, tmp_path / "backup")
     copy_out(cluster, tmp_path / "later", ALL)
     put_back(cluster, tmp_path / "backup", ALL)
@@ -79,6 +79,13 @@ def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_pat
 
     append(cluster, 100, 2)
     await_sealed(cluster)
-    eventually(lambda: re.search("^shardcount_folded_stripes 2", cluster.request("/metrics"), re.MULTILINE), "both folds")
+    # Both histories' ids have leapt by chance. Those in this one's gap raise the alarm, and the cut stripe then keeps its name.
+    folded = lambda: int(re.search(r"^shardcount_folded_stripes (\d+)", cluster.request("/metrics"), re.MULTILINE)[1])
+    alarm = lambda: status(cluster)["catalog"]["lost_snapshot"]
+    eventually(lambda: alarm() or folded() == 2, "both folds, or the alarm")
+    if alarm():
+        await_search(cluster)
+        assert given_up(cluster) == [("t", 270)]
+        eventually(folded, "the new stripe's fold")
 
     assert outcome(cluster, TOTALS) == [[130, 2]]
