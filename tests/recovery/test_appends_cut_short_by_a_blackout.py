@@ -131,3 +131,18 @@ def test_a_drain_ends_beside_a_dead_voter_once_the_append_is_in_the_trash(start_
     eventually(lambda: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values()), "the drain")
     cluster.kill(leaver)
     assert restored(cluster) == [[1, 1]]
+
+
+def test_voters_that_are_paused_through_the_blackout_raise_no_alarm(start_cluster):
+    cluster = start(start_cluster, peers=14)
+    cluster.deliver("t", "b,v\n0,0\n")
+    paused = voters_now(cluster)[-4:]
+    cluster.freeze(*paused)
+    cluster.kill(*set(range(14)) - set(paused))
+    cluster.restart(*cluster.dead, wait=False)
+    ask(cluster, "CREATE TABLE IF NOT EXISTS u (a INT, b INT)")
+    cluster.thaw(*paused)
+    cluster.await_whole()
+    eventually(lambda: all(files(cluster, peer, "recovery/sorted") for peer in range(14)), "all to have sorted their pieces")
+    cluster.deliver("t", "b,v\n1,1\n")
+    assert (status(cluster)["trash"], alarm(cluster), ask(cluster, "SELECT count(*) FROM t")["rows"]) == ([], None, [[2]])
