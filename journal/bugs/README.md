@@ -138,7 +138,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
-| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | Open |
+| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | Fixed |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
@@ -291,7 +291,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1034](1034-chosen-by-an-approximate-value.md) | A count that is filtered by an approximate value is given as exact | Fixed |
 | [1035](1035-now-of-one-clock.md) | `now()` is the clock of the one peer that was asked | Fixed |
 | [1036](1036-stored-time-zone.md) | `CREATE TABLE AS` drops a time's zone | Fixed |
-| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Partly fixed |
+| [1037](1037-inserted-local-time.md) | `INSERT` shifts a driver's local time | Fixed |
 | [1038](1038-values-rounded-by-other-rows.md) | One row of `INSERT ... VALUES` rounds another row's value | Fixed |
 | [1039](1039-parameters-without-a-type.md) | A parameter without a type is shifted or rounded | Fixed |
 | [1040](1040-ignored-snapshots.md) | A snapshot or a table's id that was asked for was ignored | Fixed |
@@ -475,7 +475,11 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
 | [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
-| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Open |
+| [1745](1745-kept-apart-while-the-writer-was-off.md) | An acknowledged append became uncertain for good, though its writer had a receipt | Fixed |
+| [1746](1746-answer-without-a-receipt.md) | A writer with a slow or failing disk answered before any peer had a receipt | Fixed |
+| [1747](1747-sealed-uncertain-rows-given-up.md) | A second recovery called sealed uncertain rows given up | Fixed |
+| [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Fixed |
+| [1785](1785-numbers-given-twice-after-a-restore.md) | After `restore`, some abandoned snapshots had a second answer | Fixed |
 | [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
 | [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
 | [1807](1807-producers-of-forgotten-names.md) | The producers of dropped tables could fill their room for good | Fixed |
@@ -496,6 +500,10 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1840](1840-instants-sent-as-local-times.md) | Instants shifted by the client's offset | Fixed |
 | [1841](1841-flush-before-sync.md) | pg8000 could not run an `INSERT` with a parameter | Fixed |
 | [1842](1842-spellings-of-utc.md) | Sequelize could not connect | Fixed |
+| [1843](1843-one-text-two-times.md) | One text was two times | Fixed |
+| [1844](1844-retried-insert-across-an-upgrade.md) | A retried `INSERT` was taken for another during an upgrade | Fixed |
+| [1845](1845-described-name-of-a-table.md) | SQLAlchemy could not reflect a table through pg8000 | Fixed |
+| [1846](1846-view-in-utc-read-elsewhere.md) | A view's times shifted for a reader outside UTC | Fixed |
 | [1860](1860-a-double-click-stores-rows-twice.md) | A double click in the console stored an INSERT's rows twice | Fixed |
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |
