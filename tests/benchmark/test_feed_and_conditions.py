@@ -42,7 +42,7 @@ def rows_of_switches(cluster):
 def test_a_feed_comes_in_turns_of_five_seconds(start_cluster):
     cluster = start_cluster()
     last, report = bench(cluster, "--load feed --feed-switches 14 --rows 14k --queries 0")
-    assert "of 1.2 minutes as a feed from 14 switches" in last
+    assert "of 1.2 minutes as a feed from 14 switches at speed 10," in last
     assert [loading["phase"] for loading in report["loading"]] == ["feed"] and abs(report["loaded_rows"] - 14_000) < 28
     assert report["past"]["feed"]["rounds"] == 15 and [len(rows) for rows in rows_of_switches(cluster)] == [14, 14]
 
@@ -55,12 +55,12 @@ def test_a_feed_comes_in_turns_of_five_seconds(start_cluster):
 
 def test_a_feed_in_real_time_has_the_same_rows(start_cluster):
     loaded = []
-    for load in ("feed", "real-time-feed"):
+    for speed in (10, 1):
         cluster = start_cluster()
-        last, _ = bench(cluster, f"--load {load} --feed-switches 14 --rows 1k --seed 7 --queries 0")
+        last, _ = bench(cluster, f"--load feed --feed-speed {speed} --feed-switches 14 --rows 1k --seed 7 --queries 0")
         loaded.append(rows_of_switches(cluster))
         cluster.stop()
-    assert "as a real-time feed" in last and loaded[0] == loaded[1] and len(loaded[0][0]) == 14
+    assert "at speed 1," in last and loaded[0] == loaded[1] and len(loaded[0][0]) == 14
 
 
 @pytest.mark.parametrize(("span", "days"), [("month", 30), ("year", 365)])

@@ -31,9 +31,11 @@ pub enum Error {
     NoDrag,
     #[error("--distant needs a cluster from `dev --drag` or `host --drag`")]
     NoDistance,
-    #[error("--feed-switches needs `--load feed`, and --small-rows and --more-rows need a load in bulk")]
+    #[error(
+        "--feed-switches and --feed-speed need `--load feed`; --small-rows and --more-rows need a load in bulk"
+    )]
     WrongLoad,
-    #[error("this cluster has rows {0}; another --load, --feed-switches or longer --span needs a new one")]
+    #[error("this cluster has rows {0}; another load or a longer --span needs a new one")]
     OtherPast(Past),
     #[error("cannot read the processor time of the process {pid}: {cause}")]
     NoClock { pid: i32, cause: io::Error },

@@ -2,6 +2,7 @@
 
 use std::f64::consts::{GOLDEN_RATIO, SQRT_2};
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,17 +24,24 @@ pub struct Feed {
     pub switches: u16,
     pub rows: u64,
     pub rounds: u32,
+    /// How many times faster than in real time it is sent, at most.
+    pub speed: u32,
 }
 
 impl Feed {
     /// As many rounds as the rows take at Larchmont's pace. If those would not fit within `most`, the pace is higher.
-    pub fn new(switches: u16, rows: u64, most: Millis) -> Feed {
+    pub fn new(switches: u16, rows: u64, most: Millis, speed: u32) -> Feed {
         let rounds = (rows as f64 / (ROWS_A_TURN * f64::from(switches))).round() as u32;
-        Feed { switches, rows, rounds: rounds.clamp(1, (most / TURN - 1) as u32) }
+        Feed { switches, rows, rounds: rounds.clamp(1, (most / TURN - 1) as u32), speed }
     }
 
     pub fn length(self) -> Millis {
         Millis::from(self.rounds) * TURN
+    }
+
+    /// How long it takes to send so much of the logs' time, if the cluster keeps up.
+    pub fn time_to_send(self, logs: Millis) -> Duration {
+        Duration::from_millis(logs.unsigned_abs()) / self.speed
     }
 }
 

@@ -47,7 +47,7 @@ fn the_history_keeps_to_the_limits_of_loading() {
 
 #[test]
 fn a_feed_has_every_row_once_in_turns_of_five_seconds() {
-    let feed = Feed::new(140, 3_000_000, WEEK);
+    let feed = Feed::new(140, 3_000_000, WEEK, 1);
     let world = World::spanning(3, WEEK, Some(feed));
     let senders = world.senders(feed);
     let turns = (0..feed.rounds).flat_map(|round| senders.iter().map(move |sender| (sender, round)));

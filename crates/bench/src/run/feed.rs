@@ -1,10 +1,8 @@
-//! Loads a [`Feed`], in real time or as fast as the cluster takes it.
+//! Loads a [`Feed`], in real time or some times faster.
 //!
-//! The appends, their producers and their peers are the same either way. A machine's turns begin in order, and at most a
+//! The appends, their producers and their peers are the same at any speed. A machine's turns begin in order, and at most a
 //! round of them is open. So a switch has one append in flight, and none overtakes one that is over five seconds older.
 //! Machines wait for each other after each minute of the logs.
-
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +20,6 @@ pub struct Feeder {
     /// This machine's, in the order of their turns.
     pub senders: Vec<Sender>,
     pub most_open: usize,
-    pub in_real_time: bool,
 }
 
 impl Feeder {
@@ -30,8 +27,7 @@ impl Feeder {
     pub async fn load(self, loader: Loader, crew: &mut Crew) -> Receipts {
         let (began, logs_began) = (Instant::now(), loader.world.past().end - self.feed.length());
         let start = |(sender, round): (&Sender, u32)| {
-            let wait = if self.in_real_time { sender.due(round) - logs_began } else { 0 };
-            let due = began + Duration::from_millis(wait.unsigned_abs());
+            let due = began + self.feed.time_to_send(sender.due(round) - logs_began);
             tokio::spawn(take_turn(loader.clone(), loader.world.turn(sender, round), due))
         };
         let mut receipts = Receipts::default();

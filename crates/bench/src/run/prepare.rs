@@ -15,7 +15,6 @@ use crate::ledger::Receipts;
 use crate::load::{self, Loader};
 use crate::logs::{History, Switches};
 use crate::mix;
-use crate::past::Load;
 use crate::progress::Progress;
 use crate::report::{Health, Loading};
 
@@ -69,8 +68,7 @@ impl Run {
         if let Some(feed) = self.ledger.past.feed {
             let mut senders = self.world.senders(feed);
             senders.retain(|sender| self.roster.sender_of(Switches::only(sender.switch)) == self.crew.me());
-            let in_real_time = self.ledger.past.load == Load::RealTimeFeed;
-            let feeder = Feeder { feed, senders, most_open: each, in_real_time };
+            let feeder = Feeder { feed, senders, most_open: each };
             let feeding = async |loader, crew: &mut Crew| feeder.load(loader, crew).await;
             let fed = self.measure("feed", rows, feeding).await?;
             self.resolve_doubts().await?;
@@ -135,7 +133,8 @@ impl Run {
             return Ok(None);
         }
         let (senders, before) = (self.open_ledger().await?, self.ledger.rows());
-        let stop = self.stop_after(Duration::from_secs(self.settings.load_limit));
+        let pacing = self.ledger.past.feed.map_or(Duration::ZERO, |feed| feed.time_to_send(feed.length()));
+        let stop = self.stop_after(pacing.saturating_add(Duration::from_secs(self.settings.load_limit)));
         self.progress.begin(phase, planned);
         self.watch.set(Pace::Usual);
         self.monitor.lap();

@@ -14,6 +14,8 @@ use crate::past::{Load, Past};
 
 /// One of Larchmont's cells.
 const LEAST_FEED_SWITCHES: usize = 140;
+/// Any faster, and a cell's busiest hours would fill several stripes side by side, each of a longer time than a real one.
+const USUAL_FEED_SPEED: u32 = 10;
 
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Settings {
@@ -65,6 +67,9 @@ pub struct Settings {
     /// How many switches send a feed, each 13 rows a second on average [default: one for each peer, and at least 140]
     #[arg(long, value_name = "SWITCHES", value_parser = clap::value_parser!(u16).range(1..=i64::from(SWITCHES)), help_heading = "Data")]
     pub feed_switches: Option<u16>,
+    /// How many times faster than in real time a feed is sent. Above 10 it gives other stripes [default: 10]
+    #[arg(long, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Data")]
+    pub feed_speed: Option<u32>,
     /// The length of the longest queries, and of a new cluster's history [default: the history's, or a week]
     #[arg(long, help_heading = "Data")]
     pub span: Option<Span>,
@@ -187,7 +192,7 @@ pub struct Settings {
     /// Go on without the machines that have not come by then
     #[arg(long, value_name = "SECONDS", default_value_t = 60, help_heading = "Limits")]
     pub meet_limit: u64,
-    /// End the bulk load, the small appends or the feed after this long, and go on with the rows that are in
+    /// End the bulk load or the small appends after this long, or a feed that is this late, and go on with the rows that are in
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
     pub load_limit: u64,
     /// How long to wait for seals and rollups after loading
@@ -246,23 +251,23 @@ impl Settings {
     /// What the cluster is to hold, given what an earlier run has `loaded`.
     pub(super) fn past(&self, loaded: Option<Past>, peers: usize) -> Result<Past, Error> {
         let past = loaded.unwrap_or_else(|| {
-            let (span, load) = (self.span.unwrap_or_default(), self.load.unwrap_or_default());
+            let (span, speed) = (self.longest_span(), self.feed_speed.unwrap_or(USUAL_FEED_SPEED));
             let switches =
                 self.feed_switches.unwrap_or(peers.clamp(LEAST_FEED_SWITCHES, SWITCHES.into()) as u16);
-            Past {
-                span,
-                load,
-                feed: (load != Load::Bulk).then(|| Feed::new(switches, self.rows, span.length())),
-            }
+            let feed =
+                (self.load == Some(Load::Feed)).then(|| Feed::new(switches, self.rows, span.length(), speed));
+            Past { span, feed }
         });
-        let other_switches =
-            self.feed_switches.zip(past.feed).is_some_and(|(asked, feed)| asked != feed.switches);
-        if other_switches || self.span > Some(past.span) || self.load.is_some_and(|load| load != past.load) {
+        let other_feed = past.feed.is_some_and(|feed| {
+            self.feed_switches.is_some_and(|switches| switches != feed.switches)
+                || self.feed_speed.is_some_and(|speed| speed != feed.speed)
+        });
+        if other_feed || self.span > Some(past.span) || self.load.is_some_and(|load| load != past.load()) {
             return Err(Error::OtherPast(past));
         }
-        let misplaced = match past.feed {
-            Some(_) => self.small_rows.or(self.more_rows).is_some(),
-            None => self.feed_switches.is_some(),
+        let misplaced = match past.load() {
+            Load::Feed => self.small_rows.or(self.more_rows).is_some(),
+            Load::Bulk => self.feed_switches.is_some() || self.feed_speed.is_some(),
         };
         if misplaced { Err(Error::WrongLoad) } else { Ok(past) }
     }
