@@ -479,6 +479,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1746](1746-answer-without-a-receipt.md) | A writer with a slow or failing disk answered before any peer had a receipt | Fixed |
 | [1747](1747-sealed-uncertain-rows-given-up.md) | A second recovery called sealed uncertain rows given up | Fixed |
 | [1765](1765-drain-beside-a-dead-voter.md) | After a blackout, a drain waited for ever beside a dead voter | Fixed |
+| [1766](1766-uncertain-twice-from-two-cells.md) | Two cells can each set apart an attempt of one append | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Fixed |
 | [1785](1785-numbers-given-twice-after-a-restore.md) | After `restore`, some abandoned snapshots had a second answer | Fixed |
 | [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |

@@ -337,7 +337,11 @@ pub enum Command {
         horizons: RangeInclusive<i64>,
     },
     /// The whole appends that a blackout left without a commit. It needs version 4. See `state::apart`.
-    SetApart(Box<crate::Finds>),
+    SetApart {
+        finds: Box<crate::Finds>,
+        /// The number that each has in common with its other attempts.
+        batches: Vec<(AppendId, u64)>,
+    },
 }
 
 impl Command {

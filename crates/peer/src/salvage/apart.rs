@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Command, Outcome, View};
+use catalog::{CellId, Command, Finds, Found, Outcome, View};
 use format::{Kind, V4, files};
 use futures::StreamExt;
 use host::Priority;
@@ -76,6 +76,15 @@ fn sight(view: &View) -> Sight {
 fn states(view: &View) -> impl PartialEq + use<> {
     let peers = view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining));
     (sight(view).blackout, Vec::from_iter(peers))
+}
+
+fn batches_in(finds: &Finds, survey: &Survey) -> Vec<(AppendId, u64)> {
+    let appends = finds.finds.iter().flat_map(|find| match &find.rows {
+        Found::Uncertain(appends) => &appends[..],
+        _ => &[],
+    });
+    let batch_of = |append| Some((append, survey.pieces.get(&append)?.0.provenance.as_ref()?.batch.0));
+    appends.filter_map(|&(append, _)| batch_of(append)).collect()
 }
 
 impl Peer {
@@ -214,11 +223,13 @@ impl Peer {
         let (blackout, view) = (sight(&view).blackout, Arc::clone(&view));
         let plan = move || {
             let survey = Survey { fates: Fates::judge(&latest, &survey, receipts), ..survey };
-            plan::uncertain(&view, &survey, &held)
+            let (finds, awaited) = plan::uncertain(&view, &survey, &held);
+            (batches_in(&finds, &survey), finds, awaited)
         };
-        let (finds, awaited) = self.0.host.compute(Priority::Background, plan).await;
+        let (batches, finds, awaited) = self.0.host.compute(Priority::Background, plan).await;
         let stripes = finds.finds.len();
-        let (snapshot, outcome) = self.0.catalog.propose(Command::SetApart(Box::new(finds))).await.ok()?;
+        let command = Command::SetApart { finds: Box::new(finds), batches };
+        let (snapshot, outcome) = self.0.catalog.propose(command).await.ok()?;
         (outcome == Outcome::Done).then_some(())?;
         if stripes > 0 {
             tracing::info!(stripes, "appends that a blackout cut short are in the trash, as uncertain");

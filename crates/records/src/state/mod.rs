@@ -243,7 +243,7 @@ impl State {
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
             Command::Salvage(finds) => self.salvage(*finds),
-            Command::SetApart(finds) => self.set_apart(*finds),
+            Command::SetApart { finds, batches } => self.set_apart(*finds, batches),
             Command::Reserve { cell, stripes } => self.reserve(cell, stripes),
             Command::NoteForgotten => self.note_forgotten(),
             Command::Tick(tick) => self.tick(tick),
