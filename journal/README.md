@@ -8,6 +8,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Every bug, and its state](bugs/README.md)
 - [Leads that testers followed](leads.md)
 - [What the fixes of version 3 cost](costs-of-version-3.md)
+- [What the fixes of version 4 cost](costs-of-version-4.md)
 - [Freeing rows in one place](freeing-rows.md)
 - [One reading for a file](one-reading-for-a-file.md)
 - [Fixed rules for CSV](rules-for-csv.md)
