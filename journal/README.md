@@ -184,6 +184,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The baseline](baseline.md)
 - [1,260 peers on 12 cores: the last release and 580c9efb, in turn](old-and-new-in-turn.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
+- [A feed, and cold, starved and distant runs](feed-and-conditions.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)
 - [Runs of earlier versions](results.md)
 - [9,000 peers of an early version](fleet.md)

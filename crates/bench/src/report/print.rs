@@ -49,9 +49,11 @@ impl Display for Report {
         let machines =
             if facts.machines > 1 { format!(" on {} machines", facts.machines) } else { String::new() };
         writeln!(out, "the check took {:.0} s", facts.check_seconds)?;
+        let is_usual = facts.past.feed.is_none() && facts.past.span == Span::Week;
+        let past = if is_usual { String::new() } else { format!(" {}", facts.past) };
         write!(
             out,
-            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{refused}{unchecked}; {}, {} peers{machines}, {} rows {}, seed {}",
+            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{refused}{unchecked}; {}, {} peers{machines}, {} rows{past}, seed {}",
             self.all.waits.p99,
             self.all.waits.p50,
             self.queries.len(),
@@ -60,7 +62,6 @@ impl Display for Report {
             self.conditions(),
             facts.peers,
             HumanCount(facts.loaded_rows),
-            facts.past,
             facts.settings.seed,
         )
     }
