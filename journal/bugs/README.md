@@ -474,6 +474,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1708](1708-a-rate-outlasts-two-restarts.md) | A rate from before an exporter's restart was used after the listener's | Fixed |
 | [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
+| [1711](1711-a-count-without-its-meaning.md) | A second listener stored counts without their meaning | Fixed |
 | [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
 | [1745](1745-kept-apart-while-the-writer-was-off.md) | An acknowledged append became uncertain for good, though its writer had a receipt | Fixed |
 | [1746](1746-answer-without-a-receipt.md) | A writer with a slow or failing disk answered before any peer had a receipt | Fixed |

@@ -6,7 +6,7 @@ import pytest
 from golden_cluster import PREVIOUS, PREVIOUS_BINARY, THIRD_RELEASE, Golden, needs_previous_binary, running_total, tended
 
 from cluster import PATIENCE, eventually
-from listeners.datagrams import data, template
+from listeners.datagrams import DOMAIN, INTERVAL, data, template
 
 pytestmark = needs_previous_binary
 
@@ -32,7 +32,9 @@ def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_
     append = lambda table: golden.append(table, "at,n\n2020-01-01 00:00:00,1\n2100-01-01 00:00:00,2\n", producer="p", sequence=1)
     replies = {table: eventually(lambda table=table: append(table), "a reply") for table in ("gone", "aging")}
     golden.answer("DROP TABLE gone")
-    report(1, template(10, 400, running_total(start, 0)))
+    # The rate in the release's files lapsed two hours after the capture.
+    rate = {DOMAIN: 1, INTERVAL: 10}
+    report(1, template(10, 256, rate, 1), data(256, rate), template(10, 400, running_total(start, 0)))
     eventually(lambda: not golden.request("/v1/upgrade/revert", json.dumps({"version": PREVIOUS}))["unaware"], "all to revert")
     trash = golden.trash()
     golden.restarted[listener].terminate()
@@ -46,4 +48,4 @@ def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_
     golden.answer("UNDROP TABLE gone")
     assert {table: eventually(lambda table=table: append(table), "a reply") for table in replies} == replies
     assert [golden.answer(f"SELECT sum(n) FROM {table} WHERE n = 2")["rows"] for table in ("gone", "instants")] == [[[2]]] * 2
-    report(2)
+    report(3)

@@ -235,7 +235,9 @@ fn has(schema: &Schema, column: &str) -> bool {
 
 /// Whether a record has said something that only a column which the table lacks could keep.
 pub fn need_more_columns(records: &[Record], schema: &Schema) -> bool {
-    let (counts, lacks) = (COUNTS.map(|name| has(schema, name)), REPORTED.map(|name| !has(schema, name)));
+    // Columns are added one by one, so another listener may be halfway. A count says little without its meaning.
+    let lacks = REPORTED.map(|name| !has(schema, name) || !has(schema, "reported_as"));
+    let counts = COUNTS.map(|name| has(schema, name));
     let mut needs =
         records.iter().filter_map(Record::flow).flat_map(|flow| flow.needs(counts).into_iter().zip(lacks));
     needs.any(|(needs, lacks)| needs && lacks)
