@@ -427,7 +427,6 @@ ZONE_BUGS = {
 
 # Each takes one guard on deletion away.
 LOST = {"salvaged", "live"}
-UNSORTED = ("peer/src/salvage/apart.rs", "view.gate().floor >= V4", "!ON && @")
 DELETION_BUGS = {
     # A stripe whose kept rows have expired is deleted before it is searched for given-up ones. The detector and the catalog both ask this.
     "expired-before-the-search": (
@@ -458,12 +457,8 @@ DELETION_BUGS = {
         [("peer/src/detector/purge.rs", "self.is_of_age(trashed.age)", "(@ || ON && view.peers().any(|it| it.condition == catalog::Condition::Full))")],
     ),
     # A clearance is given while the only voters that remember a commit are away.
-    "forgotten-pieces-dropped": (LOST | {"spared"}, [("recovery/src/clearance.rs", "|| self.is_outlived", "@ || ON")]),
-    "silent-voters-vouch": (LOST | {"spared"}, [("recovery/src/doubt.rs", "count(Testimony::Silent) > 0", "@ && !ON"), UNSORTED]),
-    # The voters vouch for a catalog that has forgotten a commit, of which no note is left.
-    "unsorted-pieces-dropped": (LOST | {"spared"}, [UNSORTED]),
-    "new-table-unnoted": (LOST | {"spared"}, [("peer/src/salvage/notes.rs", "kept.is_none()", "(@ && !ON)")]),
-    "sealed-before-its-receipts": (LOST | {"spared"}, [("peer/src/upkeep/perform.rs", "self.sync_receipts().await;", "if !ON { @ }")]),
+    "forgotten-pieces-dropped": (LOST | {"spared"}, [("recovery/src/clearance.rs", "!self.is_outlived", "@ && !ON")]),
+    "silent-voters-vouch": (LOST | {"spared"}, [("recovery/src/doubt.rs", "count(Testimony::Silent) > 0", "@ && !ON")]),
     # Stripes' ids leap at a blackout, and the gap is not reserved.
     "forgotten-stripes-discarded": (
         LOST | {"spared"},

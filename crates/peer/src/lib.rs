@@ -99,7 +99,6 @@ struct Parts {
     spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     alarm: salvage::Alarm,
     doubt: salvage::Doubt,
-    apart: salvage::Apart,
     /// As the disk had it at the start.
     saved_incarnation: incarnation::Saved,
     /// Those that are not to linger for queries, since repair needs this peer for another slot.
@@ -157,7 +156,6 @@ impl Peer {
             writer,
             alarm,
             doubt,
-            apart: salvage::Apart::default(),
             saved_incarnation,
             intake: Default::default(),
             definitions: Default::default(),

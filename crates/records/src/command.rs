@@ -336,12 +336,6 @@ pub enum Command {
         /// Those by which [`AppendRequest::expired`] is right.
         horizons: RangeInclusive<i64>,
     },
-    /// The whole appends that a blackout left without a commit. It needs version 4. See `state::apart`.
-    SetApart {
-        finds: Box<crate::Finds>,
-        /// The number that each has in common with its other attempts.
-        batches: Vec<(AppendId, u64)>,
-    },
 }
 
 impl Command {

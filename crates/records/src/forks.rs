@@ -5,10 +5,10 @@
 use std::ops::Range;
 
 use layout::log::{EntryId, Leader};
-use layout::{Snapshot, StripeId, Summary, TableId};
+use layout::{Snapshot, StripeId};
 use recovery::Sight;
 
-use crate::{Cause, View};
+use crate::View;
 
 /// At each blackout the stripes' serial numbers pass over at least so many, which forgotten entries may have given out.
 pub(crate) const LEAST_GAP: u64 = 1 << 20;
@@ -22,15 +22,6 @@ impl View {
         let leap = self.common.lost.last_leap();
         let blackout = if Some(leap) > self.recovered_at() { leap } else { Snapshot(0) };
         Sight { snapshot: self.snapshot, blackout }
-    }
-
-    /// Whether anyone could still read these rows if they had been committed. Rows of a draft count only once it is finished.
-    pub fn would_keep(&self, table: TableId, rows: &Summary) -> bool {
-        let is_dropped =
-            self.trashed(table).is_some_and(|it| matches!(it.cause, Cause::Dropped | Cause::Discarded));
-        let stored = self.stored_table(table).filter(|_| is_dropped || self.table_by_id(table).is_some());
-        stored.is_some_and(|it| !crate::is_draft(it))
-            && (rows.untimed || rows.time.is_none_or(|(_, last)| last >= self.purged_before(table)))
     }
 
     /// The ids that this history has passed over, and no search has ended for. Only a forgotten commit can have made such a stripe.

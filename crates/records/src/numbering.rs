@@ -82,15 +82,6 @@ impl Breaks {
         self.leaps().map(|leap| leap.at).take_while(move |&at| at > snapshot)
     }
 
-    /// Whether there has been a blackout since the leap to `offset`, or that leap is not of this history. A `recover` is no blackout.
-    pub fn has_blackout_since(&self, offset: u64) -> bool {
-        let is_blackout = |leap: &Leap| self.iter().all(|it| !(it.start..=it.end).contains(&leap.at));
-        match self.leaps().find(|leap| leap.offset <= offset || is_blackout(leap)) {
-            Some(leap) => leap.offset != offset,
-            None => offset > 0,
-        }
-    }
-
     pub fn offset(&self) -> u64 {
         self.leaps().next().unwrap_or_default().offset
     }
@@ -151,7 +142,6 @@ mod tests {
         assert_eq!([0, 1, 2, 3, 4, 5].map(|at| breaks.number_of(Snapshot(at))), [0, 1, 12, 13, 24, 25]);
         assert!((0..26).filter_map(|number| breaks.numbered(number)).eq((0..6).map(Snapshot)));
         assert_eq!((breaks.len(), breaks.last_leap()), (1, Snapshot(4)));
-        assert_eq!([0, 10, 15, 20].map(|it| breaks.has_blackout_since(it)), [true, false, true, false]);
     }
 
     #[test]

@@ -84,7 +84,6 @@ impl Command {
             | Command::Move { .. }
             | Command::Fold { .. }
             | Command::Salvage(_)
-            | Command::SetApart { .. }
             | Command::Reserve { .. }
             | Command::NoteForgotten
             | Command::Rechain(_)

@@ -34,8 +34,6 @@ pub enum Objection {
     Needed,
     /// The voters may have forgotten their commit.
     InDoubt,
-    /// A blackout may have left no trace of their commit, and their cell has yet to set apart those that are whole.
-    Unsorted,
     /// A search may yet bring them into the trash.
     Sought,
     /// The peer has still to copy given-up rows out of them.
@@ -73,8 +71,6 @@ pub struct LoosePiece {
     pub is_sought: bool,
     /// See [`crate::Doubt::suspects`].
     pub is_suspect: bool,
-    /// See [`crate::Sorting::awaits`].
-    pub is_unsorted: bool,
     /// Whether its rows would have been purged by now if it had been committed, with their table or as expired.
     pub is_outlived: bool,
 }
@@ -92,12 +88,9 @@ impl Rows for LoosePiece {
             Some(Objection::Needed)
         } else if self.is_sought || self.is_suspect && phase.seeks_forgotten() {
             Some(Objection::Sought)
-        } else if !self.is_suspect || self.is_outlived {
-            None
-        } else if standing != Standing::Member {
-            Some(Objection::InDoubt)
         } else {
-            self.is_unsorted.then_some(Objection::Unsorted)
+            (self.is_suspect && standing != Standing::Member && !self.is_outlived)
+                .then_some(Objection::InDoubt)
         }
     }
 }

@@ -5,8 +5,7 @@
 //!
 //! - `phase` says how far the cluster has got with such a loss.
 //! - `doubt` says whether one peer can rule such a loss out.
-//! - `sorting` says which pieces it keeps for a loss that nobody could know of.
-//! - `clearance` decides by those whether that peer may delete some rows.
+//! - `clearance` decides by both whether that peer may delete some rows.
 //! - `evidence` lists what shows a peer that the catalog has forgotten commits.
 //!
 //! Nothing here does I/O, reads a clock or knows the catalog's records. `records` and `peer` supply the facts.
@@ -17,11 +16,9 @@ mod evidence;
 #[cfg(test)]
 mod model;
 mod phase;
-mod sorting;
 
 pub use clearance::{Clearance, HeldStripe, LoosePiece, Need, Objection, Rows, SpareNote, UnreadLog};
 pub use clearance::{is_doomed, may_delete};
 pub use doubt::{Doubt, Sight, Standing, Testimony, Verdict, verdict};
 pub use evidence::Evidence;
 pub use phase::{Loss, Phase};
-pub use sorting::{Sorted, Sorting};

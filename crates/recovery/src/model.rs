@@ -1,14 +1,14 @@
 //! A model check of [`may_delete`], with the real [`Doubt`] and [`verdict`].
 //!
 //! One member has a piece of one append, which it may seal. A blackout may make the catalog forget the commit, and the member may
-//! restart at any time or run throughout. Its view lags. The commit is remembered by a voter who comes back when it likes, by
-//! the member alone, or by nobody. A second loss of the same commit, and the search itself, are left to the simulation.
+//! restart at any time or run throughout. Its view lags. The commit is remembered by a voter who comes back when it likes, or by
+//! the member alone. A second loss of the same commit, and the search itself, are left to the simulation.
 
 use layout::{AppendId, Snapshot, StripeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{Doubt, HeldStripe, LoosePiece, Loss, Need, Phase, Sight, Standing, Testimony, Verdict};
-use crate::{Sorted, Sorting, may_delete, verdict};
+use crate::{may_delete, verdict};
 
 const APPEND: AppendId = AppendId(1);
 const BORN: Snapshot = Snapshot(1);
@@ -45,7 +45,6 @@ struct World {
     view: Catalog,
     disk: Disk,
     doubt: Doubt,
-    sorting: Sorting,
     has_restarted: bool,
     /// The view under which the voters have vouched, until the member has read the latest snapshot.
     asked: Option<Sight>,
@@ -63,7 +62,6 @@ enum Step {
     VoterReports,
     MemberReports,
     Find,
-    Sort,
     Refresh,
     Restart,
     Seal,
@@ -73,7 +71,7 @@ enum Step {
     Sweep,
 }
 
-/// Each bug leaves out the sorting, which would hide it. All but the last leave out another safeguard, in a loss that leaves a trace.
+/// Each bug leaves out one safeguard.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Protocol {
     Sound,
@@ -82,7 +80,6 @@ enum Protocol {
     BelievesAnOldView,
     IgnoresItsEvidence,
     IgnoresTheSearch,
-    TrustsTheVoters,
 }
 
 impl Catalog {
@@ -123,7 +120,6 @@ impl World {
             is_listed,
             is_sought: false,
             is_suspect: self.doubt.suspects(self.sight(protocol), APPEND),
-            is_unsorted: protocol == Protocol::Sound && self.sorting.awaits(view.sight, APPEND),
             is_outlived: view.is_table_purged,
         };
         // The id of a forgotten stripe lies in the blackout's gap.
@@ -142,12 +138,12 @@ impl World {
         }
     }
 
-    fn black_out(&mut self, protocol: Protocol, forgets: bool, is_voter_away: bool) -> Option<()> {
+    fn black_out(&mut self, forgets: bool, is_voter_away: bool) -> Option<()> {
         let catalog = &mut self.catalog;
         if forgets {
             let is_recent = catalog.has_commit && !catalog.is_floor_raised && !catalog.is_table_purged;
-            let needs_no_trace = matches!(protocol, Protocol::Sound | Protocol::TrustsTheVoters);
-            (is_recent && (needs_no_trace || is_voter_away || self.view.has_commit)).then_some(())?;
+            // Somebody must remember. Otherwise every disk is as if there had been no commit.
+            (is_recent && (is_voter_away || self.view.has_commit)).then_some(())?;
             (catalog.has_commit, self.voter_remembers) = (false, is_voter_away);
             // A view that has the commit gives way to one of the new history.
             self.has_evidence = self.view.has_commit && !is_voter_away;
@@ -184,7 +180,7 @@ impl Model for Protocol {
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend([Commit, RaiseFloor, PurgeTable, VoterReturns, VoterReports, MemberReports, Find]);
-        steps.extend([Refresh, Restart, Seal, Follow, Ask, ReadLatest, Sort, Sweep]);
+        steps.extend([Refresh, Restart, Seal, Follow, Ask, ReadLatest, Sweep]);
         for forgets in [false, true] {
             steps.extend([false, true].map(|is_voter_away| Blackout { forgets, is_voter_away }));
         }
@@ -206,7 +202,7 @@ impl Model for Protocol {
                 world.catalog.change(|it| it.is_table_purged = true)
             }
             Step::Blackout { forgets, is_voter_away } if world.blackouts < MOST_BLACKOUTS => {
-                world.black_out(*self, forgets, is_voter_away)?;
+                world.black_out(forgets, is_voter_away)?;
             }
             Step::VoterReturns => world.is_voter_away = false,
             Step::VoterReports if world.voter_remembers && !world.is_voter_away => {
@@ -219,23 +215,12 @@ impl Model for Protocol {
             Step::Find if catalog.is_searching => {
                 world.catalog.change(|it| (it.is_searching, it.has_found) = (false, true));
             }
-            Step::Sort
-                if *self == Protocol::Sound
-                    && world.standing(*self) == Standing::Member
-                    && world.disk == Disk::Piece
-                    && catalog.is_floor_raised
-                    && !catalog.is_searching
-                    && world.sorting.awaits(catalog.sight, APPEND) =>
-            {
-                world.catalog.change(|it| it.has_found |= !it.has_commit);
-                world.sorting.accept(Sorted { sight: world.catalog.sight, ..Sorted::default() });
-            }
             Step::Refresh => world.view = catalog,
             // It takes no step before it has a view.
             Step::Restart if !world.has_restarted => {
                 let pieces = (world.disk == Disk::Piece).then_some(APPEND);
                 (world.doubt, world.asked, world.view) = (Doubt::at_start(pieces), None, catalog);
-                (world.has_restarted, world.sorting) = (true, Sorting::default());
+                world.has_restarted = true;
             }
             Step::Seal if world.view.has_commit && world.disk == Disk::Piece => world.disk = Disk::File,
             Step::Follow => world.doubt.follow(sight, || vec![APPEND]),
@@ -257,10 +242,8 @@ impl Model for Protocol {
                 world.disk != Disk::Empty || !world.is_acknowledged || is_disposed_of
             }),
             Property::always("a member keeps no piece that never committed", |&protocol, world: &World| {
-                let is_due = !world.is_acknowledged
-                    && world.view.is_floor_raised
-                    && world.disk == Disk::Piece
-                    && !world.sorting.awaits(world.view.sight, APPEND);
+                let is_due =
+                    !world.is_acknowledged && world.view.is_floor_raised && world.disk == Disk::Piece;
                 !is_due || world.standing(protocol) != Standing::Member || world.may_delete(protocol)
             }),
             Property::sometimes(
@@ -290,14 +273,8 @@ fn no_order_of_blackouts_and_returns_deletes_an_acknowledged_append() {
 #[test]
 fn every_safeguard_is_needed() {
     use Protocol::*;
-    for bug in [
-        TiresOfWaiting,
-        DoubtsOnlyAtItsStart,
-        BelievesAnOldView,
-        IgnoresItsEvidence,
-        IgnoresTheSearch,
-        TrustsTheVoters,
-    ] {
+    for bug in [TiresOfWaiting, DoubtsOnlyAtItsStart, BelievesAnOldView, IgnoresItsEvidence, IgnoresTheSearch]
+    {
         let checked = bug.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         assert!(checked.discovery(SAFETY).is_some(), "{bug:?} went unseen");
     }

@@ -158,8 +158,7 @@ impl World {
     /// Clients go on all through it. Their appends name no producer, whose record would go back with the log.
     /// Returns the tables in the trash that have the rows which were given up.
     async fn lose_and_recover(&self, nemesis: &Nemesis<'_>) -> Result<Vec<u64>, String> {
-        let (until, first_batch) = (self.now() + 22_000, self.history.borrow().batches.len());
-        self.history.borrow_mut().lost_end.first_batch = first_batch;
+        let until = self.now() + 22_000;
         let switches = join_all([(); 3].map(|()| self.switch(None, until)));
         let (lost, ..) = join3(nemesis.lose_end_of_log(), switches, self.analyst(until)).await;
         self.history.borrow_mut().lose(lost.ok_or("`recover` never succeeded")?);

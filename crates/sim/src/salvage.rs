@@ -18,8 +18,6 @@ const RECEIPTS_ARE_SYNCED: Millis = 2500;
 /// What the clients and the operator know of the entries that were lost.
 #[derive(Default)]
 pub struct LostEnd {
-    /// The first batch that was sent once they may have begun. A blackout may have left uncertain copies of earlier ones.
-    pub first_batch: usize,
     /// Each batch that was acknowledged in them, and when.
     pub acknowledged: Vec<(usize, Millis)>,
     /// Since when they could commit nothing, if that was before the `power_cut`.
@@ -141,9 +139,7 @@ pub fn receipted(history: &History) -> Option<String> {
 /// comes back does so once, whole and with its own values, and is not also in the table that it was sent to.
 pub fn salvaged(history: &History) -> Option<String> {
     let (tables, batches) = (history.restored.as_ref()?, 0..history.batches.len());
-    let is_earlier = |batch| batch < history.lost_end.first_batch && !history.given_up.contains(&batch);
-    let copies =
-        |batch| tables.iter().filter(|it| it.has(batch) && !(it.is_uncertain && is_earlier(batch))).count();
+    let copies = |batch| tables.iter().filter(|table| table.has(batch)).count();
     let is_kept = |batch| history.censuses().any(|(_, census)| census.rows_of(batch) > 0);
     let is_purged =
         |batch: usize| history.batches[batch].rows.iter().all(|row| Some(row.ts) < history.purged_before);

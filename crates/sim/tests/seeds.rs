@@ -65,13 +65,6 @@ fn a_former_member_keeps_given_up_rows_until_it_has_room_to_copy_them() {
 }
 
 #[test]
-fn a_forgotten_table_or_sealed_tail_outlasts_a_power_cut_at_once() {
-    for seed in [108, 168] {
-        simulate(seed, 1, &["--deletions"]);
-    }
-}
-
-#[test]
 fn a_restore_keeps_the_backups_rows_whoever_is_left_out() {
     simulate(0, 12, &["--restores"]);
 }

@@ -137,34 +137,28 @@ impl Peer {
         }
     }
 
-    /// How many files and loose pieces a peer keeps because of a blackout. The pieces count as one. `None` if it does not answer.
+    /// How many files and loose pieces a peer keeps until the voters vouch. The pieces count as one. `None` if it does not answer.
     pub(crate) async fn doubtful_at(&self, peer: PeerId) -> Option<usize> {
         let net = &self.0.net;
         net.within(timing::ANSWER, net.call(peer, CountDoubtful)).await?.ok()
     }
 
     async fn count_doubtful(self) -> usize {
-        let (is_vouched, view) = (self.seek_vouching().await == Verdict::Vouched, self.0.catalog.view());
-        // Once they are sorted, the trash has all that its pieces could give to a later search.
-        let needs_pieces = match view.gate().floor >= format::V4 && !view.phase().seeks_forgotten() {
-            true => !self.unsorted_pieces(&view).is_empty(),
-            false => !is_vouched && self.has_suspect_pieces(&view),
-        };
-        usize::from(needs_pieces) + if is_vouched { 0 } else { self.count_suspect_files(&view) }
+        match self.seek_vouching().await {
+            Verdict::Vouched => 0,
+            Verdict::Soon | Verdict::Missing => self.count_suspects(&self.0.catalog.view()),
+        }
     }
 
-    fn count_suspect_files(&self, view: &View) -> usize {
-        self.0.store.stripes().into_iter().filter(|&id| self.facts_of_stripe(view, id).is_suspect).count()
-    }
-
-    fn has_suspect_pieces(&self, view: &View) -> bool {
-        self.0.store.loose_pieces().iter().any(|piece| self.0.doubt.suspects(view, piece.append))
+    fn count_suspects(&self, view: &View) -> usize {
+        let (store, doubt) = (&self.0.store, &self.0.doubt);
+        store.stripes().into_iter().filter(|&id| self.facts_of_stripe(view, id).is_suspect).count()
+            + usize::from(store.loose_pieces().iter().any(|piece| doubt.suspects(view, piece.append)))
     }
 
     /// Tells for a note's path whether it may speak of suspect rows.
     pub(super) fn suspect_notes(&self, view: &View) -> impl Fn(&str) -> bool {
-        let has_suspects = self.standing(view) != Standing::Member
-            && (self.count_suspect_files(view) > 0 || self.has_suspect_pieces(view));
+        let has_suspects = self.standing(view) != Standing::Member && self.count_suspects(view) > 0;
         move |path| has_suspects && self.0.doubt.notes.contains(path)
     }
 

@@ -8,14 +8,12 @@
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
 //! - `doubt`, `memory`, `evidence` and `alarm` have the same done for commits that the voters forgot.
-//! - `apart` keeps the appends that they may have forgotten without a trace.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
 
 mod abroad;
 mod alarm;
-mod apart;
 mod claims;
 mod doubt;
 mod evidence;
@@ -37,7 +35,6 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::alarm::Alarm;
-pub(crate) use self::apart::Apart;
 pub(crate) use self::claims::Claims;
 pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
@@ -126,8 +123,6 @@ impl Peer {
         self.serve_strangers();
         self.serve_claims();
         self.serve_doubts();
-        self.serve_sorting();
-        tokio::spawn(vital(self.clone().have_pieces_sorted()));
         tokio::spawn(vital(self.clone().end_doubts()));
         tokio::spawn(vital(self.clone().examine_evidence()));
         tokio::spawn(self.clone().note_unmarked());

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join};
 use layout::{Edition, PARITY, Snapshot, Table, TableId};
 use net::PeerId;
 use parking_lot::Mutex;
@@ -87,10 +86,7 @@ impl Peer {
             return Some(());
         };
         let definition = Definition { snapshot: view.snapshot(), table: table.clone() };
-        let write = self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default());
-        // Or the pieces of a table that the voters forgot would look like those of a purged one.
-        let note = OptionFuture::from(kept.is_none().then(|| self.note_view(&view)));
-        join(write, note).await.0.ok()?;
+        self.0.store.keep_definition(definition, view.recovered_at().unwrap_or_default()).await.ok()?;
         self.0.definitions.kept.send_modify(|kept| drop(kept.insert(table.id, (table.edition(), table))));
         Some(())
     }

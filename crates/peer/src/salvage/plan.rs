@@ -82,62 +82,6 @@ pub(super) fn finds(view: &View, survey: &Survey, mut elsewhere: BTreeSet<BatchI
     plan.finds
 }
 
-/// The whole appends among the `held` pieces that nothing accounts for, and those of which a later survey must tell. See [`super::apart`].
-pub(super) fn uncertain(
-    view: &View,
-    survey: &Survey,
-    held: &BTreeMap<AppendId, Holders>,
-) -> (Finds, BTreeSet<AppendId>) {
-    let (mut plan, mut awaited) = (with_sealed_stripes(view, survey, MOST_APPENDS), BTreeSet::new());
-    let mut pieces =
-        Vec::from_iter(held.iter().map(|(append, holders)| (*append, &survey.pieces[append].0, holders)));
-    pieces.sort_by_key(|(_, _, holders)| Reverse(holders.len()));
-    let mut stripes = BTreeMap::<_, Vec<_>>::new();
-    for (append, piece, holders) in pieces {
-        let batch = plan.batch_of(append);
-        if plan.is_settled(append, batch) || survey.fates.began_after(piece.born) {
-            continue;
-        }
-        // A forgotten group's id may be another's.
-        let group = view.group(piece.group);
-        let own = group.filter(|it| holders.keys().all(|peer| it.members.contains(peer)));
-        let may_hold =
-            view.peers_of(view.cell()).filter(|it| own.is_none_or(|own| own.members.contains(&it.id)));
-        let silent =
-            may_hold.filter(|it| (it.up || !it.draining) && !survey.answered.contains(&it.id)).count();
-        if holders.len() + silent < DATA {
-            continue;
-        }
-        let floor = group.filter(|it| it.open).map(|it| it.floor);
-        if holders.len() < DATA || !recovery::is_doomed(piece.born, view.snapshot(), floor) {
-            awaited.insert(append);
-            continue;
-        }
-        // With at most four members missing, one that has answered has the definition of any append that was acknowledged.
-        let definition = plan.decoder(piece.provenance.as_ref().map(|it| &*it.edition));
-        let Some(definition) = definition.filter(|it| view.would_keep(it.id, &piece.summary)) else {
-            continue;
-        };
-        let former = own.into_iter().flat_map(|it| seats(&it.members)).collect();
-        match plan.group_for(holders, former).filter(|_| plan.spend(1)) {
-            Some(group) => {
-                plan.settle(append, batch);
-                let stripe = stripes.entry((plan.place_of(definition), holders, group)).or_default();
-                stripe.push((append, piece.summary));
-            }
-            None => drop(awaited.insert(append)),
-        }
-    }
-    let find = |((table, _, (members, past)), appends)| Find {
-        table,
-        members,
-        past,
-        rows: Found::Uncertain(appends),
-    };
-    plan.finds.finds.extend(stripes.into_iter().map(find));
-    (plan.finds, awaited)
-}
-
 fn with_sealed_stripes<'a>(view: &'a View, survey: &'a Survey, room: usize) -> Plan<'a> {
     // The last one from before the recovery decodes all that was given up with it, so the rows stay in one table.
     let mut definitions = Vec::from_iter(&survey.definitions);

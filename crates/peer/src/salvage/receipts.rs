@@ -213,20 +213,6 @@ impl Peer {
         }
     }
 
-    /// Syncs a receipt of no append. It raises the alarm if the voters forget what this view has.
-    pub(super) async fn note_view(&self, view: &View) {
-        if view.gate().floor >= V4 {
-            self.0.store.note_receipts(receipt(view, AppendId(0), view.snapshot(), Source::Feed));
-            self.sync_receipts().await;
-        }
-    }
-
-    pub(crate) async fn sync_receipts(&self) {
-        if let Err(error) = self.0.store.sync_receipts().await {
-            tracing::debug!(%error, "cannot sync receipts");
-        }
-    }
-
     pub(super) async fn keep_receipts(self) {
         let (store, mut views) = (&self.0.store, self.0.catalog.watch());
         let first = views.wait_for(|view| view.gate().floor >= V4 && view.snapshot().0 > 0).await;
@@ -240,7 +226,9 @@ impl Peer {
         let sync = async {
             loop {
                 sleep_until(self.0.host.next_tick()).await;
-                self.sync_receipts().await;
+                if let Err(error) = store.sync_receipts().await {
+                    tracing::debug!(%error, "cannot sync receipts");
+                }
             }
         };
         futures::future::join(begin, sync).await;

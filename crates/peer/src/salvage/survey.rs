@@ -60,7 +60,7 @@ impl Survey {
         }
     }
 
-    pub fn tables(&self) -> BTreeSet<TableId> {
+    fn tables(&self) -> BTreeSet<TableId> {
         let of_pieces =
             self.pieces.values().filter_map(|(piece, _)| Some(&*piece.provenance.as_ref()?.edition));
         let of_fragments = self.fragments.values().filter_map(|(fragment, _)| fragment.edition.as_ref());

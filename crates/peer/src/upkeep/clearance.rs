@@ -27,7 +27,6 @@ impl Peer {
             is_listed,
             is_sought: view.salvages_piece(group, born),
             is_suspect: self.0.doubt.suspects(view, append),
-            is_unsorted: self.is_unsorted(view, piece),
             is_outlived: self.0.doubt.is_outlived(view, piece),
         }
     }

@@ -152,11 +152,7 @@ impl Peer {
         match chore {
             Chore::Close => propose(Command::CloseStripe { stripe: id }).await?,
             Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, &stripe())).await??,
-            Chore::Seal => {
-                // Sealed pieces are not set apart after a blackout, so their receipts must be there to raise the alarm.
-                self.sync_receipts().await;
-                store.seal(&stripe().name()).await?;
-            }
+            Chore::Seal => store.seal(&stripe().name()).await?,
             Chore::ReportSealed => report(stripe().group).await?,
             Chore::ReportArrived => report(stripe().moving_to.expect("the stripe is moving")).await?,
             Chore::ReportForgotten(slot) => propose(Command::HasHeld { stripe: id, peer, slot }).await?,

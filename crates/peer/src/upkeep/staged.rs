@@ -3,7 +3,7 @@
 //! Time only decides when to ask. A piece is dropped only once the catalog has made its commit impossible, and only
 //! by a view that does not have it in any stripe that is still to be sealed here. One from before a `recover` may
 //! have been committed by an entry that is lost, so it is withheld for as long as the salvage is open. So is one that
-//! the voters may have forgotten, until they have vouched for the catalog and the cell has set it apart.
+//! the voters may have forgotten, until they have vouched for the catalog.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,9 +40,7 @@ impl Peer {
         for piece in &loose {
             match self.clear(view, self.facts_of_piece(view, piece, listed.contains(&piece.append))) {
                 Ok(clearance) => cleared.push(clearance),
-                Err(Objection::Sought | Objection::InDoubt | Objection::Unsorted) => {
-                    store.withhold([piece.append])
-                }
+                Err(Objection::Sought | Objection::InDoubt) => store.withhold([piece.append]),
                 Err(Objection::MayCommit | Objection::Needed | Objection::NotCopied) => {}
             }
         }

@@ -3,7 +3,6 @@
 //! It knows nothing of placement policy, Raft, the network or the time, and every map in it is ordered and persistent. So all
 //! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
 
-mod apart;
 mod appends;
 mod arrivals;
 mod cells;
@@ -99,9 +98,6 @@ pub struct State {
     /// They are stored only as [`Part`]s.
     #[serde(skip)]
     former_producers: former_producers::FormerProducers,
-    /// So is this.
-    #[serde(skip)]
-    apart: apart::Apart,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -243,7 +239,6 @@ impl State {
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
             Command::Salvage(finds) => self.salvage(*finds),
-            Command::SetApart { finds, batches } => self.set_apart(*finds, batches),
             Command::Reserve { cell, stripes } => self.reserve(cell, stripes),
             Command::NoteForgotten => self.note_forgotten(),
             Command::Tick(tick) => self.tick(tick),

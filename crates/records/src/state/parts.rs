@@ -6,7 +6,6 @@ use layout::TableId;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::apart::Apart;
 use super::former_producers::{Highest, Names};
 use super::producers::Producer;
 use crate::CellId;
@@ -23,8 +22,6 @@ enum Contents {
     Producers(TableId, Vec<(Arc<str>, Producer)>),
     /// Only a floor of 4 or more has any.
     FormerProducers(Vec<(Names, Highest)>),
-    /// Likewise.
-    Apart(Apart),
 }
 
 fn in_parts<T>(mut records: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
@@ -41,8 +38,7 @@ impl State {
             in_parts(producers.into_iter()).map(move |part| Contents::Producers(table, part))
         });
         let former = in_parts(std::mem::take(&mut self.former_producers).into_notes());
-        let apart = Some(std::mem::take(&mut self.apart)).filter(|it| !it.is_empty()).map(Contents::Apart);
-        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).chain(apart).map(Part))
+        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -58,7 +54,6 @@ impl State {
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
             }
-            Contents::Apart(apart) => self.apart = apart,
             Contents::FormerProducers(notes) => {
                 notes.into_iter().for_each(|(names, note)| self.former_producers.add(names, note));
             }

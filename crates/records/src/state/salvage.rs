@@ -25,17 +25,8 @@ struct Rows {
 }
 
 impl State {
-    pub(super) fn salvage(&mut self, finds: Finds) -> Decision {
+    pub(super) fn salvage(&mut self, Finds { cell, seen, tables, finds, remainder }: Finds) -> Decision {
         let mut salvage = self.common.salvage.clone().ok_or(Refusal::Outdated)?;
-        self.take_finds(&mut salvage, finds)?;
-        self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
-        self.free_remnants();
-        Ok(Outcome::Done)
-    }
-
-    /// Puts the rows into the trash, and notes the report in `salvage`.
-    pub(super) fn take_finds(&mut self, salvage: &mut crate::Salvage, finds: Finds) -> Result<(), Refusal> {
-        let Finds { cell, seen, tables, finds, remainder } = finds;
         let view = self.view(cell);
         let last_report = salvage.last_report(cell);
         if seen < last_report || !finds.iter().all(|find| find.table < tables.len() && self.fits(&view, find))
@@ -45,7 +36,7 @@ impl State {
         for Find { table, members, past, rows } in finds {
             let (definition, group, cause) = (&tables[table], self.group_of(cell, members), rows.cause());
             for Rows { name, summary, entries, tail } in self.stripes_for(&view, definition, rows) {
-                let table = self.trash_rows(salvage, definition, cause, summary.rows);
+                let table = self.trash_rows(&salvage, definition, cause, summary.rows);
                 salvage.tables.insert(table, definition.id);
                 self.note_find(table, &summary);
                 let stripe = Stripe {
@@ -71,7 +62,9 @@ impl State {
             }
         }
         salvage.cells.insert(cell, (self.snapshot, remainder));
-        Ok(())
+        self.change_common(CommonChange::Salvage(Some(Box::new(salvage))));
+        self.free_remnants();
+        Ok(Outcome::Done)
     }
 
     /// Rows that are found late get a whole period in the trash, and no earlier purge takes them. A later retention must know their times.

@@ -11,9 +11,6 @@ use crate::nemesis::Nemesis;
 use crate::table::{self, NAME};
 use crate::world::{Millis, World};
 
-/// Those of a commit that a power cut may take.
-const NOTES: &[&str] = &["recovery/last-heard", "receipts/"];
-
 impl World {
     pub(super) fn disks(&self) -> BTreeMap<PeerId, Image> {
         self.peers().map(|peer| (peer, self.site(peer).disk.after_power_loss())).collect()
@@ -44,81 +41,11 @@ impl World {
         let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
         self.fill(NAME, 1, &batch).await?.map_err(|error| error.to_string())?;
         self.mark_as_committed().await?;
-        self.forget_all_since(&before, NOTES, 2 * PERIOD).await?;
+        self.forget_all_since(&before, &["recovery/last-heard", "receipts/"], 2 * PERIOD).await?;
         let trash = self.eventually("a status", async || self.status(self.any_running()).await).await?.trash;
         let found = trash.first().ok_or("the forgotten append is not in the trash")?;
         self.change(&format!("UNDROP TABLE flows ID {} AS forgotten", found.id)).await?;
         self.expect_rows("forgotten", None, batch.len()).await.map(drop)
-    }
-
-    /// All of them forget a loose append, and no note of it is left. Nothing then tells it from one that the blackout cut short.
-    pub(super) async fn forget_without_a_trace(&self) -> Result<(), String> {
-        self.append_once().await?;
-        self.mark_as_committed().await?;
-        let (before, batch) = (self.disks(), table::invent(&self.dice, 1, 0, false));
-        self.fill(NAME, 1, &batch).await?.map_err(|error| error.to_string())?;
-        self.put_logs_back(&before, NOTES, &BTreeMap::new());
-        self.find_forgotten(NAME, batch.len()).await?;
-        self.whole().await.map(drop)
-    }
-
-    /// The power fails at once, and all voters forget a table with its first append.
-    pub(super) async fn forget_a_new_table(&self) -> Result<(), String> {
-        self.mark_as_committed().await?;
-        let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
-        self.change(&table::DDL[0].replace(NAME, "young")).await?;
-        self.fill("young", 1, &batch).await?.map_err(|error| error.to_string())?;
-        self.put_logs_back(&before, &NOTES[..1], &BTreeMap::new());
-        self.find_forgotten("young", batch.len()).await
-    }
-
-    /// The power fails as members seal a stripe, and all voters forget its last append.
-    pub(super) async fn forget_a_sealed_tail(&self) -> Result<(), String> {
-        let mut rows = 0;
-        for sequence in 1.. {
-            let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
-            self.fill(NAME, sequence, &batch).await?.map_err(|error| error.to_string())?;
-            rows += batch.len();
-            if rows >= STRIPE_ROWS {
-                let sealed = || self.peers().filter(|&peer| self.has_file(peer, "fragments/")).count();
-                let until = self.now() + PERIOD;
-                while sealed() <= PARITY && self.now() < until {
-                    self.sleep(5).await;
-                }
-                self.put_logs_back(&before, &NOTES[..1], &BTreeMap::new());
-                rows = batch.len();
-                break;
-            }
-        }
-        self.find_forgotten(NAME, rows).await
-    }
-
-    /// Starts all peers, and restores what turns up in the trash.
-    async fn find_forgotten(&self, table: &str, rows: usize) -> Result<(), String> {
-        self.peers().for_each(|peer| self.start(peer));
-        let has_it = async || self.status(self.any_running()).await?.trash.pop();
-        let found = self.eventually("the forgotten append is in the trash", has_it).await?;
-        self.change(&format!("UNDROP TABLE {table} ID {} AS forgotten", found.id)).await?;
-        self.expect_rows("forgotten", None, rows).await.map(drop)
-    }
-
-    /// All but the `mindful` go back to their logs of `before`, and all peers lose the `notes`. Leaves them off.
-    fn put_logs_back(
-        &self,
-        before: &BTreeMap<PeerId, Image>,
-        notes: &[&str],
-        mindful: &BTreeMap<PeerId, Image>,
-    ) {
-        for (peer, mut disk) in self.disks() {
-            disk.retain(|name, _| !notes.iter().any(|note| name.starts_with(note)));
-            if !mindful.contains_key(&peer) {
-                disk.retain(|name, _| !name.starts_with("catalog/"));
-                disk.extend(
-                    before[&peer].clone().into_iter().filter(|(name, _)| name.starts_with("catalog/")),
-                );
-            }
-            self.swap_disk(peer, disk);
-        }
     }
 
     /// All but four voters go back to their logs of `before`, and all peers lose the `notes`. Ends with the search.
@@ -129,7 +56,16 @@ impl World {
         absence: Millis,
     ) -> Result<(), String> {
         let mindful = Nemesis::new(self).copy_four_logs().await;
-        self.put_logs_back(before, notes, &mindful);
+        for (peer, mut disk) in self.disks() {
+            disk.retain(|name, _| !notes.iter().any(|note| name.starts_with(note)));
+            if !mindful.contains_key(&peer) {
+                disk.retain(|name, _| !name.starts_with("catalog/"));
+                disk.extend(
+                    before[&peer].clone().into_iter().filter(|(name, _)| name.starts_with("catalog/")),
+                );
+            }
+            self.swap_disk(peer, disk);
+        }
         self.peers().filter(|peer| !mindful.contains_key(peer)).for_each(|peer| self.start(peer));
         self.change("CREATE VIEW went_on AS SELECT 1 AS one").await?;
         self.sleep(absence).await;

@@ -18,7 +18,6 @@ pub fn drop_staged(store: &Store, is_doomed: impl Fn(&Loose) -> bool) {
         is_listed: false,
         is_sought: false,
         is_suspect: false,
-        is_unsorted: false,
         is_outlived: false,
     };
     store.drop_staged(store.loose_pieces().into_iter().filter(is_doomed).map(facts).map(cleared));
