@@ -65,7 +65,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Keeping the rows that `recover` gives up](salvage.md)
 - [Knowing which pieces were committed, at no cost to an append](receipts.md)
 - [One clearance for every deletion, and doubt without a timer](clearance.md)
-- [Sorting the pieces that a blackout leaves](sorting.md)
+- [Sorting the pieces that a blackout leaves: built, and taken back](sorting.md)
 - [A restore is a command](incarnations.md)
 - [A founding is a request](foundings.md)
 - [A request without a date destroys nothing](undated-requests.md)

@@ -25,11 +25,11 @@ The phase is worked out from the stored state, whose shapes are released. `Held`
 | After the trash's period, as before | Deletes acknowledged rows by a timer |
 | When ten members have looked at their receipts | Sound only if five sync a receipt before each acknowledgement. [Receipts ride on the feed](receipts.md), so a missing one proves nothing |
 | Never, unless the voters vouch | Tried in version 3, and undone because disks never became empty beside a dead voter |
-| Search after every blackout, and keep each whole piece as uncertain | Ends the last case of bug 1020, but each power cut under load leaves an entry in the trash. It was [added later](sorting.md), and follows the vouching |
+| Search after every blackout, and keep each whole piece as uncertain | Ends the last case of bug 1020. But each power cut under load would leave entries in the trash that only an administrator can purge, and hold drains for a day. Not built |
 | **When the voters vouch, or when the rows would have been purged anyway** | Chosen |
 
 A suspect piece goes with its table, or when the table's floor passes its last row. So beside a dead voter that nobody removes, a peer keeps what was loose at its starts, and no longer than if that had been committed.
-Only the notes from before its start stay with it. A drain of that peer has them [sorted](sorting.md) first.
+Only the notes from before its start stay with it. A drain of that peer waits until the voter is back or removed.
 
 Two holes turned up while the model was written. A member that runs through a blackout of the voters, and has not heard of the last commit, was never in doubt. Now each leap in its view renews the doubt.
 And voters that have all forgotten vouch at once, before the one peer with a receipt has raised the alarm. So a peer with loose pieces also asks the running peers of its cell. That is 140 calls for each such start.

@@ -1,5 +1,7 @@
 # Sorting the pieces that a blackout leaves
 
+**This was built, and taken back.** Commit caaf0ec0 has the code and its tests. [The last section](#why-it-was-taken-back) says why.
+
 An append is acknowledged before any [receipt](receipts.md) of it is synced. If the power fails in between and its voters forget the commit, the disks are as if it had never committed.
 The voters then [vouched](clearance.md) in good faith, and members dropped its pieces ([bug 1020](bugs/1020-commits-that-five-voters-forgot.md)).
 
@@ -39,3 +41,18 @@ A piece that seems younger is sorted once the log has passed its birth, since it
 
 A blackout under load leaves an entry for each table until an administrator purges it, and most of its rows are also in the table, from retries.
 An append that was cut short on its way may have only ten pieces. It is taken, since an acknowledged one looks the same after four bad disks. If another disk is lost before its repair, it counts as unreadable until that purge.
+
+## Why it was taken back
+
+That last price is paid within the faults that are promised to need no operator. Of 448 simulated runs, two left a stripe unreadable for good.
+
+- Seed 133: status showed nothing degraded, the sorting then listed a stripe with too few pieces, and four peers were destroyed 44 ms later.
+- Seed 29 with `--large`: repair found only nine pieces of a stripe, and tried for ever. Two disks had been emptied shortly before. That it was an uncertain stripe is inferred.
+
+The loss that the sorting prevents takes nine bad disks and a power cut. So it made a likely fault worse to mend a very unlikely one.
+
+| left to try | |
+| --- | --- |
+| List an uncertain stripe only once 14 members hold it, as a move does | Members keep their pieces until then, and drop them if under ten are left. It needs a state for a stripe that is being made |
+| Have the catalog forget an uncertain stripe that has under ten pieces for good | Small, but "for good" needs every holder's word, and status must count the stripe as degraded from before the sorting |
+| Take only appends that all 14 members have | Whole from the start. It misses an append that has also lost a piece |

@@ -1,9 +1,11 @@
-# 1765. After a blackout, a drain waited for ever beside a dead voter
+# 1765. After a blackout, a drain waits beside a dead voter
 
-**Fixed.** Found by a review of [doubt without a timer](../clearance.md), before it was released.
+**Open.** Found by a review of [doubt without a timer](../clearance.md).
 
-**Cause.** A peer kept the pieces that a blackout had cut short until every voter of before had vouched or been removed, and its drain waited for those pieces. Version 3 gave up after the trash's period.
+**Cause.** A peer keeps the pieces that a blackout has cut short until every voter of before has vouched or been removed, and its drain waits for those pieces. Version 3 gave up after the trash's period.
 
-**Fix.** A peer that is being drained has its pieces [sorted](../sorting.md) without the vouching. The whole appends are then in the trash, and leave the peer like any other stripe.
+**Tried and undone.** A peer that was being drained had its pieces [sorted](../sorting.md) without the vouching. That went when the sorting was taken back.
 
-**Test.** `recovery/test_appends_cut_short_by_a_blackout.py`.
+**Meanwhile.** Start that voter, or `remove` it.
+
+**Test.** `test_a_drain_ends_beside_a_dead_voter` in `recovery/test_doubt_without_a_time_limit.py`.

@@ -7,4 +7,4 @@
 **Fix.** `SetApart` carries each append's batch, and the catalog leaves out one that the table's entry has. It keeps those numbers, eight bytes for each uncertain append, until the next sorting after the entry has left the trash.
 A salvage settles the same question by claims between cells. The sorting does without them, since it would then wait for every other cell.
 
-**Tests.** The unit test in `crates/records/src/state/apart.rs`, and the simulation's `salvaged`.
+The sorting was then taken back, and this fix and its test with it.

@@ -279,7 +279,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
-| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Fixed |
+| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Partly fixed |
 | [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Limit |
 | [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Fixed |
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Fixed |
@@ -479,7 +479,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1745](1745-kept-apart-while-the-writer-was-off.md) | An acknowledged append became uncertain for good, though its writer had a receipt | Fixed |
 | [1746](1746-answer-without-a-receipt.md) | A writer with a slow or failing disk answered before any peer had a receipt | Fixed |
 | [1747](1747-sealed-uncertain-rows-given-up.md) | A second recovery called sealed uncertain rows given up | Fixed |
-| [1765](1765-drain-beside-a-dead-voter.md) | After a blackout, a drain waited for ever beside a dead voter | Fixed |
+| [1765](1765-drain-beside-a-dead-voter.md) | After a blackout, a drain waits beside a dead voter | Open |
 | [1766](1766-uncertain-twice-from-two-cells.md) | Two cells can each set apart an attempt of one append | Fixed |
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Fixed |
 | [1785](1785-numbers-given-twice-after-a-restore.md) | After `restore`, some abandoned snapshots had a second answer | Fixed |

@@ -83,7 +83,7 @@ def test_an_append_of_which_nothing_but_its_pieces_is_left_goes_to_the_trash(sta
     assert within(15, lambda: rows_in_trash(cluster) == 1)
 
 
-def cut_appends_short(cluster):
+def cut_appends_short(cluster, holders=8):
     """Leaves all peers off. All that run have pieces of appends that waited for the frozen, and were never committed."""
 
     def write(peer):
@@ -96,7 +96,9 @@ def cut_appends_short(cluster):
     cluster.freeze(*frozen)
     with ThreadPoolExecutor() as pool:
         pool.submit(write, voters_now(cluster)[0])
-        eventually(lambda: len(with_pieces(cluster)) >= 8, "the pieces")
+        # A log's file is there before its first piece.
+        written = lambda: [file for file in cluster.directory.glob("*/log/*") if file.stat().st_size > 100]
+        eventually(lambda: len(written()) >= holders, "the pieces")
         cluster.kill(*everyone)
 
 
@@ -127,3 +129,14 @@ def test_pieces_that_never_committed_go_in_the_end(start_cluster, end):
         ask(cluster, "PURGE EXPIRED FROM t")
     assert within(40, lambda: not with_pieces(cluster))
     assert not alarm(cluster)
+
+
+@open_bug(1765)
+def test_a_drain_ends_beside_a_dead_voter(start_cluster):
+    cluster = start(start_cluster, peers=16)
+    absent = voters_now(cluster)[-1]
+    cut_appends_short(cluster, holders=11)
+    cluster.restart(*cluster.dead - {absent}, wait=False)
+    ask(cluster, "CREATE TABLE IF NOT EXISTS u (a INT, b INT)")
+    leaver = with_pieces(cluster)[0]
+    assert within(30, lambda: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values()))
