@@ -63,7 +63,9 @@ def test_pieces_outlast_the_absence_of_the_only_voters_that_remember_them(start_
     within(40, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS u (a INT, b INT)", timeout_ms=3000))
     time.sleep(20)
     assert not alarm(cluster)
-    assert not within(5, lambda: not any(cluster.request(f"/v1/peers/p{with_pieces(cluster)[0]}/drain", "").values()))
+    drain = f"/v1/peers/p{with_pieces(cluster)[0]}/drain"
+    eventually(lambda: cluster.request(drain, ""), "the order")
+    assert not within(5, lambda: not any(cluster.request(drain, "").values()))
     cluster.restart(*mindful)
     assert within(40, lambda: rows_in_trash(cluster) == 3)
 

@@ -83,7 +83,9 @@ def test_later_fragments_that_nothing_betrays_cost_no_row(start_cluster, tmp_pat
     cluster.restart(*ALL)
 
     def are_folded():
-        is_betrayed = left == "all" and [(it["cause"], it["rows"]) for it in cluster.status()["trash"]] == [("given_up", 270)]
+        status = cluster.status()
+        is_salvaged = [(it["cause"], it["rows"]) for it in status["trash"]] == [("given_up", 270)]
+        is_betrayed = left == "all" and status["catalog"]["lost_snapshot"] and is_salvaged
         return re.search(f"^shardcount_folded_stripes {1 if is_betrayed else 2}", cluster.request("/metrics"), re.MULTILINE)
 
     append(cluster, 100, 2)
