@@ -18,3 +18,6 @@
 **What is left.** A few tests fail now and then on a crowded machine. **Meanwhile.** None.
 
 **Tests.** It is a fault of the tests.
+
+**A search of lost slices.** `test_a_search_of_lost_slices_is_exact_and_moves_few_bytes` once moved 6.9 MB against its limit of 6 on a crowded machine, with the right answer. Ten runs by itself passed, as did ten with version 3.
+The sieve passes by a member that answers late, so that is the likely cause, but it was not traced. The test now has cores of its own, and the same limit.

@@ -59,6 +59,8 @@ def test_the_ends_of_a_window_are_exact_and_leave_few_rows_to_the_holders(logs):
                 checked_stats(logs, f"SELECT drops, sum(bytes) {window} AND switch < 40 GROUP BY 1 ORDER BY 1")
 
 
+# A member that answers late is passed by, which moves more bytes.
+@pytest.mark.own_cores(4)
 def test_a_search_of_lost_slices_is_exact_and_moves_few_bytes(logs):
     cluster, plain = logs
     subscriber, address = plain.sql("SELECT subscriber, address FROM t WHERE address LIKE '10.%' LIMIT 1").fetchall()[0]
